@@ -1,0 +1,2 @@
+/** The values that apps, servers and tools exchange. */
+package org.harbinger.api;

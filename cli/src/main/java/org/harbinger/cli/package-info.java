@@ -1,0 +1,2 @@
+/** The harbinger command. */
+package org.harbinger.cli;

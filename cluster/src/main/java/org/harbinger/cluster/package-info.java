@@ -1,0 +1,2 @@
+/** Many Raft groups on shared threads, connections and fsyncs. */
+package org.harbinger.cluster;

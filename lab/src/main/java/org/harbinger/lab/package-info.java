@@ -1,0 +1,2 @@
+/** Load, promise checks, scores, baselines and replays. */
+package org.harbinger.lab;

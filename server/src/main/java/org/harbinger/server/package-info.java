@@ -1,0 +1,2 @@
+/** The index server process and its HTTP API. */
+package org.harbinger.server;

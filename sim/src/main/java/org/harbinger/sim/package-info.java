@@ -1,0 +1,2 @@
+/** A seeded, simulated runtime with a virtual clock and faults. */
+package org.harbinger.sim;
