@@ -1,0 +1,75 @@
+package org.harbinger.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The {@code harbinger} command. Each subcommand is a class of its own, with an example in its {@code footer}.
+ *
+ * <p>A subcommand reports what its user can put right by throwing {@link IllegalArgumentException}, an {@link
+ * IOException} or a refusal; the user then sees one line. Any other exception is a bug, and keeps its stack trace.
+ */
+@Command(
+        name = "harbinger",
+        description = "Finds sensors whose current reading is in a range, without asking every sensor.",
+        version = "Harbinger 0.1.0",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        usageHelpAutoWidth = true,
+        scope = ScopeType.INHERIT,
+        footerHeading = "%nExample:%n",
+        footer = "  harbinger demo",
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    /** The whole command tree, with its error handling. */
+    static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((problem, args) -> reportUsage(problem))
+                .setExecutionExceptionHandler((problem, command, parsed) -> reportFailure(problem, command));
+    }
+
+    private static int reportUsage(ParameterException problem) {
+        CommandLine command = problem.getCommandLine();
+        String name = command.getCommandSpec().qualifiedName();
+        command.getErr().printf("%s: %s (see '%s --help')%n", name, problem.getMessage(), name);
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Exception problem, CommandLine command) throws Exception {
+        String message = switch (unwrap(problem)) {
+            case NoSuchFileException missing -> "no such file or folder: " + missing.getFile();
+            case AccessDeniedException denied -> "permission denied: " + denied.getFile();
+            case IOException failure -> failure.getMessage();
+            case IllegalArgumentException bad -> bad.getMessage();
+            default -> throw problem;
+        };
+        command.getErr().printf("%s: %s%n", command.getCommandSpec().qualifiedName(), message);
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+
+    private static Throwable unwrap(Throwable problem) {
+        boolean wrapper = problem instanceof CompletionException
+                || problem instanceof ExecutionException
+                || problem instanceof UncheckedIOException;
+        return wrapper && problem.getCause() != null ? unwrap(problem.getCause()) : problem;
+    }
+}
