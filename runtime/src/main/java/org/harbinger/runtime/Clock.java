@@ -1,0 +1,13 @@
+package org.harbinger.runtime;
+
+/** The two clocks of a host. Any thread may read them. */
+public interface Clock {
+    /**
+     * Nanoseconds since an arbitrary origin, which differs for each process. Never goes back, keeps running while the
+     * process is paused, and runs within 0.1% of true time.
+     */
+    long monotonicNanos();
+
+    /** Milliseconds since 1970 as the host believes. May jump either way, so no promise may rest on it. */
+    long wallMillis();
+}

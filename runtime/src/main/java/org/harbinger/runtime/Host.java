@@ -1,0 +1,29 @@
+package org.harbinger.runtime;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything a process may use of the world outside it. Code that uses nothing else runs unchanged on real machines and
+ * in a simulation. Any thread may call any method.
+ */
+public interface Host {
+    Clock clock();
+
+    /** The process's event loops: at least one, and always the same. */
+    List<Loop> loops();
+
+    /** Runs long or blocking work, in no set order. An exception that escapes a task halts the process. */
+    Executor background();
+
+    /** A new generator, for use by one thread at a time. */
+    RandomGenerator newRandom();
+
+    Network network();
+
+    Disk disk();
+
+    /** Ends the process at once, as a crash would, because carrying on could give a wrong answer. Does not return. */
+    void halt(String why, Throwable cause);
+}

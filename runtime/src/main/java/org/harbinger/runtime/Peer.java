@@ -1,0 +1,10 @@
+package org.harbinger.runtime;
+
+/** The sender of a frame. It may be kept, and any thread may use it. */
+public interface Peer {
+    /** The role that the sender's certificate proves. */
+    Role role();
+
+    /** Sends back over the connection that the frame came by; the frame is lost if that has closed. */
+    void send(byte[] frame);
+}
