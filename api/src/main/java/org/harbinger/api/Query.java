@@ -1,0 +1,81 @@
+package org.harbinger.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search. Start from {@link #of} and change what differs from the defaults.
+ *
+ * @param waitMillis how long the query may wait for sensors
+ * @param confidence accept a sensor as predicted at this probability; with 1, only verified ones match
+ * @param rejectBelow reject a sensor under this probability; with 0, none is rejected
+ * @param limit the matches wanted in {@link Mode#TOP}, or the page size in {@link Mode#RELIABLE}
+ * @param cursor where the page starts, from {@link Answer#nextCursor}
+ */
+public record Query(
+        String kind,
+        Area area,
+        Range range,
+        Mode mode,
+        int waitMillis,
+        double confidence,
+        double rejectBelow,
+        int limit,
+        @Nullable String cursor) {
+    public static final int DEFAULT_WAIT_MILLIS = 1000;
+    public static final int MAX_WAIT_MILLIS = 4000;
+    public static final double DEFAULT_CONFIDENCE = 0.9;
+    public static final double DEFAULT_REJECT_BELOW = 0.1;
+    public static final int DEFAULT_TOP_LIMIT = 10;
+    public static final int MAX_LIMIT = 10_000;
+
+    public Query {
+        Refusal.require(waitMillis >= 0 && waitMillis <= MAX_WAIT_MILLIS, "wait_ms", "must be from 0 to 4000");
+        Refusal.require(confidence > 0 && confidence <= 1, "confidence", "must be above 0 and at most 1");
+        Refusal.require(
+                rejectBelow >= 0 && rejectBelow <= confidence, "reject_below", "must be from 0 up to confidence");
+        Refusal.require(limit >= 1 && limit <= MAX_LIMIT, "limit", "must be from 1 to 10000");
+        Refusal.require(cursor == null || mode == Mode.RELIABLE, "cursor", "works only with mode=reliable");
+    }
+
+    public static Query of(String kind, Area area, Range range, Mode mode) {
+        return new Query(
+                kind,
+                area,
+                range,
+                mode,
+                mode == Mode.COUNT ? 0 : DEFAULT_WAIT_MILLIS,
+                DEFAULT_CONFIDENCE,
+                DEFAULT_REJECT_BELOW,
+                mode == Mode.TOP ? DEFAULT_TOP_LIMIT : MAX_LIMIT,
+                null);
+    }
+
+    public Query withWaitMillis(int waitMillis) {
+        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor);
+    }
+
+    public Query withThresholds(double confidence, double rejectBelow) {
+        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor);
+    }
+
+    public Query withLimit(int limit) {
+        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor);
+    }
+
+    public Query withCursor(@Nullable String cursor) {
+        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor);
+    }
+
+    /** The label of a sensor that is not verified and matches with this probability (NaN if unknown). */
+    public Label labelFor(float probability) {
+        // Compared as floats, so that a probability printed as 0.9 passes a confidence of 0.9.
+        if (probability >= (float) confidence && confidence < 1) {
+            return Label.PREDICTED_MATCH;
+        }
+        if (probability < (float) rejectBelow) {
+            return Label.REJECTED;
+        }
+        boolean unlikelyButKept = rejectBelow == 0 && probability < (float) DEFAULT_REJECT_BELOW;
+        return unlikelyButKept ? Label.PREDICTED_MATCH : Label.UNCHECKED;
+    }
+}

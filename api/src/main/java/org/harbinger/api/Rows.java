@@ -1,0 +1,156 @@
+package org.harbinger.api;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sensors of one answer, candidates and rejected alike, in columns. A row is an index below {@link #size}.
+ * Rows of a {@code top} answer are in rank order; others are in no order. Not thread-safe.
+ *
+ * <p>Apps are sent only the id and probability of a rejected row.
+ */
+public final class Rows {
+    private static final Label[] LABELS = Label.values();
+    private static final Reason[] REASONS = Reason.values();
+
+    // The numbers of one row lie together, since rows are written and read whole.
+    private static final int LAT = 0;
+    private static final int LON = 1;
+    private static final int DISTANCE = 2;
+    private static final int VALUE = 3;
+    private static final int SEQ = 4;
+    private static final int TAKEN_AT = 5;
+    private static final int VERIFIED_UNTIL = 6;
+    /** The probability in the high half, then the reason's byte and the label's byte. */
+    private static final int VERDICT = 7;
+
+    private static final int STRIDE = 8;
+
+    private byte[][] ids;
+    private long[] cells;
+    private int size;
+
+    public Rows(int expectedSize) {
+        ids = new byte[expectedSize][];
+        cells = new long[expectedSize * STRIDE];
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Appends a row with no place or reading and returns its index. {@code idUtf8} is kept, not copied. */
+    public int add(byte[] idUtf8, Label label, float probability) {
+        if (size == ids.length) {
+            ids = Arrays.copyOf(ids, Math.max(16, size * 2));
+            cells = Arrays.copyOf(cells, ids.length * STRIDE);
+        }
+        ids[size] = idUtf8;
+        cells[size * STRIDE + VERDICT] = (long) Float.floatToRawIntBits(probability) << 32 | label.ordinal();
+        return size++;
+    }
+
+    /** Appends a copy of a row of {@code source} and returns its index. */
+    public int add(Rows source, int row) {
+        int copy = add(source.ids[row], Label.UNCHECKED, 0);
+        System.arraycopy(source.cells, row * STRIDE, cells, copy * STRIDE, STRIDE);
+        return copy;
+    }
+
+    /** {@code distanceMeters} is NaN when the area has no centre. */
+    public void setPlace(int row, double lat, double lon, double distanceMeters) {
+        cells[row * STRIDE + LAT] = Double.doubleToRawLongBits(lat);
+        cells[row * STRIDE + LON] = Double.doubleToRawLongBits(lon);
+        cells[row * STRIDE + DISTANCE] = Double.doubleToRawLongBits(distanceMeters);
+    }
+
+    /** A {@code seq} of 0 means no reading. */
+    public void setReading(int row, double value, long seq, long takenAtMillis) {
+        cells[row * STRIDE + VALUE] = Double.doubleToRawLongBits(value);
+        cells[row * STRIDE + SEQ] = seq;
+        cells[row * STRIDE + TAKEN_AT] = takenAtMillis;
+    }
+
+    public void setVerifiedUntilNanos(int row, long nanos) {
+        cells[row * STRIDE + VERIFIED_UNTIL] = nanos;
+    }
+
+    public void setLabel(int row, Label label) {
+        int at = row * STRIDE + VERDICT;
+        cells[at] = (cells[at] & ~0xFFL) | label.ordinal();
+    }
+
+    public void setReason(int row, Reason reason) {
+        int at = row * STRIDE + VERDICT;
+        cells[at] = (cells[at] & ~0xFF00L) | (long) reason.ordinal() << 8;
+    }
+
+    public String id(int row) {
+        return new String(ids[row], StandardCharsets.UTF_8);
+    }
+
+    /** The id's bytes, which the caller must not change. */
+    public byte[] idUtf8(int row) {
+        return ids[row];
+    }
+
+    public Label label(int row) {
+        return LABELS[(int) cells[row * STRIDE + VERDICT] & 0xFF];
+    }
+
+    /** Meaningful for an unchecked row. */
+    public Reason reason(int row) {
+        return REASONS[(int) cells[row * STRIDE + VERDICT] >> 8 & 0xFF];
+    }
+
+    /** The forecast chance of a match, for a verified row too. NaN if there is no evidence. */
+    public float probability(int row) {
+        return Float.intBitsToFloat((int) (cells[row * STRIDE + VERDICT] >> 32));
+    }
+
+    public double lat(int row) {
+        return Double.longBitsToDouble(cells[row * STRIDE + LAT]);
+    }
+
+    public double lon(int row) {
+        return Double.longBitsToDouble(cells[row * STRIDE + LON]);
+    }
+
+    public double distanceMeters(int row) {
+        return Double.longBitsToDouble(cells[row * STRIDE + DISTANCE]);
+    }
+
+    public boolean hasReading(int row) {
+        return seq(row) != 0;
+    }
+
+    public double value(int row) {
+        return Double.longBitsToDouble(cells[row * STRIDE + VALUE]);
+    }
+
+    public long seq(int row) {
+        return cells[row * STRIDE + SEQ];
+    }
+
+    public long takenAtMillis(int row) {
+        return cells[row * STRIDE + TAKEN_AT];
+    }
+
+    public @Nullable Reading reading(int row) {
+        return hasReading(row) ? new Reading(value(row), seq(row), takenAtMillis(row)) : null;
+    }
+
+    /** When a verified row stops being so, on the monotonic clock of the process that holds these rows. */
+    public long verifiedUntilNanos(int row) {
+        return cells[row * STRIDE + VERIFIED_UNTIL];
+    }
+
+    public Counts counts() {
+        int[] byLabel = new int[LABELS.length];
+        for (int row = 0; row < size; row++) {
+            byLabel[(int) cells[row * STRIDE + VERDICT] & 0xFF]++;
+        }
+        return new Counts(byLabel[0], byLabel[1], byLabel[2], byLabel[3]);
+    }
+}
