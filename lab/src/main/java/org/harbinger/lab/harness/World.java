@@ -1,0 +1,43 @@
+package org.harbinger.lab.harness;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Sensor;
+
+/** All that a {@link Policy} can see and do. A sensor is named by its index in {@link #sensors}. */
+public interface World {
+    Kind kind();
+
+    List<Sensor> sensors();
+
+    /** The city's gateways, each with the part of its capacity that falls to this kind. */
+    List<Gateway> gateways();
+
+    /** Unix time on the virtual clock. */
+    long nowMillis();
+
+    RandomGenerator random();
+
+    /** Runs {@code task} once, after a delay. */
+    void after(long delayMillis, Runnable task);
+
+    /** Runs {@code task} each period until the run ends. */
+    default void every(long periodMillis, Runnable task) {
+        after(periodMillis, () -> {
+            task.run();
+            every(periodMillis, task);
+        });
+    }
+
+    /**
+     * Contacts a sensor, and later calls {@link Policy#onOutcome} exactly once. Budgets are the policy's to keep: the
+     * harness only counts.
+     */
+    void read(int sensor, Purpose purpose);
+
+    /** The sensor's true value now, or NaN. Only the all-knowing lower bound may look. */
+    double truth(int sensor);
+}
