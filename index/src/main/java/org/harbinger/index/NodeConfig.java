@@ -1,0 +1,23 @@
+package org.harbinger.index;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import org.harbinger.api.Names;
+
+/**
+ * How one index server starts. It is the same for a first start, a restart and a start on a wiped disk.
+ *
+ * @param name unique in the cluster, and lasting
+ * @param address the {@code host:port} at which it listens for other servers, and they reach it
+ * @param zone what it may fail together with; may be empty
+ * @param url where apps reach it, for {@code status}; may be empty
+ * @param seeds the addresses of a few servers of the cluster, by name; may include this one
+ */
+public record NodeConfig(String name, String address, String zone, String url, Map<String, String> seeds) {
+    public NodeConfig {
+        Names.requireId("name", name);
+        Names.requireText("zone", zone);
+        seeds = Collections.unmodifiableMap(new TreeMap<>(seeds));
+    }
+}

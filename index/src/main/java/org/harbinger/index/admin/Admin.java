@@ -1,0 +1,67 @@
+package org.harbinger.index.admin;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.index.directory.Registry;
+import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.map.Settings;
+import org.harbinger.index.map.Topology;
+
+/**
+ * The operator's controls. Threads, durability and failures are as for {@link Registry}. When a change completes, this
+ * server's {@link Topology} shows it, and the others' follow within a second. A server joins just by starting.
+ */
+public interface Admin {
+    /** The map with every change that was acknowledged before the call. */
+    CompletableFuture<Topology> currentTopology();
+
+    /** Adds a kind, or changes its unit. Its family and range are fixed, since models depend on them. */
+    CompletableFuture<Void> putKind(Kind kind);
+
+    /** Adds, changes, pauses or resumes gateways, all or none. */
+    CompletableFuture<Void> putGateways(List<Gateway> gateways);
+
+    /** Removes a gateway that no sensor uses, and says whether there was one. */
+    CompletableFuture<Boolean> deleteGateway(String id);
+
+    /** Applies {@code change}, perhaps more than once, to the current settings, and gives the result. */
+    CompletableFuture<Settings> changeSettings(UnaryOperator<Settings> change);
+
+    /** Adds a key, or replaces the one with its name. */
+    CompletableFuture<Void> putKey(ApiKey key);
+
+    /** Revokes a key, and says whether there was one. */
+    CompletableFuture<Boolean> deleteKey(String name);
+
+    CompletableFuture<Void> setOperatorTokenHash(String hash);
+
+    /** Starts, or calls off, moving every replica away from a server. {@link #status} shows the progress. */
+    CompletableFuture<Void> drain(String server, boolean draining);
+
+    /** Forgets a server that holds no replicas. */
+    CompletableFuture<Void> removeServer(String server);
+
+    /** Halves the {@code count} busiest shards, and gives the number split once they are. */
+    CompletableFuture<Integer> splitBusiest(int count);
+
+    /** What this server can find out in two seconds. Never fails: what it cannot reach is a problem in the answer. */
+    CompletableFuture<ClusterStatus> status();
+
+    /**
+     * The explicit way on when groups have lost their majority: each goes on from its most complete replica that can be
+     * reached, without {@code lostServers}, which must be stopped. Writes that only those held are lost. The affected
+     * budgets count as spent and sequence numbers jump ahead. Gives a line for each thing done.
+     */
+    CompletableFuture<List<String>> forceRecovery(List<String> lostServers);
+
+    /**
+     * Prepares for a backup to be loaded through {@link Registry}: every sensor, present or future, starts with its
+     * budget spent and numbers its readings above any that the backed-up cluster can have reached since.
+     *
+     * @param highestSeq the highest sequence number in the backup
+     */
+    CompletableFuture<Void> beginRestore(long highestSeq);
+}

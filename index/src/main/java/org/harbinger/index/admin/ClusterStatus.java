@@ -1,0 +1,45 @@
+package org.harbinger.index.admin;
+
+import java.util.List;
+
+/**
+ * The state of a cluster, for its operator.
+ *
+ * @param problems what is wrong, worst first; empty for a healthy cluster
+ */
+public record ClusterStatus(
+        Health health, long sensors, List<ServerStatus> servers, List<GroupStatus> groups, List<Problem> problems) {
+
+    /** Ordered from best to worst. */
+    public enum Health {
+        /** Every group has a leader and all of its copies. */
+        HEALTHY,
+        /** Everything is served, with less to spare than usual. */
+        DEGRADED,
+        /** Some writes fail, or some answers are incomplete. */
+        IMPAIRED
+    }
+
+    /** One server. {@code state} is {@code up}, {@code draining}, {@code drained} or {@code down}. */
+    public record ServerStatus(
+            String name, String url, String zone, String state, int replicas, int leaders, long sensors) {}
+
+    /**
+     * One Raft group.
+     *
+     * @param holds {@code map}, {@code directory}, or a shard's kind
+     * @param leader empty if it has none
+     * @param copies how many of its replicas are up to date and may vote
+     */
+    public record GroupStatus(
+            long id,
+            String holds,
+            String leader,
+            List<String> members,
+            int copies,
+            long sensors,
+            double queriesPerSecond) {}
+
+    /** Something that is wrong, and what the operator should do about it. */
+    public record Problem(Health severity, String what, String action) {}
+}

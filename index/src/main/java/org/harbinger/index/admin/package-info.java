@@ -1,0 +1,2 @@
+/** What an operator does to a cluster, and what it reports back. */
+package org.harbinger.index.admin;

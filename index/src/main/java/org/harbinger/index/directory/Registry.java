@@ -1,0 +1,95 @@
+package org.harbinger.index.directory;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Reading;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sensors and their models, by id. Any thread may call it, on any server; futures complete on one of the host's loops.
+ *
+ * <p>Every call is linearizable, and a write is on a majority's disks when it completes. A call fails with a
+ * {@link Refusal}: {@code UNAVAILABLE} after {@link #PATIENCE_NANOS}, when a write may or may not take effect and is
+ * safe to repeat, and any other code when nothing was changed.
+ */
+public interface Registry {
+    /** The most rows in one call. A bulk load is fastest with about four full calls under way. */
+    int MAX_BATCH = 10_000;
+
+    long PATIENCE_NANOS = 30_000_000_000L;
+
+    /** What a write did. The version is the sensor's, or the model's. */
+    record Saved(Change change, long version) {}
+
+    /** How a write compares with what was there. */
+    enum Change {
+        CREATED,
+        UPDATED,
+        UNCHANGED
+    }
+
+    /** A row that was turned down, by its position in the call. */
+    record RefusedRow(int index, Refusal refusal) {}
+
+    /** What became of each row of a bulk call. A refused row does not stop the others. */
+    record BulkResult(int created, int updated, int unchanged, List<RefusedRow> refused) {}
+
+    /**
+     * A sensor as the index holds it.
+     *
+     * @param readsLeft how many contacts its budget allows right now
+     * @param misses how many contacts in a row it has left unanswered
+     * @param model empty unless it was asked for
+     */
+    record Registered(
+            Sensor sensor,
+            long version,
+            @Nullable Reading reading,
+            int readsLeft,
+            int misses,
+            long modelVersion,
+            ByteString model) {}
+
+    /** One sensor's model, in the forecaster's format. */
+    record ModelUpload(String id, ByteString model) {}
+
+    /** Some sensors, and the cursor of the next page if there is one. A page before the last may be empty. */
+    record Page(List<Registered> sensors, @Nullable String next) {}
+
+    /** Registers, changes or moves a sensor. Its budget and sequence number carry over, even from a removed one. */
+    CompletableFuture<Saved> put(Sensor sensor);
+
+    /** As {@link #put}, for each row. A row that contradicts an earlier one with the same id is refused. */
+    CompletableFuture<BulkResult> putAll(List<Sensor> sensors);
+
+    /** What {@link #putAll} would do, without doing it. */
+    CompletableFuture<BulkResult> checkAll(List<Sensor> sensors);
+
+    /** A sensor with its model, or {@code NOT_FOUND}. */
+    CompletableFuture<Registered> get(String id);
+
+    /** Those of {@code ids} that are registered, in the same order. */
+    CompletableFuture<List<Registered>> getAll(List<String> ids, boolean withModels);
+
+    /** Removes a sensor, and says whether there was one. */
+    CompletableFuture<Boolean> delete(String id);
+
+    /**
+     * Up to {@code limit} sensors, from the start if {@code cursor} is null. A sensor that stays registered is on
+     * exactly one page, however it moves. Cursors do not expire.
+     */
+    CompletableFuture<Page> list(@Nullable String cursor, int limit, boolean withModels);
+
+    CompletableFuture<Saved> putModel(ModelUpload upload);
+
+    CompletableFuture<BulkResult> putModels(List<ModelUpload> uploads);
+
+    /** Gives every shard of {@code kind} the fitted model that its sensors share. Upload it before theirs. */
+    CompletableFuture<Void> putKindModel(String kind, ByteString model);
+
+    /** The model last uploaded for {@code kind}; empty if there is none. */
+    CompletableFuture<ByteString> kindModel(String kind);
+}

@@ -1,0 +1,248 @@
+package org.harbinger.index.map;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.map.wire.ClusterEntry;
+import org.harbinger.index.map.wire.Delta;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.Entry.ValueCase;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of the cluster map. Immutable, so any thread may read it. A server's copy may be stale: it says where to
+ * ask, and each shard says for itself what it covers.
+ */
+public final class Topology {
+    /** What a server knows before it has joined a cluster. */
+    public static final Topology EMPTY = new Topology();
+
+    private final long version;
+    private final NavigableMap<String, Entry> entries;
+    private final ClusterEntry cluster;
+    private final Settings settings;
+    private final Map<String, Server> servers;
+    private final Map<String, Gateway> gateways;
+    private final Map<String, Kind> kinds;
+    private final Map<String, ApiKey> keysByHash;
+    private final Map<Long, GroupEntry> groups;
+    private final Map<String, List<ShardRange>> shards;
+
+    private Topology() {
+        version = 0;
+        entries = new TreeMap<>();
+        cluster = ClusterEntry.getDefaultInstance();
+        settings = Settings.DEFAULT;
+        servers = Map.of();
+        gateways = Map.of();
+        kinds = Map.of();
+        keysByHash = Map.of();
+        groups = Map.of();
+        shards = Map.of();
+    }
+
+    /** Applies {@code delta} to {@code old}, and shares with it each index that did not change. */
+    private Topology(Topology old, Delta delta) {
+        version = delta.getVersion();
+        entries = new TreeMap<>(old.entries);
+        delta.getEntriesList().forEach(entry -> entries.put(Entries.keyOf(entry), entry));
+        Entry clusterEntry = entries.get("cluster");
+        cluster = clusterEntry == null ? old.cluster : clusterEntry.getCluster();
+        settings = clusterEntry == null ? old.settings : Entries.settings(cluster);
+        servers = touches(delta, ValueCase.SERVER)
+                ? index("server/", entry -> Entries.server(entry.getServer()), Server::name)
+                : old.servers;
+        gateways = touches(delta, ValueCase.GATEWAY)
+                ? index("gateway/", entry -> Entries.gateway(entry.getGateway()), Gateway::id)
+                : old.gateways;
+        kinds = touches(delta, ValueCase.KIND)
+                ? index("kind/", entry -> Entries.kind(entry.getKind()), Kind::name)
+                : old.kinds;
+        keysByHash = touches(delta, ValueCase.KEY)
+                ? index("key/", entry -> Entries.key(entry.getKey()), ApiKey::secretHash)
+                : old.keysByHash;
+        boolean groupsChanged = touches(delta, ValueCase.GROUP);
+        groups = groupsChanged ? index("group/", Entry::getGroup, GroupEntry::getId) : old.groups;
+        shards = groupsChanged ? rangesByKind(groups.values()) : old.shards;
+    }
+
+    /** Rises with every change; 0 until this server has joined a cluster. */
+    public long version() {
+        return version;
+    }
+
+    public Settings settings() {
+        return settings;
+    }
+
+    /** The hash of the operator's token; empty until this server has joined a cluster. */
+    public String operatorTokenHash() {
+        return cluster.getOperatorTokenHash();
+    }
+
+    public ClusterEntry cluster() {
+        return cluster;
+    }
+
+    /** In order of name, as are the gateways, kinds and keys. */
+    public Collection<Server> servers() {
+        return servers.values();
+    }
+
+    public @Nullable Server server(String name) {
+        return servers.get(name);
+    }
+
+    public Collection<Gateway> gateways() {
+        return gateways.values();
+    }
+
+    public @Nullable Gateway gateway(String id) {
+        return gateways.get(id);
+    }
+
+    public Collection<Kind> kinds() {
+        return kinds.values();
+    }
+
+    public @Nullable Kind kind(String name) {
+        return kinds.get(name);
+    }
+
+    /** The kind called {@code name}, or a refusal that lists the kinds that there are. */
+    public Kind requireKind(String name) {
+        Kind kind = kinds.get(name);
+        if (kind == null) {
+            throw version == 0
+                    ? new Refusal(Refusal.Code.UNAVAILABLE, "this server has not joined a cluster yet")
+                    : Refusal.invalid("kind", "must be one of " + String.join(", ", kinds.keySet()));
+        }
+        return kind;
+    }
+
+    public Collection<ApiKey> keys() {
+        return keysByHash.values();
+    }
+
+    public @Nullable ApiKey keyWithHash(String secretHash) {
+        return keysByHash.get(secretHash);
+    }
+
+    /** Every Raft group: the map's, the directory's and the shards', even those that are still being set up. */
+    public Collection<GroupEntry> groups() {
+        return groups.values();
+    }
+
+    public @Nullable GroupEntry group(long id) {
+        return groups.get(id);
+    }
+
+    /** The servers to ask for a group; empty if it is unknown. */
+    public List<String> membersOf(long id) {
+        GroupEntry group = groups.get(id);
+        return group == null ? List.of() : group.getMembersList();
+    }
+
+    /** A kind's shards in order of cell. They tile all cells; the list is empty for an unknown kind. */
+    public List<ShardRange> shardsOf(String kind) {
+        return shards.getOrDefault(kind, List.of());
+    }
+
+    /** The position in {@link #shardsOf} of the shard that covers {@code cell}. The kind must be known. */
+    public int shardIndexOf(String kind, long cell) {
+        List<ShardRange> ranges = shardsOf(kind);
+        int low = 0;
+        int high = ranges.size() - 1;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (cell < ranges.get(middle).toCell()) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    public ShardRange shardAt(String kind, long cell) {
+        return shardsOf(kind).get(shardIndexOf(kind, cell));
+    }
+
+    /** Whether this map has ever held {@code id}, even if the group has been deleted since. */
+    public boolean hasKnownGroup(long id) {
+        return entries.containsKey("group/" + id);
+    }
+
+    /** The entry that writing {@code entry} would replace. */
+    @Nullable
+    Entry current(Entry entry) {
+        return entries.get(Entries.keyOf(entry));
+    }
+
+    /** This map after {@code delta}, which must hold every change since this version. An older one is ignored. */
+    public Topology with(Delta delta) {
+        return delta.getVersion() > version ? new Topology(this, delta) : this;
+    }
+
+    /** What takes a map from {@code oldVersion} to this one. */
+    public Delta since(long oldVersion) {
+        Delta.Builder delta = Delta.newBuilder().setVersion(version);
+        if (oldVersion < version) {
+            entries.values().stream()
+                    .filter(entry -> entry.getVersion() > oldVersion)
+                    .forEach(delta::addEntries);
+        }
+        return delta.build();
+    }
+
+    private static boolean touches(Delta delta, ValueCase type) {
+        return delta.getEntriesList().stream().anyMatch(entry -> entry.getValueCase() == type);
+    }
+
+    private <K, V> Map<K, V> index(String prefix, Function<Entry, V> valueOf, Function<V, K> keyOf) {
+        Map<K, V> index = new LinkedHashMap<>();
+        for (Map.Entry<String, Entry> entry : entries.tailMap(prefix).entrySet()) {
+            if (!entry.getKey().startsWith(prefix)) {
+                break;
+            }
+            if (!entry.getValue().getDeleted()) {
+                V value = valueOf.apply(entry.getValue());
+                index.put(keyOf.apply(value), value);
+            }
+        }
+        return Collections.unmodifiableMap(index);
+    }
+
+    private static Map<String, List<ShardRange>> rangesByKind(Collection<GroupEntry> groups) {
+        Map<String, List<ShardRange>> ranges = new HashMap<>();
+        for (GroupEntry group : groups) {
+            ShardEntry shard = group.getShard();
+            if (group.hasShard() && shard.getParent() == 0) {
+                ranges.computeIfAbsent(shard.getKind(), kind -> new ArrayList<>())
+                        .add(new ShardRange(
+                                group.getId(),
+                                shard.getKind(),
+                                shard.getFromCell(),
+                                shard.getToCell(),
+                                List.copyOf(group.getMembersList())));
+            }
+        }
+        ranges.replaceAll((kind, list) -> list.stream()
+                .sorted(Comparator.comparingLong(ShardRange::fromCell))
+                .toList());
+        return ranges;
+    }
+}
