@@ -19,6 +19,7 @@ public interface IndexNode {
      *
      * @throws IllegalArgumentException if the disk belongs to a server with another name
      */
+    @SuppressWarnings("DoNotCallSuggester")
     static IndexNode start(Host host, NodeConfig config) {
         throw new UnsupportedOperationException("the replication layer is not wired in yet");
     }
