@@ -16,4 +16,11 @@ public interface Network {
 
     /** An endpoint that accepts no connections, and hears only from those that it sends to. */
     Endpoint dial(Receiver receiver);
+
+    /** Refuses a frame that no network carries, which is a bug in its sender. */
+    static void checkSize(byte[] frame) {
+        if (frame.length > MAX_FRAME_BYTES) {
+            throw new IllegalArgumentException("a frame of " + frame.length + " bytes is over " + MAX_FRAME_BYTES);
+        }
+    }
 }

@@ -1,0 +1,20 @@
+package org.harbinger.sim;
+
+import java.time.Duration;
+
+/**
+ * How the network treats the frames that a machine sends.
+ *
+ * @param delay the least time in flight
+ * @param jitter the most that is added to it at random
+ * @param loss the share of frames lost
+ * @param duplication the share of frames that arrive twice
+ * @param reordering the share of frames held back while later ones pass
+ * @param holdBack the longest that a duplicate or a reordered frame is held back
+ */
+public record Conditions(
+        Duration delay, Duration jitter, double loss, double duplication, double reordering, Duration holdBack) {
+    /** One data centre on a good day. */
+    public static final Conditions CALM =
+            new Conditions(Duration.ofNanos(100_000), Duration.ofNanos(100_000), 0, 0, 0, Duration.ZERO);
+}

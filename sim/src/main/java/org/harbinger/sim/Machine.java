@@ -1,0 +1,142 @@
+package org.harbinger.sim;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Role;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated machine: a disk and clocks that last, and at most one process at a time. Faults are its methods. */
+public final class Machine {
+    private static final long MAX_CLOCK_ORIGIN_NANOS = Duration.ofDays(365).toNanos();
+
+    private final Simulation simulation;
+    private final int id;
+    private final String name;
+    private final Role role;
+    private final int loops;
+    private final SplittableRandom random;
+    private final SimClock clock;
+    private final SimDisk disk;
+
+    private @Nullable SimHost process;
+    private boolean powered = true;
+    private long maxLagNanos;
+
+    Machine(Simulation simulation, int id, String name, Role role, int loops, SplittableRandom random) {
+        this.simulation = simulation;
+        this.id = id;
+        this.name = name;
+        this.role = role;
+        this.loops = loops;
+        this.random = random;
+        this.clock = new SimClock(simulation);
+        this.disk = new SimDisk(random.split());
+    }
+
+    /** Starts a new process, whose monotonic clock has a new origin. The machine must have none running. */
+    public Host boot() {
+        if (isUp()) {
+            throw new IllegalStateException(name + " is already up");
+        }
+        powered = true;
+        process = new SimHost(this, random.nextLong(MAX_CLOCK_ORIGIN_NANOS));
+        return process;
+    }
+
+    /** Kills the process. Its peers see their connections break, and its unsynced writes stay, still unsynced. */
+    public void crash() {
+        if (process != null) {
+            SimHost dying = process;
+            process = null;
+            dying.die();
+        }
+    }
+
+    /** Kills the process silently and loses unsynced writes. The machine answers nothing until it boots. */
+    public void losePower() {
+        powered = false;
+        crash();
+        disk.losePower();
+    }
+
+    /** Freezes the process between two tasks. Its clocks run on. */
+    public void pause() {
+        if (process != null) {
+            process.pause();
+        }
+    }
+
+    /** Freezes the process as it next sends: after every check that it made, and before the frame leaves. */
+    public void pauseAtNextSend() {
+        if (process != null) {
+            process.pauseAtNextSend();
+        }
+    }
+
+    /** Ends either kind of pause. */
+    public void resume() {
+        if (process != null) {
+            process.resume();
+        }
+    }
+
+    /** Delays each task by up to {@code maxLag}, as a busy CPU would, so that loops overtake one another. */
+    public void lag(Duration maxLag) {
+        maxLagNanos = maxLag.toNanos();
+    }
+
+    /** Whether a process exists, paused or not. */
+    public boolean isUp() {
+        return process != null;
+    }
+
+    public boolean isPaused() {
+        return process != null && process.isPaused();
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public SimClock clock() {
+        return clock;
+    }
+
+    public SimDisk disk() {
+        return disk;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    long drawLagNanos() {
+        return maxLagNanos == 0 ? 0 : random.nextLong(maxLagNanos);
+    }
+
+    Simulation simulation() {
+        return simulation;
+    }
+
+    int id() {
+        return id;
+    }
+
+    Role role() {
+        return role;
+    }
+
+    int loops() {
+        return loops;
+    }
+
+    boolean isPowered() {
+        return powered;
+    }
+
+    SplittableRandom random() {
+        return random;
+    }
+}

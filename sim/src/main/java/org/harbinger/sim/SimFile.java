@@ -1,0 +1,109 @@
+package org.harbinger.sim;
+
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** A file's bytes, and how many of them would survive a loss of power. */
+final class SimFile {
+    private static final int SECTOR_BYTES = 512;
+    private static final byte[] NOTHING = new byte[0];
+
+    private byte[] bytes = NOTHING;
+    private int size;
+    private int syncedSize;
+
+    /** The synced bytes that an unsynced truncation cut off, and may bring back. They follow {@link #syncedSize}. */
+    private byte[] cutOff = NOTHING;
+
+    private final List<Sync> syncsUnderWay = new ArrayList<>();
+
+    /** A sync that has begun. A truncation during it takes bytes out of its reach. */
+    private static final class Sync {
+        int size;
+        boolean overtaken;
+    }
+
+    int size() {
+        return size;
+    }
+
+    InputStream read() {
+        return new ByteArrayInputStream(bytes, 0, size);
+    }
+
+    void append(byte[] source, int offset, int length) {
+        if (size + length > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + length, size + size / 2));
+        }
+        System.arraycopy(source, offset, bytes, size, length);
+        size += length;
+    }
+
+    void truncate(int newSize) {
+        if (newSize < syncedSize) {
+            byte[] longer = Arrays.copyOfRange(bytes, newSize, syncedSize + cutOff.length);
+            System.arraycopy(cutOff, 0, longer, syncedSize - newSize, cutOff.length);
+            cutOff = longer;
+            syncedSize = newSize;
+        }
+        if (newSize < size) {
+            size = newSize;
+            for (Sync sync : syncsUnderWay) {
+                sync.size = Math.min(sync.size, newSize);
+                sync.overtaken = true;
+            }
+        }
+    }
+
+    /** Begins a sync of the bytes so far. Running the result finishes it. */
+    Runnable beginSync() {
+        Sync sync = new Sync();
+        sync.size = size;
+        syncsUnderWay.add(sync);
+        return () -> {
+            syncsUnderWay.remove(sync);
+            if (!sync.overtaken || sync.size > syncedSize) {
+                syncedSize = Math.max(syncedSize, sync.size);
+                cutOff = NOTHING;
+            }
+        };
+    }
+
+    /** Keeps the synced bytes and a prefix of the rest, whose last sector may be zeros or noise. */
+    void losePower(RandomGenerator random) {
+        if (cutOff.length > 0 && random.nextBoolean()) {
+            size = syncedSize;
+            append(cutOff, 0, cutOff.length);
+        } else if (size > syncedSize) {
+            size = random.nextBoolean() ? syncedSize : random.nextInt(syncedSize, size + 1);
+            int tornFrom = Math.max(syncedSize, size - random.nextInt(SECTOR_BYTES));
+            boolean noise = random.nextBoolean();
+            for (int i = tornFrom; i < size; i++) {
+                bytes[i] = noise ? (byte) random.nextInt() : 0;
+            }
+        }
+        syncedSize = size;
+        cutOff = NOTHING;
+    }
+
+    void flipBit(RandomGenerator random) {
+        bytes[random.nextInt(size)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    }
+
+    /** Gives back the room that was kept for growth. */
+    void trim() {
+        bytes = Arrays.copyOf(bytes, size);
+    }
+
+    /** A copy in which every byte is synced. */
+    SimFile copy() {
+        SimFile copy = new SimFile();
+        copy.append(bytes, 0, size);
+        copy.syncedSize = size;
+        return copy;
+    }
+}

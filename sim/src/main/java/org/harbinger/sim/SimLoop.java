@@ -1,0 +1,48 @@
+package org.harbinger.sim;
+
+import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.Loop;
+
+/** A loop of a simulated process. */
+final class SimLoop implements Loop {
+    private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 4;
+
+    private final Simulation simulation;
+    private final SimHost host;
+
+    /** When the last task added will run. Later ones wait for it, so that lag never reorders them. */
+    private long lastTaskNanos;
+
+    SimLoop(Simulation simulation, SimHost host) {
+        this.simulation = simulation;
+        this.host = host;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        lastTaskNanos =
+                Math.max(lastTaskNanos, simulation.nowNanos() + host.machine().drawLagNanos());
+        add(lastTaskNanos, Event.Cause.TASK, task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+        long trueDelayNanos = host.machine().clock().trueNanosFor(Math.clamp(delayNanos, 0, MAX_DELAY_NANOS));
+        return add(simulation.nowNanos() + trueDelayNanos + host.machine().drawLagNanos(), Event.Cause.TIMER, task);
+    }
+
+    @Override
+    public boolean inLoop() {
+        return simulation.isRunning(this);
+    }
+
+    Event add(long timeNanos, Event.Cause cause, Runnable task) {
+        Event event = new Event(this, cause, task);
+        simulation.enqueue(timeNanos, event);
+        return event;
+    }
+
+    SimHost host() {
+        return host;
+    }
+}

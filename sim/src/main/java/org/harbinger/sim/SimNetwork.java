@@ -1,0 +1,153 @@
+package org.harbinger.sim;
+
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.harbinger.runtime.Receiver;
+import org.jspecify.annotations.Nullable;
+
+/** The wires between machines, and their faults. Any text serves as an address. */
+public final class SimNetwork {
+    private static final String ANY_PORT = ":0";
+
+    /** The faults that touch one machine's frames. */
+    private static final class Uplink {
+        final BitSet cutTo = new BitSet();
+        boolean isolated;
+
+        @Nullable
+        Conditions conditions;
+    }
+
+    private final Simulation simulation;
+    private final SplittableRandom random;
+    private final List<Uplink> uplinks = new ArrayList<>();
+
+    /** The last endpoint at each address, kept after it closes to tell a refusal from silence. */
+    private final Map<String, SimEndpoint> listeners = new HashMap<>();
+
+    private Conditions usualConditions = Conditions.CALM;
+    private int nextFreePort = 40_000;
+    private long fingerprint;
+    private long bytesSent;
+
+    SimNetwork(Simulation simulation, SplittableRandom random) {
+        this.simulation = simulation;
+        this.random = random;
+    }
+
+    /** Sets the conditions for every machine that has none of its own. */
+    public void setConditions(Conditions conditions) {
+        usualConditions = conditions;
+    }
+
+    /** Sets the conditions for the frames that {@code from} sends; null returns it to the usual ones. */
+    public void setConditions(Machine from, @Nullable Conditions conditions) {
+        uplink(from).conditions = conditions;
+    }
+
+    /** Silently loses the frames in one direction. */
+    public void cut(Machine from, Machine to) {
+        uplink(from).cutTo.set(to.id());
+    }
+
+    /** Undoes {@link #cut}. */
+    public void mend(Machine from, Machine to) {
+        uplink(from).cutTo.clear(to.id());
+    }
+
+    /** Silently loses every frame to and from {@code machine}. */
+    public void isolate(Machine machine) {
+        uplink(machine).isolated = true;
+    }
+
+    /** Undoes {@link #isolate}. */
+    public void rejoin(Machine machine) {
+        uplink(machine).isolated = false;
+    }
+
+    /** Ends every cut and isolation, and calms all conditions. */
+    public void heal() {
+        uplinks.clear();
+        usualConditions = Conditions.CALM;
+    }
+
+    public long bytesSent() {
+        return bytesSent;
+    }
+
+    long fingerprint() {
+        return fingerprint;
+    }
+
+    SimEndpoint bind(SimHost host, String hostPort, Receiver receiver) {
+        String address =
+                hostPort.endsWith(ANY_PORT) ? hostPort.substring(0, hostPort.length() - 1) + nextFreePort++ : hostPort;
+        SimEndpoint earlier = listeners.get(address);
+        if (earlier != null && earlier.isOpen()) {
+            throw new UncheckedIOException(address + " is in use", new BindException());
+        }
+        SimEndpoint endpoint = new SimEndpoint(host, address, receiver);
+        listeners.put(address, endpoint);
+        return endpoint;
+    }
+
+    @Nullable
+    SimEndpoint lastListenerAt(String address) {
+        return listeners.get(address);
+    }
+
+    boolean carries(Machine from, Machine to) {
+        Uplink out = uplink(from);
+        return from == to || (!out.isolated && !uplink(to).isolated && !out.cutTo.get(to.id()));
+    }
+
+    /** Puts a frame on the wire: decides whether, when and how often it arrives. */
+    void carry(Link link, byte[] frame) {
+        fingerprint = (fingerprint * 31 + simulation.nowNanos()) * 31 + Arrays.hashCode(frame);
+        bytesSent += frame.length;
+        Conditions conditions = conditionsOf(link.sender());
+        if (!carries(link.sender(), link.recipient()) || happens(conditions.loss())) {
+            return;
+        }
+        // A byte takes a nanosecond.
+        long arrivalNanos = drawArrivalNanos(link.sender()) + frame.length;
+        if (happens(conditions.duplication())) {
+            link.deliverAt(arrivalNanos + random.nextLong(conditions.holdBack().toNanos() + 1), frame);
+        }
+        if (happens(conditions.reordering())) {
+            link.deliverAt(arrivalNanos + random.nextLong(conditions.holdBack().toNanos() + 1), frame);
+        } else {
+            link.deliverInOrder(arrivalNanos, frame);
+        }
+    }
+
+    long drawArrivalNanos(Machine from) {
+        Conditions conditions = conditionsOf(from);
+        return simulation.nowNanos()
+                + conditions.delay().toNanos()
+                + random.nextLong(conditions.jitter().toNanos() + 1);
+    }
+
+    private Conditions conditionsOf(Machine machine) {
+        Conditions own = uplink(machine).conditions;
+        return own == null ? usualConditions : own;
+    }
+
+    private boolean happens(double probability) {
+        return probability > 0 && random.nextDouble() < probability;
+    }
+
+    private Uplink uplink(Machine machine) {
+        while (uplinks.size() <= machine.id()) {
+            uplinks.add(new Uplink());
+        }
+        return uplinks.get(machine.id());
+    }
+}
