@@ -1,0 +1,19 @@
+package org.harbinger.cluster;
+
+/**
+ * Who a server is, and how it sizes its storage.
+ *
+ * @param clusterId the same on every server; a data folder or a frame with another is refused
+ * @param server this server's name, which stays with its data folder
+ * @param address the {@code host:port} to listen on, at which the other servers reach this one
+ * @param tailBytes how much log a group keeps on the heap, in the long run, before it takes a snapshot
+ * @param segmentBytes the size at which the shared log starts a new file
+ * @param copyBytesPerSecond the limit on the snapshots that this server fetches
+ */
+public record ClusterConfig(
+        String clusterId, String server, String address, int tailBytes, int segmentBytes, long copyBytesPerSecond) {
+    /** The default sizes. */
+    public static ClusterConfig of(String clusterId, String server, String address) {
+        return new ClusterConfig(clusterId, server, address, 1 << 20, 32 << 20, 64L << 20);
+    }
+}

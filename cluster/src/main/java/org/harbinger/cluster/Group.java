@@ -1,0 +1,52 @@
+package org.harbinger.cluster;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's replica of one Raft group. Thread-safe. Futures complete on {@link #loop()}, unless they fail at once,
+ * and fail with a {@link ClusterException}.
+ */
+public interface Group {
+    /** The largest command. */
+    int MAX_COMMAND_BYTES = 32 << 20;
+
+    long id();
+
+    /** The few bytes that the group was created with, which tell the factory what machine to make. */
+    ByteString descriptor();
+
+    /** The one thread that runs this replica and its machine. */
+    Loop loop();
+
+    StateMachine machine();
+
+    /**
+     * Appends a command on the leader. Completes with the machine's result once the command is fsynced on a majority
+     * and applied here, or fails when this replica stops leading. One thread's proposals keep their order, and none is
+     * applied before this call returns.
+     */
+    CompletableFuture<ByteString> propose(ByteString command);
+
+    /**
+     * Completes once this replica has applied everything that was committed before the call. Fails at once when no
+     * leader is known or the replica is not sound, and otherwise within a second. Callers share one future, which they
+     * must not complete or cancel.
+     */
+    CompletableFuture<ReadPoint> confirmRead();
+
+    /** The server that is believed to lead. Only a hint. */
+    @Nullable
+    String leader();
+
+    /** Whether the machine was last told that it leads. Another replica may have taken over since. */
+    boolean isLeading();
+
+    /** Whether this replica is a voter that has caught up since it started. Show nothing from one that is not. */
+    boolean isSound();
+
+    /** The state of this replica, at most a fraction of a second old. */
+    GroupStatus status();
+}

@@ -1,0 +1,26 @@
+package org.harbinger.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one replica knows of its group.
+ *
+ * @param voters the servers that vote
+ * @param learners the servers that are copying the group and do not vote yet
+ * @param lagging on the leader, the members that are silent or still catching up
+ * @param tailBytes the heap that the log since the last snapshot takes
+ * @param waiting why this replica cannot serve, in words for the operator; null when it can
+ */
+public record GroupStatus(
+        long groupId,
+        @Nullable String leader,
+        boolean sound,
+        int term,
+        long appliedIndex,
+        List<String> voters,
+        List<String> learners,
+        List<String> lagging,
+        long tailBytes,
+        long snapshotBytes,
+        @Nullable String waiting) {}

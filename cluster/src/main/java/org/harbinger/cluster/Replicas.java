@@ -1,0 +1,63 @@
+package org.harbinger.cluster;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas on one server, and the way to any group's leader. Thread-safe.
+ *
+ * <p>Calls that take {@code hints} work from any server. They try the local replica's leader and the hinted servers,
+ * follow redirections and retry until their timeout, so a request may take effect twice. They complete on any loop,
+ * and fail with a {@link ClusterException}.
+ *
+ * <p>Replicas come and go by themselves: a leader installs one wherever its membership lacks it, a wiped server
+ * included, and one that learns of its removal deletes itself.
+ */
+public interface Replicas {
+    /** The most voters in a group. */
+    int MAX_VOTERS = 3;
+
+    /** This server's replica of a group, sound or not. */
+    @Nullable
+    Group local(long groupId);
+
+    /** This server's replicas, in order of id. */
+    List<Group> groups();
+
+    /**
+     * Creates an empty group, and completes once it has a leader, which is usually the first server. Every server must
+     * answer, and the {@link Witnesses} must know the group already. It is safe to repeat at any later time with the
+     * same arguments. Never use an id again with other arguments.
+     */
+    CompletableFuture<Void> create(long groupId, ByteString descriptor, List<String> servers, Duration timeout);
+
+    /** Commits an idempotent command, and returns the machine's result. */
+    CompletableFuture<ByteString> submit(long groupId, List<String> hints, ByteString command, Duration timeout);
+
+    /**
+     * Makes these servers the group's voters: copies the state, removes, then promotes, one server at a time. Completes
+     * once that is committed. After a timeout the leader carries on, until a later call names other servers.
+     */
+    CompletableFuture<Void> place(long groupId, List<String> hints, List<String> servers, Duration timeout);
+
+    /** Makes one of the voters the leader. */
+    CompletableFuture<Void> moveLeader(long groupId, List<String> hints, String server, Duration timeout);
+
+    /**
+     * The operator's way on when a majority is gone. The most complete replica among {@code servers} becomes the only
+     * voter, and applies {@code firstCommand}, unless it is empty, before anything else. Every other replica deletes
+     * itself when it hears of this. Acknowledged writes may be lost. Fails if the group has a leader, or no replica.
+     *
+     * @return the server that now holds the group
+     */
+    CompletableFuture<String> recover(long groupId, List<String> servers, ByteString firstCommand);
+
+    /** Deletes the local replica of a group that has been abandoned for good. Use {@link #place} to move one. */
+    CompletableFuture<Void> drop(long groupId);
+
+    /** Whether the log is waiting for room on the disk. Writes are refused meanwhile. */
+    boolean isDiskFull();
+}

@@ -1,0 +1,49 @@
+package org.harbinger.cluster;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/**
+ * The replicated state of one group. Every method is called on the group's loop. A method that throws halts the
+ * process, since carrying on would let replicas differ: refuse a bad command through its result.
+ */
+public interface StateMachine {
+    /** Applies a command that is fsynced on a majority. Indexes rise, with gaps. The result goes to the proposer. */
+    ByteString apply(long index, ByteString command);
+
+    /** Captures the state quickly. Later commands must not change what the capture writes. */
+    Snapshot snapshot();
+
+    /** Replaces the whole state, empty or not, with what a {@link Snapshot} wrote. The stream is buffered. */
+    void restore(InputStream in) throws IOException;
+
+    /** Called with true once this replica leads and has applied every earlier entry, and with false when it stops. */
+    default void leadershipChanged(boolean leading) {}
+
+    /** The leader's bytes for a batch of confirmed reads: see {@link ReadPoint}. Called often, so keep it small. */
+    default ByteString readStamp() {
+        return ByteString.EMPTY;
+    }
+
+    /** The replica has left this server, or the server is stopping. Nothing is called afterwards. */
+    default void close() {}
+
+    /** An immutable capture of the state. */
+    @FunctionalInterface
+    interface Snapshot {
+        /** Runs in the background, and again if the disk was full. The stream is buffered; do not close it. */
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    /** Makes the empty machine of a replica. */
+    @FunctionalInterface
+    interface Factory {
+        /**
+         * Called on the group's loop. The machine may keep {@code group}, but until this returns may ask it only for
+         * its id, descriptor and loop.
+         */
+        StateMachine create(Group group);
+    }
+}
