@@ -1,0 +1,102 @@
+package org.harbinger.core.geo;
+
+import org.harbinger.api.Area;
+
+/** An {@link Area} prepared for testing many points: a cheap bounding box first, then the exact test. */
+public final class Shape {
+    private static final double RADIANS = Math.PI / 180;
+    /** Below this angle, the short series here are exact to the last bit or two. About 130 km. */
+    private static final double SMALL_RADIANS = 0.02;
+
+    private final double south;
+    private final double north;
+    private final double west;
+    private final double east;
+    private final boolean round;
+    private final double centreLat;
+    private final double centreLon;
+    private final double sinCentreLat;
+    private final double cosCentreLat;
+    private final double radiusMeters;
+
+    public Shape(Area area) {
+        Area.Box box = switch (area) {
+            case Area.Circle circle -> boxAround(circle);
+            case Area.Box itself -> itself;
+            case Area.Everywhere _ -> new Area.Box(-180, -90, 180, 90);
+        };
+        south = box.south();
+        north = box.north();
+        west = box.west();
+        east = box.east();
+        round = area instanceof Area.Circle;
+        Area.Circle circle = area instanceof Area.Circle given ? given : new Area.Circle(0, 0, 0);
+        centreLat = circle.lat();
+        centreLon = circle.lon();
+        radiusMeters = circle.radiusMeters();
+        sinCentreLat = StrictMath.sin(centreLat * RADIANS);
+        cosCentreLat = StrictMath.cos(centreLat * RADIANS);
+    }
+
+    /** Whether any point of a box that does not cross the antimeridian may be inside. */
+    public boolean mayOverlap(double minLat, double maxLat, double minLon, double maxLon) {
+        if (maxLat < south || minLat > north) {
+            return false;
+        }
+        return west <= east ? maxLon >= west && minLon <= east : maxLon >= west || minLon <= east;
+    }
+
+    public boolean contains(double lat, double lon) {
+        return !(measure(lat, lon) < 0);
+    }
+
+    /**
+     * Negative if the point is outside. Otherwise its distance in metres from a circle's centre, which is the same
+     * on every machine, or NaN if the area has no centre.
+     */
+    public double measure(double lat, double lon) {
+        if (!mayOverlap(lat, lat, lon, lon)) {
+            return -1;
+        }
+        if (!round) {
+            return Double.NaN;
+        }
+        double meters = distanceMeters(lat, lon);
+        return meters <= radiusMeters ? meters : -1;
+    }
+
+    /** The haversine formula. Within a city it needs no trigonometry, only the first terms of each series. */
+    private double distanceMeters(double lat, double lon) {
+        double northward = (lat - centreLat) * RADIANS;
+        double eastward = (lon - centreLon) * RADIANS;
+        if (Math.abs(northward) < SMALL_RADIANS && Math.abs(eastward) < SMALL_RADIANS) {
+            double halfNorth = smallSin(northward / 2);
+            double halfEast = smallSin(eastward / 2);
+            double cosLat = cosCentreLat * (1 - 2 * halfNorth * halfNorth) - sinCentreLat * smallSin(northward);
+            double h = halfNorth * halfNorth + Math.max(0, cosCentreLat * cosLat) * halfEast * halfEast;
+            return 2 * Area.EARTH_RADIUS_METERS * Math.sqrt(h) * (1 + h * (1.0 / 6 + h * (3.0 / 40 + h * (5.0 / 112))));
+        }
+        double halfNorth = StrictMath.sin(northward / 2);
+        double halfEast = StrictMath.sin(eastward / 2);
+        double h = halfNorth * halfNorth + cosCentreLat * StrictMath.cos(lat * RADIANS) * halfEast * halfEast;
+        return 2 * Area.EARTH_RADIUS_METERS * StrictMath.asin(Math.sqrt(Math.min(1, h)));
+    }
+
+    private static double smallSin(double x) {
+        double square = x * x;
+        return x * (1 - square * (1.0 / 6 - square * (1.0 / 120 - square * (1.0 / 5040))));
+    }
+
+    private static Area.Box boxAround(Area.Circle circle) {
+        double angle = circle.radiusMeters() / Area.EARTH_RADIUS_METERS * (1 + 1e-6) + 1e-12;
+        double south = circle.lat() - angle / RADIANS;
+        double north = circle.lat() + angle / RADIANS;
+        if (south <= -90 || north >= 90) {
+            return new Area.Box(-180, Math.max(south, -90), 180, Math.min(north, 90));
+        }
+        double halfWidth = Math.asin(Math.min(1, Math.sin(angle) / Math.cos(circle.lat() * RADIANS))) / RADIANS;
+        double west = circle.lon() - halfWidth;
+        double east = circle.lon() + halfWidth;
+        return new Area.Box(west <= -180 ? west + 360 : west, south, east >= 180 ? east - 360 : east, north);
+    }
+}

@@ -1,0 +1,51 @@
+package org.harbinger.core.ledger;
+
+import org.harbinger.api.Sensor;
+
+/**
+ * The arithmetic of a sensor's budget: a small bucket, kept as the one moment at which it is full again.
+ *
+ * <p>A sensor has at most one open charge. Closing it at time t moves that moment to max(moment, t) plus one
+ * interval, and a charge may open up to 260 s before the moment. A contact lies between the opening and the closing
+ * of its charge, so any n + 1 contacts span at least n intervals less 260 s. With an interval of 3,900 s / n, that
+ * is 3,640 s: an hour, and 40 s for clock drift and the radio. For n = 30 the bucket holds 3 reads and gains one
+ * every 130 s.
+ *
+ * <p>Times are milliseconds on any clock that never runs faster than the true one.
+ */
+public final class Ledger {
+    private static final long EARLY_MILLIS = 260_000;
+    private static final long WINDOW_MILLIS = 3_640_000;
+
+    /** The debt of a sensor about which nothing can be trusted: no read for a whole window. */
+    public static final long SPENT_MILLIS = WINDOW_MILLIS + EARLY_MILLIS;
+
+    /** The most reads that a bucket holds. */
+    public static final int BURST = (int) (1 + EARLY_MILLIS / intervalMillis(Sensor.MAX_READS_PER_HOUR));
+
+    private Ledger() {}
+
+    public static boolean allows(long fullAtMillis, long nowMillis) {
+        return waitMillis(fullAtMillis, nowMillis) == 0;
+    }
+
+    /** How long until a charge may open. */
+    public static long waitMillis(long fullAtMillis, long nowMillis) {
+        return Math.max(0, fullAtMillis - EARLY_MILLIS - nowMillis);
+    }
+
+    /** When the bucket is full again, once a charge that may have been transmitted closes now. */
+    public static long afterContact(long fullAtMillis, long nowMillis, int readsPerHour) {
+        return Math.max(fullAtMillis, nowMillis) + intervalMillis(readsPerHour);
+    }
+
+    /** The reads in the bucket, fractions included. A read needs 1. */
+    public static double available(long fullAtMillis, long nowMillis, int readsPerHour) {
+        long debtMillis = Math.max(0, fullAtMillis - nowMillis);
+        return Math.max(0, 1 + (double) (EARLY_MILLIS - debtMillis) / intervalMillis(readsPerHour));
+    }
+
+    private static long intervalMillis(int readsPerHour) {
+        return Math.ceilDiv(SPENT_MILLIS, readsPerHour);
+    }
+}

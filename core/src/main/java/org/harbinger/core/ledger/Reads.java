@@ -1,0 +1,24 @@
+package org.harbinger.core.ledger;
+
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard's leader offers its planner. The hard limits are enforced behind it. Writer thread only. */
+public interface Reads {
+    /** Why the sensor cannot be read now (its ledger, a pause, a move, or its gateway), or null if it can. */
+    @Nullable
+    Reason refusal(int slot);
+
+    /** Whether a probe is already on its way. */
+    boolean inFlight(int slot);
+
+    /** The reads in its bucket, from 0 to {@link Ledger#BURST}. */
+    double available(int slot);
+
+    /** How busy its gateway is, from 0 to 1. */
+    double gatewayLoad(int slot);
+
+    /** Charges and sends one probe. False, and nothing happens, if it is refused or one is in flight. */
+    boolean read(int slot, Purpose purpose);
+}

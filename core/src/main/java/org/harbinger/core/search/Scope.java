@@ -1,0 +1,72 @@
+package org.harbinger.core.search;
+
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.harbinger.core.table.SensorTable;
+
+/**
+ * The sensors of one shard that a query concerns, with the chance that each matches. The arrays are valid below
+ * {@link #size}, and are reused for the thread's next query, so keep none of them.
+ *
+ * <p>For {@code top} they are in rank order, and stop somewhat past the last match wanted.
+ */
+public final class Scope implements SensorTable.Finds {
+    int[] slots = new int[256];
+    double[] distancesMeters = new double[256];
+    float[] probabilities = new float[256];
+    int size;
+
+    public int size() {
+        return size;
+    }
+
+    public int[] slots() {
+        return slots;
+    }
+
+    /** NaN where the area has no centre. */
+    public double[] distancesMeters() {
+        return distancesMeters;
+    }
+
+    /** NaN for a sensor with no evidence. */
+    public float[] probabilities() {
+        return probabilities;
+    }
+
+    @Override
+    public void add(int slot, double distanceMeters) {
+        if (size == slots.length) {
+            slots = Arrays.copyOf(slots, size * 2);
+            distancesMeters = Arrays.copyOf(distancesMeters, size * 2);
+            probabilities = Arrays.copyOf(probabilities, size * 2);
+        }
+        slots[size] = slot;
+        distancesMeters[size++] = distanceMeters;
+    }
+
+    /** Keeps, in order, the entries whose index passes. */
+    public void retain(IntPredicate keeps) {
+        int kept = 0;
+        for (int i = 0; i < size; i++) {
+            if (keeps.test(i)) {
+                slots[kept] = slots[i];
+                distancesMeters[kept] = distancesMeters[i];
+                probabilities[kept++] = probabilities[i];
+            }
+        }
+        size = kept;
+    }
+
+    void swap(int a, int b) {
+        int slot = slots[a];
+        slots[a] = slots[b];
+        slots[b] = slot;
+        double distance = distancesMeters[a];
+        distancesMeters[a] = distancesMeters[b];
+        distancesMeters[b] = distance;
+        float probability = probabilities[a];
+        probabilities[a] = probabilities[b];
+        probabilities[b] = probability;
+    }
+}

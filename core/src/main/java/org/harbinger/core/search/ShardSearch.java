@@ -1,0 +1,209 @@
+package org.harbinger.core.search;
+
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.Arrays;
+import org.harbinger.api.Area;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Reason;
+import org.harbinger.api.Rows;
+import org.harbinger.core.geo.Shape;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.table.SensorTable;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a query from one shard in two steps: {@link #scope} finds and forecasts, {@link #label} labels. Any thread. */
+public final class ShardSearch {
+    /** A {@code top} scope ends once it holds this many more expected matches than were asked for. */
+    private static final int SPARE_MATCHES = 3;
+
+    /** The chance that each of some slots is in a range now, or NaN where there is no evidence. */
+    public interface Odds {
+        void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out);
+    }
+
+    private final SensorTable table;
+    private final Odds odds;
+    /** Where {@link #nearest} starts looking: about what recent searches needed. A race here is harmless. */
+    private float reachMetersPerRootMatch = 30;
+
+    public ShardSearch(SensorTable table, Odds odds) {
+        this.table = table;
+        this.odds = odds;
+    }
+
+    /** Fills {@code scope} with the sensors that the query concerns now, and their forecasts. */
+    public void scope(Query query, long nowMillis, Scope scope) {
+        if (query.mode() == Mode.TOP && query.area() instanceof Area.Circle circle) {
+            nearest(query, circle, nowMillis, scope);
+            return;
+        }
+        find(query.area(), table.change(), scope);
+        forecast(query.range(), nowMillis, scope);
+        if (query.mode() == Mode.TOP) {
+            float[] p = scope.probabilities;
+            scope.retain(i -> p[i] > 0);
+            keepFirst(scope, query.limit() + SPARE_MATCHES, (a, b) -> tieById(Float.compare(p[b], p[a]), scope, a, b));
+            sort(scope, 0, (a, b) -> tieById(Float.compare(p[b], p[a]), scope, a, b));
+        }
+    }
+
+    /** Fills {@code scope} with the sensors in an area as of a change, without forecasts. */
+    public void find(Area area, int change, Scope scope) {
+        scope.size = 0;
+        table.find(new Shape(area), change, scope);
+    }
+
+    public void forecast(Range range, long nowMillis, Scope scope) {
+        odds.probabilities(scope.slots, 0, scope.size, range, nowMillis, scope.probabilities);
+    }
+
+    /** Walks outward in growing rings, and forecasts no further than it must. */
+    private void nearest(Query query, Area.Circle circle, long nowMillis, Scope scope) {
+        int change = table.change();
+        int wanted = query.limit() + SPARE_MATCHES;
+        double reachMeters = Math.min(circle.radiusMeters(), reachMetersPerRootMatch * Math.sqrt(wanted));
+        double searchedMeters = -1;
+        double expected = 0;
+        int likely = 0;
+        scope.size = 0;
+        while (true) {
+            int from = scope.size;
+            double beyondMeters = searchedMeters;
+            table.find(new Shape(new Area.Circle(circle.lat(), circle.lon(), reachMeters)), change, (slot, meters) -> {
+                if (meters > beyondMeters) {
+                    scope.add(slot, meters);
+                }
+            });
+            double[] meters = scope.distancesMeters;
+            sort(scope, from, (a, b) -> tieById(Double.compare(meters[a], meters[b]), scope, a, b));
+            for (int at = from; at < scope.size; ) {
+                int end = Math.min(scope.size, at + wanted);
+                odds.probabilities(scope.slots, at, end, query.range(), nowMillis, scope.probabilities);
+                for (; at < end; at++) {
+                    float p = scope.probabilities[at];
+                    expected += p > 0 ? p : 0;
+                    likely += p > 0.5f ? 1 : 0;
+                    if (expected >= wanted && likely >= query.limit()) {
+                        scope.size = at + 1;
+                        float neededMeters = (float) Math.clamp(meters[at] / Math.sqrt(wanted), 1, 10_000);
+                        reachMetersPerRootMatch += 0.1f * (neededMeters - reachMetersPerRootMatch);
+                        return;
+                    }
+                }
+            }
+            if (reachMeters >= circle.radiusMeters()) {
+                return;
+            }
+            searchedMeters = reachMeters;
+            reachMeters = Math.min(circle.radiusMeters(), reachMeters * 1.7);
+        }
+    }
+
+    /**
+     * Labels a scope. For {@code top}, the rows are the first {@code limit} sensors that are verified or more likely
+     * to match than not, and then, if those are too few, sensors with no evidence.
+     *
+     * @param vouch null if this replica could not confirm that it is current: then every row is unchecked and has
+     *     no reading
+     */
+    public Rows label(Query query, Scope scope, @Nullable Vouch vouch) {
+        if (query.mode() == Mode.TOP) {
+            return top(query, scope, vouch);
+        }
+        Rows rows = new Rows(scope.size);
+        for (int i = 0; i < scope.size; i++) {
+            addRow(query, scope, i, vouch, rows);
+        }
+        return rows;
+    }
+
+    private Rows top(Query query, Scope scope, @Nullable Vouch vouch) {
+        Rows rows = new Rows(Math.min(query.limit(), scope.size));
+        float[] p = scope.probabilities;
+        for (int i = 0; i < scope.size && rows.size() < query.limit(); i++) {
+            int slot = scope.slots[i];
+            boolean fresh = vouch != null && vouch.covers(table.sentTickMillis(slot));
+            boolean likely = (p[i] > 0.5f || p[i] >= query.confidence()) && query.labelFor(p[i]) != Label.REJECTED;
+            if (fresh ? query.range().contains(table.value(slot)) : likely) {
+                addRow(query, scope, i, vouch, rows);
+            }
+        }
+        for (int i = 0; i < scope.size && rows.size() < query.limit(); i++) {
+            if (Float.isNaN(p[i]) && table.seq(scope.slots[i]) == 0) {
+                addRow(query, scope, i, vouch, rows);
+            }
+        }
+        return rows;
+    }
+
+    private void addRow(Query query, Scope scope, int i, @Nullable Vouch vouch, Rows rows) {
+        int slot = scope.slots[i];
+        float probability = scope.probabilities[i];
+        Label label = vouch == null ? Label.UNCHECKED : query.labelFor(probability);
+        int row = rows.add(table.idUtf8(slot), label, probability);
+        long sentTickMillis = table.copyTo(slot, scope.distancesMeters[i], rows, row);
+        if (vouch == null) {
+            rows.setReading(row, Double.NaN, 0, 0);
+            rows.setReason(row, Reason.SHARD_UNAVAILABLE);
+        } else if (vouch.covers(sentTickMillis) && query.range().contains(rows.value(row))) {
+            rows.setLabel(row, Label.VERIFIED_MATCH);
+            rows.setVerifiedUntilNanos(row, vouch.untilNanos(sentTickMillis));
+        } else if (label == Label.UNCHECKED) {
+            rows.setReason(row, reason(query, slot, probability, vouch));
+        }
+    }
+
+    /** What any replica can tell. The coordinator overrides it where the leader refused a read. */
+    private Reason reason(Query query, int slot, float probability, Vouch vouch) {
+        if (table.misses(slot) > 0) {
+            return Reason.NO_REPLY;
+        }
+        if (Float.isNaN(probability)) {
+            return Reason.NO_MODEL;
+        }
+        if (table.has(slot, SensorTable.PAUSED) || !Ledger.allows(table.fullAtMillis(slot), vouch.tickMillis())) {
+            return Reason.BUDGET;
+        }
+        boolean unwaited = query.waitMillis() == 0 || table.has(slot, SensorTable.CHARGED);
+        return unwaited ? Reason.NOT_WAITED : Reason.NOT_WORTH_A_READ;
+    }
+
+    /** Cuts a scope down to the {@code count} entries that come first in an order over its indexes, unsorted. */
+    public static void keepFirst(Scope scope, int count, IntComparator order) {
+        if (scope.size <= count) {
+            return;
+        }
+        // Quickselect, with the middle entry as the pivot.
+        int low = 0;
+        int high = scope.size - 1;
+        while (low < high) {
+            scope.swap((low + high) >>> 1, high);
+            int boundary = low;
+            for (int i = low; i < high; i++) {
+                if (order.compare(i, high) < 0) {
+                    scope.swap(i, boundary++);
+                }
+            }
+            scope.swap(boundary, high);
+            if (boundary < count) {
+                low = boundary + 1;
+            } else {
+                high = boundary - 1;
+            }
+        }
+        scope.size = count;
+    }
+
+    private static void sort(Scope scope, int from, IntComparator order) {
+        it.unimi.dsi.fastutil.Arrays.quickSort(from, scope.size, order, scope::swap);
+    }
+
+    private int tieById(int comparison, Scope scope, int a, int b) {
+        return comparison != 0
+                ? comparison
+                : Arrays.compareUnsigned(table.idUtf8(scope.slots[a]), table.idUtf8(scope.slots[b]));
+    }
+}

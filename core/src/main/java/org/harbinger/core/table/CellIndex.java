@@ -1,0 +1,127 @@
+package org.harbinger.core.table;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import org.harbinger.core.geo.Shape;
+
+/**
+ * A packed, immutable R-tree over the first slots of a table. The slots are in cell order, so neighbours in the
+ * array are neighbours on the ground; each 16 have a bounding box, and so have each 16 boxes, up to the root.
+ */
+final class CellIndex {
+    static final CellIndex EMPTY = new CellIndex(new int[0], new float[0][]);
+
+    private static final int FANOUT = 16;
+
+    interface Visitor {
+        void visit(int slot);
+    }
+
+    private final int[] slots;
+    /** For each level from the leaves up, each box's south, north, west and east. */
+    private final float[][] levels;
+
+    private CellIndex(int[] slots, float[][] levels) {
+        this.slots = slots;
+        this.levels = levels;
+    }
+
+    int size() {
+        return slots.length;
+    }
+
+    /** Visits every slot that may be inside {@code shape}, in cell order. */
+    void visit(Shape shape, Visitor visitor) {
+        if (levels.length > 0) {
+            visit(levels.length - 1, 0, shape, visitor);
+        }
+    }
+
+    private void visit(int level, int firstBox, Shape shape, Visitor visitor) {
+        float[] boxes = levels[level];
+        int end = Math.min(firstBox + FANOUT, boxes.length / 4);
+        for (int box = firstBox; box < end; box++) {
+            if (!shape.mayOverlap(boxes[4 * box], boxes[4 * box + 1], boxes[4 * box + 2], boxes[4 * box + 3])) {
+                continue;
+            }
+            if (level > 0) {
+                visit(level - 1, box * FANOUT, shape, visitor);
+                continue;
+            }
+            int last = Math.min((box + 1) * FANOUT, slots.length);
+            for (int i = box * FANOUT; i < last; i++) {
+                visitor.visit(slots[i]);
+            }
+        }
+    }
+
+    /** This index with the table's slots up to {@code size} merged in. */
+    CellIndex extendedTo(int size, SensorTable table) {
+        int known = slots.length;
+        long[] cells = new long[size - known];
+        Arrays.setAll(cells, i -> table.cell(known + i));
+        int[] order = new int[cells.length];
+        Arrays.setAll(order, i -> i);
+        IntArrays.stableSort(order, (a, b) -> Long.compare(cells[a], cells[b]));
+
+        int[] merged = new int[size];
+        int copied = 0;
+        for (int i = 0; i < order.length; i++) {
+            int before = firstAbove(cells[order[i]], copied, table);
+            System.arraycopy(slots, copied, merged, copied + i, before - copied);
+            merged[before + i] = known + order[i];
+            copied = before;
+        }
+        System.arraycopy(slots, copied, merged, copied + order.length, known - copied);
+        return new CellIndex(merged, boxesOver(merged, table));
+    }
+
+    /** Gallops, because cells are computed rather than stored and the answer is usually near {@code from}. */
+    private int firstAbove(long cell, int from, SensorTable table) {
+        int low = from;
+        int step = FANOUT;
+        while (low + step < slots.length && table.cell(slots[low + step]) <= cell) {
+            low += step;
+            step *= 2;
+        }
+        int high = Math.min(low + step, slots.length);
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (table.cell(slots[middle]) <= cell) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private static float[][] boxesOver(int[] slots, SensorTable table) {
+        float[] leaves = new float[4 * Math.ceilDiv(slots.length, FANOUT)];
+        for (int i = 0; i < slots.length; i++) {
+            float lat = (float) table.lat(slots[i]);
+            float lon = (float) table.lon(slots[i]);
+            widen(leaves, i, Math.nextDown(lat), Math.nextUp(lat), Math.nextDown(lon), Math.nextUp(lon));
+        }
+        float[][] levels = {leaves};
+        for (float[] below = leaves; below.length > 4 * FANOUT; ) {
+            float[] above = new float[4 * Math.ceilDiv(below.length / 4, FANOUT)];
+            for (int i = 0; i < below.length / 4; i++) {
+                widen(above, i, below[4 * i], below[4 * i + 1], below[4 * i + 2], below[4 * i + 3]);
+            }
+            levels = Arrays.copyOf(levels, levels.length + 1);
+            levels[levels.length - 1] = above;
+            below = above;
+        }
+        return levels;
+    }
+
+    private static void widen(float[] boxes, int child, float south, float north, float west, float east) {
+        int at = 4 * (child / FANOUT);
+        boolean first = child % FANOUT == 0;
+        boxes[at] = first || south < boxes[at] ? south : boxes[at];
+        boxes[at + 1] = first || north > boxes[at + 1] ? north : boxes[at + 1];
+        boxes[at + 2] = first || west < boxes[at + 2] ? west : boxes[at + 2];
+        boxes[at + 3] = first || east > boxes[at + 3] ? east : boxes[at + 3];
+    }
+}

@@ -1,0 +1,381 @@
+package org.harbinger.core.table;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.core.geo.Shape;
+
+/**
+ * One shard's sensors, in primitive columns. One thread writes; any thread may read.
+ *
+ * <p>A sensor has a <em>slot</em>, dense from 0, with a fixed id and place. Slots are never reused: a sensor that
+ * moves gets a new one, and the table's owner builds a fresh table when too many are dead. Adds and removes become
+ * visible to searches together, at {@link #publish}, which numbers them as one <em>change</em>. A search can be made
+ * as of an earlier change, which is how the pages of a listing agree.
+ *
+ * <p>What a query needs of a sensor is one cache line, guarded by a sequence lock.
+ */
+public final class SensorTable {
+    public static final int NO_SLOT = IdIndex.NONE;
+
+    /** A sensor that has a new owner, or soon will. Its reading may be out of date and is not shown. */
+    public static final int FROZEN = 1 << 8;
+    /** The operator paused it. */
+    public static final int PAUSED = 1 << 9;
+    /** A charge is open. */
+    public static final int CHARGED = 1 << 10;
+
+    private static final int REMOVED = 1 << 11;
+    private static final int MISSES_MASK = 0xFF;
+    private static final int BUDGET_SHIFT = 16;
+    private static final long LOCK_UNIT = 1L << 32;
+    private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(long[].class);
+
+    /** The lock's count in the high half; misses, flags and budget in the low. */
+    private static final int STATE = 0;
+
+    private static final int LAT = 1;
+    private static final int LON = 2;
+    private static final int VALUE = 3;
+    private static final int SEQ = 4;
+    private static final int TAKEN_AT = 5;
+    private static final int SENT_TICK = 6;
+    private static final int FULL_AT = 7;
+    private static final int STRIDE = 8;
+
+    /** Slots that searches scan one by one before the index is rebuilt to include them. */
+    private static final int MOST_UNINDEXED = 64;
+
+    private record Columns(
+            long[] hot,
+            byte[][] id,
+            long[] version,
+            long[] lastSeq,
+            int[] placedChange,
+            int[] capacity,
+            int[] gateway) {
+        Columns resized(int slots) {
+            return new Columns(
+                    Arrays.copyOf(hot, slots * STRIDE),
+                    Arrays.copyOf(id, slots),
+                    Arrays.copyOf(version, slots),
+                    Arrays.copyOf(lastSeq, slots),
+                    Arrays.copyOf(placedChange, slots),
+                    Arrays.copyOf(capacity, slots),
+                    Arrays.copyOf(gateway, slots));
+        }
+    }
+
+    private record View(int slots, int change, CellIndex index) {}
+
+    /** Receives the sensors that a search finds. */
+    public interface Finds {
+        void add(int slot, double distanceMeters);
+    }
+
+    private final IdIndex slotById = new IdIndex(this::idUtf8);
+    private final Map<Integer, Integer> removedChange = new ConcurrentHashMap<>();
+    private final Map<Integer, String> names = new HashMap<>();
+    private final Map<String, Integer> gatewayNumbers = new HashMap<>();
+    private final List<String> gatewayIds = new ArrayList<>();
+    private volatile Columns columns;
+    private volatile View view = new View(0, 0, CellIndex.EMPTY);
+    private int slots;
+
+    public SensorTable(int expectedSensors) {
+        columns = new Columns(new long[0], new byte[0][], new long[0], new long[0], new int[0], new int[0], new int[0])
+                .resized(expectedSensors);
+    }
+
+    /** Gives a sensor a new slot as part of the next change. A slot that its id had before must be removed first. */
+    public int add(Sensor sensor, long version) {
+        return add(sensor, version, change() + 1);
+    }
+
+    /** Adds a sensor that was placed by an earlier change, in a table being restored. */
+    public int add(Sensor sensor, long version, int placedChange) {
+        if (slots == columns.id.length) {
+            columns = columns.resized(slots + Math.max(64, slots / 4));
+        }
+        int slot = slots++;
+        Columns c = columns;
+        c.id[slot] = sensor.id().getBytes(StandardCharsets.UTF_8);
+        c.placedChange[slot] = placedChange;
+        c.hot[slot * STRIDE + LAT] = Double.doubleToRawLongBits(sensor.lat());
+        c.hot[slot * STRIDE + LON] = Double.doubleToRawLongBits(sensor.lon());
+        c.hot[slot * STRIDE + VALUE] = Double.doubleToRawLongBits(Double.NaN);
+        update(slot, sensor, version);
+        slotById.put(slot);
+        return slot;
+    }
+
+    /** Changes everything that was registered but the id and the place. */
+    public void update(int slot, Sensor sensor, long version) {
+        Columns c = columns;
+        c.version[slot] = version;
+        c.capacity[slot] = sensor.capacity();
+        c.gateway[slot] = gatewayNumbers.computeIfAbsent(sensor.gateway(), id -> {
+            gatewayIds.add(id);
+            return gatewayIds.size() - 1;
+        });
+        names.compute(slot, (_, _) -> sensor.name().isEmpty() ? null : sensor.name());
+        setBits(
+                slot,
+                PAUSED | 0xFF << BUDGET_SHIFT,
+                (sensor.paused() ? PAUSED : 0) | sensor.readsPerHour() << BUDGET_SHIFT);
+    }
+
+    /** Hides a slot from searches as of {@code change} and later. */
+    public void remove(int slot, int change) {
+        removedChange.put(slot, change);
+        setBits(slot, REMOVED, REMOVED);
+        slotById.remove(slot);
+    }
+
+    /** Shows searches everything added and removed so far, as the next change. */
+    public void publish() {
+        publish(change() + 1);
+    }
+
+    public void publish(int change) {
+        CellIndex index = view.index;
+        if (slots - index.size() > MOST_UNINDEXED) {
+            index = index.extendedTo(slots, this);
+        }
+        view = new View(slots, change, index);
+    }
+
+    /**
+     * Stores the newest reading.
+     *
+     * @param seq 0 to show no reading
+     * @param sentTickMillis shard time no later than when its probe was sent, or 0 if nobody can vouch for that
+     */
+    public void setReading(int slot, double value, long seq, long takenAtMillis, long sentTickMillis) {
+        long[] hot = columns.hot;
+        int at = slot * STRIDE;
+        long state = hot[at + STATE];
+        CELL.setOpaque(hot, at + STATE, state + LOCK_UNIT);
+        VarHandle.storeStoreFence();
+        hot[at + VALUE] = Double.doubleToRawLongBits(value);
+        hot[at + SEQ] = seq;
+        hot[at + TAKEN_AT] = takenAtMillis;
+        hot[at + SENT_TICK] = sentTickMillis;
+        CELL.setRelease(hot, at + STATE, state + 2 * LOCK_UNIT);
+    }
+
+    /** Sets or clears {@link #FROZEN} or {@link #CHARGED}. */
+    public void setFlag(int slot, int flag, boolean on) {
+        setBits(slot, flag, on ? flag : 0);
+    }
+
+    public void setMisses(int slot, int misses) {
+        setBits(slot, MISSES_MASK, Math.min(misses, MISSES_MASK));
+    }
+
+    public void setFullAtMillis(int slot, long tickMillis) {
+        CELL.setOpaque(columns.hot, slot * STRIDE + FULL_AT, tickMillis);
+    }
+
+    public void setLastSeq(int slot, long seq) {
+        columns.lastSeq[slot] = seq;
+    }
+
+    private void setBits(int slot, int mask, int bits) {
+        long[] hot = columns.hot;
+        CELL.setRelease(hot, slot * STRIDE + STATE, (hot[slot * STRIDE + STATE] & ~(long) mask) | bits);
+    }
+
+    /** Passes on each sensor inside {@code shape} as of {@code change}, which {@link #change} must have reached. */
+    public void find(Shape shape, int change, Finds finds) {
+        View current = view;
+        Columns c = columns;
+        boolean past = change != current.change;
+        CellIndex.Visitor visitor = slot -> {
+            int at = slot * STRIDE;
+            double meters =
+                    shape.measure(Double.longBitsToDouble(c.hot[at + LAT]), Double.longBitsToDouble(c.hot[at + LON]));
+            if (meters < 0 || (past && c.placedChange[slot] > change)) {
+                return;
+            }
+            if (((long) CELL.getAcquire(c.hot, at + STATE) & REMOVED) == 0 || removedChange(slot) > change) {
+                finds.add(slot, meters);
+            }
+        };
+        current.index.visit(shape, visitor);
+        for (int slot = current.index.size(); slot < current.slots; slot++) {
+            visitor.visit(slot);
+        }
+    }
+
+    /**
+     * Copies a slot's place and, unless it is frozen or removed, its reading into a row.
+     *
+     * @return the sent tick of the reading copied, or 0
+     */
+    public long copyTo(int slot, double distanceMeters, Rows rows, int row) {
+        long[] hot = columns.hot;
+        int at = slot * STRIDE;
+        rows.setPlace(
+                row, Double.longBitsToDouble(hot[at + LAT]), Double.longBitsToDouble(hot[at + LON]), distanceMeters);
+        while (true) {
+            long state = (long) CELL.getAcquire(hot, at + STATE);
+            long value = hot[at + VALUE];
+            long seq = hot[at + SEQ];
+            long takenAtMillis = hot[at + TAKEN_AT];
+            long sentTickMillis = hot[at + SENT_TICK];
+            VarHandle.loadLoadFence();
+            if ((state & LOCK_UNIT) == 0 && state == (long) CELL.getOpaque(hot, at + STATE)) {
+                if ((state & (FROZEN | REMOVED)) != 0) {
+                    return 0;
+                }
+                rows.setReading(row, Double.longBitsToDouble(value), seq, takenAtMillis);
+                return sentTickMillis;
+            }
+            Thread.onSpinWait();
+        }
+    }
+
+    /** The newest published change. */
+    public int change() {
+        return view.change;
+    }
+
+    /** One past the highest slot. Other threads than the writer may see a smaller number. */
+    public int slots() {
+        return slots;
+    }
+
+    /** How many sensors are live. Writer thread only. */
+    public int size() {
+        return slotById.size();
+    }
+
+    /** The live slot of an id, or {@link #NO_SLOT}. Writer thread only. */
+    public int slotOf(String id) {
+        return slotById.get(id.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** The sensor as registered. Writer thread only. */
+    public Sensor sensor(int slot, String kind) {
+        String name = names.getOrDefault(slot, "");
+        return new Sensor(
+                id(slot),
+                kind,
+                gatewayId(slot),
+                lat(slot),
+                lon(slot),
+                name,
+                capacity(slot),
+                readsPerHour(slot),
+                has(slot, PAUSED));
+    }
+
+    /** Writer thread only. */
+    public String gatewayId(int slot) {
+        return gatewayIds.get(gateway(slot));
+    }
+
+    /** A small number for the slot's gateway, dense from 0 within this table. */
+    public int gateway(int slot) {
+        return columns.gateway[slot];
+    }
+
+    public boolean isLive(int slot) {
+        return !has(slot, REMOVED);
+    }
+
+    /** Whether any of {@code flags} is set. */
+    public boolean has(int slot, int flags) {
+        return (hot(slot, STATE) & flags) != 0;
+    }
+
+    public String id(int slot) {
+        return new String(idUtf8(slot), StandardCharsets.UTF_8);
+    }
+
+    public byte[] idUtf8(int slot) {
+        return columns.id[slot];
+    }
+
+    public double lat(int slot) {
+        return Double.longBitsToDouble(hot(slot, LAT));
+    }
+
+    public double lon(int slot) {
+        return Double.longBitsToDouble(hot(slot, LON));
+    }
+
+    /** Computed on each call, in about 100 ns. */
+    public long cell(int slot) {
+        return Cells.of(lat(slot), lon(slot));
+    }
+
+    /** 0 if unknown. */
+    public int capacity(int slot) {
+        return columns.capacity[slot];
+    }
+
+    public int readsPerHour(int slot) {
+        return (int) hot(slot, STATE) >> BUDGET_SHIFT & 0xFF;
+    }
+
+    public long version(int slot) {
+        return columns.version[slot];
+    }
+
+    public int placedChange(int slot) {
+        return columns.placedChange[slot];
+    }
+
+    /** 0 for a live slot. */
+    public int removedChange(int slot) {
+        return removedChange.getOrDefault(slot, 0);
+    }
+
+    /** The last reading's value, or NaN. */
+    public double value(int slot) {
+        return Double.longBitsToDouble(hot(slot, VALUE));
+    }
+
+    /** The last reading's number, or 0 if there is none. */
+    public long seq(int slot) {
+        return hot(slot, SEQ);
+    }
+
+    public long takenAtMillis(int slot) {
+        return hot(slot, TAKEN_AT);
+    }
+
+    public long sentTickMillis(int slot) {
+        return hot(slot, SENT_TICK);
+    }
+
+    /** The number of the last charge. */
+    public long lastSeq(int slot) {
+        return columns.lastSeq[slot];
+    }
+
+    /** Its ledger: the shard time at which its bucket is full again. */
+    public long fullAtMillis(int slot) {
+        return hot(slot, FULL_AT);
+    }
+
+    /** Contacts in a row that went unanswered, up to 255. */
+    public int misses(int slot) {
+        return (int) hot(slot, STATE) & MISSES_MASK;
+    }
+
+    private long hot(int slot, int field) {
+        return columns.hot[slot * STRIDE + field];
+    }
+}
