@@ -7,8 +7,8 @@ import com.google.common.geometry.S2CellId;
 import com.google.common.geometry.S2LatLng;
 import com.google.common.geometry.S2LatLngRect;
 import com.google.common.geometry.S2Region;
+import com.google.common.geometry.S2RegionCoverer;
 import java.util.ArrayList;
-import java.util.List;
 import org.harbinger.api.Area;
 
 /** S2 leaf cells, numbered from 0 along the Hilbert curve so that they compare as plain longs. */
@@ -30,11 +30,11 @@ public final class Cells {
     /** Tells which ranges of cells an area may touch. It never misses one. */
     public static final class Footprint {
         private final S2Region region;
-        private final List<S2CellId> bound = new ArrayList<>(6);
+        private final ArrayList<S2CellId> bound = new ArrayList<>(6);
 
         public Footprint(Area area) {
             region = regionOf(area);
-            region.getCapBound().getCellUnionBound(bound);
+            S2RegionCoverer.DEFAULT.getFastCovering(region.getCapBound(), bound);
         }
 
         /** Whether the area may hold a cell from {@code fromCell} up to {@code toCell}. */
