@@ -1,0 +1,68 @@
+package org.harbinger.field.scenario;
+
+import java.util.Locale;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+
+/** Something that happens during a scenario. */
+public sealed interface Event {
+
+    /** When it begins, in scenario time. */
+    long atMillis();
+
+    /** A front takes {@code overMillis} to cross its sensors, and stays with each for {@code lastsMillis}. */
+    record Storm(long atMillis, int sensors, long overMillis, long lastsMillis) implements Event {}
+
+    /** Bursts of near-identical queries around one place. A single burst has {@code lastsMillis == repeatEveryMillis}. */
+    record Herd(
+            long atMillis,
+            int queries,
+            long overMillis,
+            long repeatEveryMillis,
+            long lastsMillis,
+            String kind,
+            double radiusMeters,
+            OptionalDouble min,
+            OptionalDouble max,
+            double jitterMeters)
+            implements Event {}
+
+    /** The query rate is multiplied for a while. */
+    record Surge(long atMillis, double times, long lastsMillis) implements Event {}
+
+    /** New sensors are registered. */
+    record Register(long atMillis, int sensors, long overMillis) implements Event {}
+
+    /** Busy sensors get a new place and gateway. */
+    record Move(long atMillis, int sensors, long overMillis) implements Event {}
+
+    /** Busy sensors are removed, then registered again. */
+    record Reregister(long atMillis, int sensors, long overMillis) implements Event {}
+
+    /** The busiest shards split. */
+    record Split(long atMillis, int shards) implements Event {}
+
+    /** A machine fails; for good if {@code lastsMillis} is empty. */
+    record Fault(long atMillis, Action action, Target target, OptionalLong lastsMillis) implements Event {}
+
+    enum Action {
+        KILL,
+        PAUSE,
+        CUT_OFF,
+        WIPE,
+        OLD_DISK,
+        CLOCK_JUMP
+    }
+
+    enum Target {
+        BUSIEST_INDEX,
+        ANY_INDEX,
+        ALL_INDEX,
+        ANY_GATEWAY
+    }
+
+    /** How an action or target is spelt in a scenario file. */
+    static String spelling(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,92 @@
+package org.harbinger.field.scenario;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One workload, as described in docs/scenarios.md. Times are scenario time: zero is when measuring starts.
+ *
+ * @param startOfWeekMillis the city's local time at zero, counted from Monday 00:00
+ * @param events in order of time; some may lie beyond the duration
+ */
+public record Scenario(
+        String name,
+        long seed,
+        long startOfWeekMillis,
+        long historyMillis,
+        long durationMillis,
+        CitySpec city,
+        RadioSpec radio,
+        TrafficSpec traffic,
+        List<Event> events) {
+
+    /** How long a run on the virtual clock is under load before measuring starts. History ends where it begins. */
+    public static final long WARM_UP_MILLIS = 3_600_000;
+
+    /** @throws IllegalArgumentException naming the file, the key and what is wrong with it */
+    public static Scenario read(Path file) {
+        return ScenarioReader.read(file);
+    }
+
+    /** Like {@link #read}, for text in hand; {@code source} names it in errors. */
+    public static Scenario parse(String yaml, String source) {
+        return ScenarioReader.parse(yaml, source);
+    }
+
+    /** Applies {@code --seed} and {@code --duration} (such as "90s"); null keeps the scenario's own. */
+    public Scenario overridden(@Nullable Long newSeed, @Nullable String newDuration) {
+        long millis = newDuration == null ? durationMillis : Durations.parseMillis(newDuration);
+        if (millis <= 0) {
+            throw new IllegalArgumentException("the duration must be more than zero");
+        }
+        long chosenSeed = newSeed == null ? seed : newSeed;
+        return new Scenario(name, chosenSeed, startOfWeekMillis, historyMillis, millis, city, radio, traffic, events);
+    }
+
+    public Scenario withTraffic(TrafficSpec other) {
+        return new Scenario(name, seed, startOfWeekMillis, historyMillis, durationMillis, city, radio, other, events);
+    }
+
+    public Scenario withEvents(List<Event> others) {
+        return new Scenario(name, seed, startOfWeekMillis, historyMillis, durationMillis, city, radio, traffic, others);
+    }
+
+    /** The events of one type, in order of time. */
+    public <T extends Event> List<T> events(Class<T> type) {
+        return events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    /** The kinds' names. A kind's number, wherever one is used, is its position here. */
+    public List<String> kinds() {
+        return city.mix().stream().map(KindShare::kind).toList();
+    }
+
+    public record CitySpec(int sensors, int gateways, double widthMeters, int centres, List<KindShare> mix) {}
+
+    public record KindShare(String kind, double share) {}
+
+    public record RadioSpec(
+            double medianMillis, double p99Millis, double loss, double deadSensors, double gatewayReadsPerSecond) {}
+
+    public record TrafficSpec(double queriesPerSecond, int clients, double placeSkew, List<QuerySpec> queries) {}
+
+    /**
+     * One line of the query mix. A query draws one value from each list. An empty list means no such bound, or the whole
+     * city; an empty option means the API's default.
+     *
+     * @param mode "reliable", "top" or "count"
+     */
+    public record QuerySpec(
+            double share,
+            String kind,
+            List<Double> radiusMeters,
+            List<Double> min,
+            List<Double> max,
+            String mode,
+            OptionalInt limit,
+            OptionalInt waitMillis,
+            OptionalDouble confidence) {}
+}

@@ -1,0 +1,233 @@
+package org.harbinger.field.scenario;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
+import org.harbinger.field.scenario.Scenario.CitySpec;
+import org.harbinger.field.scenario.Scenario.KindShare;
+import org.harbinger.field.scenario.Scenario.QuerySpec;
+import org.harbinger.field.scenario.Scenario.RadioSpec;
+import org.harbinger.field.scenario.Scenario.TrafficSpec;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** Turns YAML into a {@link Scenario}, refusing anything that it does not understand. */
+final class ScenarioReader {
+    private static final YAMLMapper YAML = YAMLMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build();
+    private static final List<String> DAYS = List.of("Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun");
+    private static final Pattern START =
+            Pattern.compile("(" + String.join("|", DAYS) + ") ([01]?\\d|2[0-3]):([0-5]\\d)");
+    private static final Pattern KIND = Pattern.compile("[a-z0-9][a-z0-9_-]{0,63}");
+    private static final int MOST_SENSORS = 100_000_000;
+    private static final int MOST_KINDS = 100;
+    private static final double MOST_METERS = 2_000_000;
+    private static final double MOST_VALUE = 1e12;
+
+    private ScenarioReader() {}
+
+    static Scenario read(Path file) {
+        if (!Files.isRegularFile(file)) {
+            throw new IllegalArgumentException("there is no scenario file " + file);
+        }
+        try {
+            return parse(Files.readString(file), file.toString());
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot read " + file + " as UTF-8 text: " + e, e);
+        }
+    }
+
+    static Scenario parse(String yaml, String source) {
+        try {
+            return scenario(new Section(YAML.readTree(yaml), ""));
+        } catch (JacksonException e) {
+            throw new IllegalArgumentException(source + " is not valid YAML: " + e.getOriginalMessage(), e);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(source + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static Scenario scenario(Section file) {
+        file.allowing("name", "seed", "start", "history", "duration", "city", "radio", "traffic", "events");
+        CitySpec city = city(file.section("city"));
+        List<String> kinds = city.mix().stream().map(KindShare::kind).toList();
+        List<Section> events = file.has("events") ? file.sections("events") : List.of();
+        return new Scenario(
+                file.text("name"),
+                file.wholeNumber("seed"),
+                startOfWeekMillis(file),
+                file.millis("history"),
+                file.positiveMillis("duration"),
+                city,
+                radio(file.section("radio")),
+                traffic(file.section("traffic"), kinds),
+                events.stream()
+                        .map(event -> event(event, city.sensors(), kinds))
+                        .sorted(Comparator.comparingLong(Event::atMillis))
+                        .toList());
+    }
+
+    private static long startOfWeekMillis(Section file) {
+        Matcher start = START.matcher(file.text("start"));
+        if (!start.matches()) {
+            throw file.error("start", "must be a weekday and a time, such as \"Tue 08:00\"");
+        }
+        long hours = DAYS.indexOf(start.group(1)) * 24L + Integer.parseInt(start.group(2));
+        return (hours * 60 + Integer.parseInt(start.group(3))) * 60_000;
+    }
+
+    private static CitySpec city(Section city) {
+        city.allowing("sensors", "gateways", "width_km", "centres", "mix");
+        Section mix = city.section("mix");
+        List<KindShare> shares =
+                mix.keys().stream().map(kind -> kindShare(mix, kind)).toList();
+        requireWhole(city, "mix", shares.stream().mapToDouble(KindShare::share));
+        if (shares.size() > MOST_KINDS) {
+            throw city.error("mix", "may name at most " + MOST_KINDS + " kinds");
+        }
+        int sensors = city.count("sensors", 1, MOST_SENSORS);
+        return new CitySpec(
+                sensors,
+                city.count("gateways", 1, sensors),
+                city.number("width_km", 0.01, MOST_METERS / 1000) * 1000,
+                city.count("centres", 1, 100_000),
+                shares);
+    }
+
+    private static KindShare kindShare(Section mix, String kind) {
+        if (!KIND.matcher(kind).matches()) {
+            throw mix.error(kind, "is not a kind's name: use up to 64 lower-case letters, digits and dashes");
+        }
+        return new KindShare(kind, mix.number(kind, 0, 1));
+    }
+
+    private static RadioSpec radio(Section radio) {
+        radio.allowing("median_ms", "p99_ms", "loss", "dead_sensors", "gateway_reads_per_s");
+        double medianMillis = radio.number("median_ms", 0.001, 10_000);
+        return new RadioSpec(
+                medianMillis,
+                radio.number("p99_ms", medianMillis, 10_000),
+                radio.number("loss", 0, 1),
+                radio.number("dead_sensors", 0, 1),
+                radio.number("gateway_reads_per_s", 0.01, 1_000_000));
+    }
+
+    private static TrafficSpec traffic(Section traffic, List<String> kinds) {
+        traffic.allowing("queries_per_s", "clients", "place_skew", "queries");
+        List<QuerySpec> queries = traffic.sections("queries").stream()
+                .map(query -> query(query, kinds))
+                .toList();
+        requireWhole(traffic, "queries", queries.stream().mapToDouble(QuerySpec::share));
+        return new TrafficSpec(
+                traffic.number("queries_per_s", 0, 10_000_000),
+                traffic.count("clients", 1, 100_000_000),
+                traffic.number("place_skew", 0, 10),
+                queries);
+    }
+
+    private static QuerySpec query(Section query, List<String> kinds) {
+        query.allowing("share", "kind", "radius_m", "min", "max", "mode", "limit", "wait_ms", "confidence");
+        List<Double> min = query.numbers("min", -MOST_VALUE, MOST_VALUE);
+        List<Double> max = query.numbers("max", -MOST_VALUE, MOST_VALUE);
+        requireRange(
+                query,
+                min.stream().mapToDouble(Double::doubleValue).max(),
+                max.stream().mapToDouble(Double::doubleValue).min());
+        return new QuerySpec(
+                query.number("share", 0, 1),
+                query.oneOf("kind", kinds),
+                query.numbers("radius_m", 1, MOST_METERS),
+                min,
+                max,
+                query.has("mode") ? query.oneOf("mode", List.of("reliable", "top", "count")) : "reliable",
+                query.optionalCount("limit", 1, 10_000),
+                query.optionalCount("wait_ms", 0, 4_000),
+                query.optionalNumber("confidence", 0.5, 1));
+    }
+
+    private static Event event(Section event, int sensors, List<String> kinds) {
+        event.allowing("at", "storm", "herd", "surge", "register", "move", "reregister", "split", "fault");
+        long at = event.millis("at");
+        List<String> types =
+                event.keys().stream().filter(key -> !key.equals("at")).toList();
+        if (types.size() != 1) {
+            throw event.error("at", "must stand beside exactly one event, not " + types);
+        }
+        Section body = event.section(types.getFirst());
+        return switch (types.getFirst()) {
+            case "storm" -> {
+                body.allowing("sensors", "over", "lasts");
+                yield new Event.Storm(
+                        at, body.count("sensors", 1, sensors), body.millis("over"), body.positiveMillis("lasts"));
+            }
+            case "surge" -> {
+                body.allowing("times", "lasts");
+                yield new Event.Surge(at, body.number("times", 0, 1_000), body.positiveMillis("lasts"));
+            }
+            case "register" -> new Event.Register(at, batchSize(body, MOST_SENSORS), body.millis("over"));
+            case "move" -> new Event.Move(at, batchSize(body, sensors), body.millis("over"));
+            case "reregister" -> new Event.Reregister(at, batchSize(body, sensors), body.millis("over"));
+            case "split" -> new Event.Split(at, body.allowing("shards").count("shards", 1, 10_000));
+            case "herd" -> herd(at, body, kinds);
+            default -> fault(at, body);
+        };
+    }
+
+    private static int batchSize(Section batch, int most) {
+        return batch.allowing("sensors", "over").count("sensors", 1, most);
+    }
+
+    private static Event herd(long at, Section herd, List<String> kinds) {
+        herd.allowing("queries", "over", "repeat_every", "lasts", "kind", "radius_m", "min", "max", "jitter_m");
+        OptionalDouble min = herd.optionalNumber("min", -MOST_VALUE, MOST_VALUE);
+        OptionalDouble max = herd.optionalNumber("max", -MOST_VALUE, MOST_VALUE);
+        requireRange(herd, min, max);
+        long overMillis = herd.positiveMillis("over");
+        boolean repeats = herd.has("repeat_every") || herd.has("lasts");
+        return new Event.Herd(
+                at,
+                herd.count("queries", 1, 10_000_000),
+                overMillis,
+                repeats ? herd.positiveMillis("repeat_every") : overMillis,
+                repeats ? herd.positiveMillis("lasts") : overMillis,
+                herd.oneOf("kind", kinds),
+                herd.number("radius_m", 1, MOST_METERS),
+                min,
+                max,
+                herd.optionalNumber("jitter_m", 0, MOST_METERS).orElse(0));
+    }
+
+    private static Event fault(long at, Section fault) {
+        fault.allowing("do", "target", "lasts");
+        return new Event.Fault(
+                at,
+                fault.constant("do", Event.Action.values()),
+                fault.constant("target", Event.Target.values()),
+                fault.has("lasts") ? OptionalLong.of(fault.millis("lasts")) : OptionalLong.empty());
+    }
+
+    private static void requireRange(Section section, OptionalDouble min, OptionalDouble max) {
+        if (min.isEmpty() && max.isEmpty()) {
+            throw section.error("min", "or max is needed");
+        }
+        if (min.orElse(-MOST_VALUE) > max.orElse(MOST_VALUE)) {
+            throw section.error("min", "must not be above max");
+        }
+    }
+
+    private static void requireWhole(Section section, String key, DoubleStream shares) {
+        double sum = shares.sum();
+        if (Math.abs(sum - 1) > 1e-6) {
+            throw section.error(key, "has shares that add up to " + (float) sum + ", not 1");
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Recorded and generated traces, the raw material that simulated sensors replay. */
+package org.harbinger.field.trace;
