@@ -9,7 +9,7 @@ public final class Durations {
 
     private Durations() {}
 
-    /** @throws IllegalArgumentException unless the text is a number followed by ms, s, m, h or d */
+    /** Reads a number followed by ms, s, m, h or d; anything else is an {@link IllegalArgumentException}. */
     public static long parseMillis(String text) {
         Matcher parts = FORM.matcher(text);
         if (!parts.matches()) {

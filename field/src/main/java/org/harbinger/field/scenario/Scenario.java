@@ -26,7 +26,7 @@ public record Scenario(
     /** How long a run on the virtual clock is under load before measuring starts. History ends where it begins. */
     public static final long WARM_UP_MILLIS = 3_600_000;
 
-    /** @throws IllegalArgumentException naming the file, the key and what is wrong with it */
+    /** Reads a file. An {@link IllegalArgumentException} names the file, the key and what is wrong with it. */
     public static Scenario read(Path file) {
         return ScenarioReader.read(file);
     }
