@@ -138,10 +138,10 @@ final class ScenarioReader {
         query.allowing("share", "kind", "radius_m", "min", "max", "mode", "limit", "wait_ms", "confidence");
         List<Double> min = query.numbers("min", -MOST_VALUE, MOST_VALUE);
         List<Double> max = query.numbers("max", -MOST_VALUE, MOST_VALUE);
-        requireRange(
-                query,
-                min.stream().mapToDouble(Double::doubleValue).max(),
-                max.stream().mapToDouble(Double::doubleValue).min());
+        OptionalDouble highestMin =
+                min.stream().mapToDouble(Double::doubleValue).max();
+        OptionalDouble lowestMax = max.stream().mapToDouble(Double::doubleValue).min();
+        requireRange(query, highestMin, lowestMax);
         return new QuerySpec(
                 query.number("share", 0, 1),
                 query.oneOf("kind", kinds),
