@@ -134,7 +134,7 @@ public final class Truth {
      */
     public void history(int sensor, History out) {
         long period = History.POLL_PERIOD_MILLIS;
-        long lastPoll = -Scenario.WARM_UP_MILLIS - (long) polls.between(0, period, sensor, 1);
+        long lastPoll = -Scenario.WARM_UP_MILLIS - (long) (polls.unit(sensor, 1) * (double) period);
         out.reset(lastPoll);
         Trace source = sources[sensor];
         if (source == null) {
