@@ -24,7 +24,7 @@ public final class NettyLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         try {
-            eventLoop.execute(guarded(task));
+            eventLoop.execute(guarded(task, halt));
         } catch (RejectedExecutionException shutDown) {
             // The process is ending.
         }
@@ -33,7 +33,7 @@ public final class NettyLoop implements Loop {
     @Override
     public Cancellable schedule(long delayNanos, Runnable task) {
         try {
-            ScheduledFuture<?> future = eventLoop.schedule(guarded(task), delayNanos, TimeUnit.NANOSECONDS);
+            ScheduledFuture<?> future = eventLoop.schedule(guarded(task, halt), delayNanos, TimeUnit.NANOSECONDS);
             return () -> future.cancel(false);
         } catch (RejectedExecutionException shutDown) {
             return () -> {};
@@ -45,7 +45,7 @@ public final class NettyLoop implements Loop {
         return eventLoop.inEventLoop();
     }
 
-    private Runnable guarded(Runnable task) {
+    static Runnable guarded(Runnable task, BiConsumer<String, Throwable> halt) {
         return () -> {
             try {
                 task.run();

@@ -1,0 +1,192 @@
+package org.harbinger.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TLS connection, from before it opens until it ends. Any thread may send or close; the rest runs on its loop.
+ *
+ * <p>Frames wait in a queue that one task drains, so all that were sent since the loop last came round share a TLS
+ * record and a system call.
+ */
+final class Connection extends ChannelInboundHandlerAdapter implements Peer {
+    /** A frame is dropped if this much is already waiting for the socket. */
+    static final long MAX_WAITING_BYTES = 32 << 20;
+
+    private static final int BATCH_BYTES = 256 << 10;
+    private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+    private final NettyLoop loop;
+    private final Receiver receiver;
+    private final Liveness liveness;
+    private final Queue<byte[]> waiting = new ConcurrentLinkedQueue<>();
+    private final AtomicLong waitingBytes = new AtomicLong();
+    private final AtomicBoolean drainDue = new AtomicBoolean();
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+    private @Nullable Channel channel;
+    private volatile @Nullable Role role;
+    private volatile long lastUsedNanos = System.nanoTime();
+
+    /** {@code receiver} must not throw. */
+    Connection(NettyLoop loop, Receiver receiver, int maxUnusedTicks) {
+        this.loop = loop;
+        this.receiver = receiver;
+        this.liveness = new Liveness(maxUnusedTicks);
+    }
+
+    /** Takes over a new channel of this connection's loop. */
+    void attach(Channel newChannel, SslContext tls) {
+        channel = newChannel;
+        newChannel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        SslHandler handshake = tls.newHandler(newChannel.alloc());
+        handshake.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
+        newChannel.pipeline().addLast(handshake, new FrameCodec(), this);
+        Cancellable ticks = loop.repeat(TimeUnit.MILLISECONDS.toNanos(Liveness.TICK_MILLIS), this::tick);
+        ended.whenComplete((unused, failure) -> {
+            ticks.cancel();
+            newChannel.close();
+        });
+    }
+
+    /** Completes when the connection ends: normally if this side had no more use for it, otherwise with the cause. */
+    CompletableFuture<Void> ended() {
+        return ended;
+    }
+
+    @Override
+    public Role role() {
+        Role proven = role;
+        if (proven == null) {
+            throw new IllegalStateException("the peer has not yet shown its certificate");
+        }
+        return proven;
+    }
+
+    @Override
+    public void send(byte[] frame) {
+        Network.checkSize(frame);
+        if (ended.isDone() || waitingBytes.get() >= MAX_WAITING_BYTES) {
+            return;
+        }
+        waitingBytes.addAndGet(FrameCodec.HEADER_BYTES + frame.length);
+        waiting.add(frame);
+        if (!drainDue.getAndSet(true)) {
+            loop.execute(this::drain);
+        }
+    }
+
+    void close() {
+        ended.complete(null);
+        waiting.clear();
+    }
+
+    void fail(Throwable cause) {
+        ended.completeExceptionally(cause);
+        waiting.clear();
+    }
+
+    boolean wasEstablished() {
+        return role != null;
+    }
+
+    long lastUsedNanos() {
+        return lastUsedNanos;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLPeerUnverifiedException {
+        if (event == FrameCodec.Signal.RECEIPT) {
+            liveness.receivedReceipt();
+        } else if (event == FrameCodec.Signal.PART_OF_A_FRAME) {
+            liveness.receivedData();
+        } else if (event instanceof SslHandshakeCompletionEvent handshake) {
+            if (handshake.isSuccess()) {
+                role = Credentials.roleOf(context.pipeline()
+                        .get(SslHandler.class)
+                        .engine()
+                        .getSession()
+                        .getPeerPrincipal());
+                drain();
+            } else {
+                fail(handshake.cause());
+            }
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object frame) {
+        liveness.receivedData();
+        if (role != null && !ended.isDone()) {
+            receiver.receive(this, (byte[]) frame);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        fail(new ClosedChannelException());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    private void drain() {
+        if (channel == null || role == null) {
+            return; // The end of the handshake drains.
+        }
+        drainDue.set(false);
+        lastUsedNanos = System.nanoTime();
+        List<byte[]> batch = new ArrayList<>();
+        int batchBytes = 0;
+        for (byte[] frame = waiting.poll(); frame != null; frame = waiting.poll()) {
+            batch.add(frame);
+            batchBytes += FrameCodec.HEADER_BYTES + frame.length;
+            if (batchBytes >= BATCH_BYTES || waiting.isEmpty()) {
+                write(channel, batch, batchBytes);
+                batch.clear();
+                batchBytes = 0;
+            }
+        }
+        channel.flush();
+    }
+
+    private void write(Channel open, List<byte[]> batch, int batchBytes) {
+        ByteBuf out = open.alloc().heapBuffer(batchBytes);
+        batch.forEach(frame -> FrameCodec.writeData(out, frame));
+        liveness.sentData();
+        open.write(out).addListener(written -> waitingBytes.addAndGet(-batchBytes));
+    }
+
+    private void tick() {
+        if (channel == null || role == null) {
+            return;
+        }
+        switch (liveness.tick()) {
+            case FINE -> {}
+            case SEND_RECEIPT ->
+                channel.writeAndFlush(FrameCodec.writeReceipt(channel.alloc().heapBuffer(FrameCodec.HEADER_BYTES)));
+            case SILENT -> fail(new IOException("it has gone silent"));
+            case UNUSED -> close();
+        }
+    }
+}

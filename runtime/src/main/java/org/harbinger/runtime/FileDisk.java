@@ -1,0 +1,214 @@
+package org.harbinger.runtime;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** A {@link Disk} in a folder, which it locks against other processes and marks as one cluster's. */
+public final class FileDisk implements Disk, Closeable {
+    private static final Pattern NAME = Pattern.compile("[\\w-][\\w.-]*");
+    private static final String LOCK_FILE = ".lock";
+    private static final String CLUSTER_FILE = ".cluster";
+    private static final int READ_BUFFER_BYTES = 64 << 10;
+
+    /** More than one, so that the log's sync does not wait behind a snapshot's. */
+    private static final int SYNC_THREADS = 4;
+
+    /** Closing any descriptor of a file drops the process's lock on it, so a second opener must not get that far. */
+    private static final Set<Path> OPEN_FOLDERS = ConcurrentHashMap.newKeySet();
+
+    private final Path folder;
+    private final FileChannel lock;
+    private final ExecutorService syncs =
+            Executors.newFixedThreadPool(SYNC_THREADS, new DefaultThreadFactory("sync", true));
+
+    private interface Work {
+        void run() throws IOException;
+    }
+
+    private FileDisk(Path folder, FileChannel lock) {
+        this.folder = folder;
+        this.lock = lock;
+    }
+
+    /** Opens {@code folder}, creating it if need be. Fails if it is in use or belongs to another cluster. */
+    public static FileDisk open(Path folder, String clusterId) throws IOException {
+        PrivateFiles.createFolder(folder);
+        Path real = folder.toRealPath();
+        if (OPEN_FOLDERS.contains(real)) {
+            throw inUse(folder);
+        }
+        FileDisk disk = new FileDisk(
+                real, FileChannel.open(real.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        OPEN_FOLDERS.add(real);
+        try {
+            if (disk.lock.tryLock() == null) {
+                throw inUse(folder);
+            }
+            disk.claimFor(clusterId);
+            return disk;
+        } catch (IOException failure) {
+            disk.close();
+            throw failure;
+        }
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(Files::isRegularFile)
+                    .map(file -> file.getFileName().toString())
+                    .filter(NAME.asMatchPredicate())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public InputStream read(String name) throws IOException {
+        return new BufferedInputStream(Files.newInputStream(path(name)), READ_BUFFER_BYTES);
+    }
+
+    @Override
+    public AppendFile append(String name) throws IOException {
+        return new OpenFile(new RandomAccessFile(path(name).toFile(), "rw"));
+    }
+
+    @Override
+    public CompletableFuture<Void> rename(String from, String to) {
+        try {
+            Files.move(path(from), path(to), StandardCopyOption.ATOMIC_MOVE);
+            return onSyncThread(() -> PrivateFiles.syncFolder(folder));
+        } catch (IOException failure) {
+            return CompletableFuture.failedFuture(failure);
+        }
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.deleteIfExists(path(name));
+    }
+
+    /** Waits for the syncs under way, then unlocks the folder. */
+    @Override
+    public void close() throws IOException {
+        syncs.close();
+        lock.close();
+        OPEN_FOLDERS.remove(folder);
+    }
+
+    private void claimFor(String clusterId) throws IOException {
+        Path marker = folder.resolve(CLUSTER_FILE);
+        if (!Files.exists(marker)) {
+            PrivateFiles.write(marker, clusterId + "\n");
+            PrivateFiles.syncFolder(folder.resolve(".."));
+        }
+        String owner = Files.readString(marker).strip();
+        if (!owner.equals(clusterId)) {
+            throw new IOException("the data folder " + folder + " belongs to another cluster (" + owner
+                    + "); these credentials are for " + clusterId);
+        }
+    }
+
+    private Path path(String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("'" + name + "' is not a plain file name");
+        }
+        return folder.resolve(name);
+    }
+
+    private CompletableFuture<Void> onSyncThread(Work work) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        try {
+            syncs.execute(() -> {
+                try {
+                    work.run();
+                    done.complete(null);
+                } catch (IOException failure) {
+                    done.completeExceptionally(failure);
+                }
+            });
+        } catch (RejectedExecutionException closed) {
+            done.completeExceptionally(new IOException("the disk is closed", closed));
+        }
+        return done;
+    }
+
+    private static IOException inUse(Path folder) {
+        return new IOException("the data folder " + folder + " is in use by another server");
+    }
+
+    private final class OpenFile extends AppendFile {
+        private final RandomAccessFile file;
+        private long size;
+        private volatile boolean nameSynced;
+        private CompletableFuture<Void> allSyncs = CompletableFuture.completedFuture(null);
+
+        OpenFile(RandomAccessFile file) throws IOException {
+            this.file = file;
+            this.size = file.length();
+            file.seek(size);
+        }
+
+        @Override
+        public long size() {
+            return size;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            try {
+                file.write(bytes, offset, length);
+                size += length;
+            } catch (IOException partlyWritten) {
+                size = file.getFilePointer();
+                throw partlyWritten;
+            }
+        }
+
+        @Override
+        public void truncate(long sizeBytes) throws IOException {
+            file.setLength(Math.min(size, sizeBytes));
+            size = file.getFilePointer();
+        }
+
+        @Override
+        public CompletableFuture<Void> sync() {
+            CompletableFuture<Void> synced = onSyncThread(() -> {
+                file.getChannel().force(false);
+                if (!nameSynced) {
+                    PrivateFiles.syncFolder(folder);
+                    nameSynced = true;
+                }
+            });
+            allSyncs = CompletableFuture.allOf(allSyncs, synced);
+            return synced;
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (allSyncs.isDone()) {
+                file.close();
+            } else {
+                allSyncs.whenComplete((unused, failure) -> onSyncThread(file::close));
+            }
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package org.harbinger.runtime;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An {@link Endpoint} on TCP with mutual TLS. It keeps one connection for each address that it sends to. */
+final class TlsEndpoint implements Endpoint {
+    /** The most connections that an endpoint opens, and the most that it accepts. */
+    static final int MAX_CONNECTIONS = 4_096;
+
+    private static final Logger LOG = LoggerFactory.getLogger(TlsEndpoint.class);
+    private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Five minutes. The listener waits twice as long, so that it is the dialler who hangs up. */
+    private static final int MAX_UNUSED_TICKS = 600;
+
+    private final RealHost host;
+    private final Credentials credentials;
+    private final Receiver receiver;
+    private final int maxConnections;
+    private final Map<String, Connection> dialled = new ConcurrentHashMap<>();
+    private final Set<Connection> accepted = ConcurrentHashMap.newKeySet();
+
+    private volatile @Nullable Channel listener;
+    private volatile String address = "";
+    private volatile boolean closed;
+
+    TlsEndpoint(RealHost host, Credentials credentials, Receiver receiver, int maxConnections) {
+        this.host = host;
+        this.credentials = credentials;
+        this.receiver = receiver;
+        this.maxConnections = maxConnections;
+    }
+
+    /** Starts to accept connections. Blocks briefly, and may be called on a loop. */
+    void listen(HostPort wanted) {
+        InetSocketAddress local = wanted.resolve();
+        if (local.isUnresolved()) {
+            throw cannotListen(wanted, new IOException("the host name is unknown"));
+        }
+        ChannelFuture bound = new ServerBootstrap()
+                .group(host.acceptor(), host.eventLoops())
+                .channel(Transport.serverChannel())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(initializer(this::accept))
+                .bind(local)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw cannotListen(wanted, new IOException(bound.cause().getMessage(), bound.cause()));
+        }
+        listener = bound.channel();
+        address =
+                new HostPort(wanted.host(), ((InetSocketAddress) bound.channel().localAddress()).getPort()).toString();
+    }
+
+    @Override
+    public String address() {
+        return address;
+    }
+
+    @Override
+    public void send(String hostPort, byte[] frame) {
+        Connection connection = dialled.get(hostPort);
+        if (connection == null || connection.ended().isDone()) {
+            connection = reconnect(hostPort);
+        }
+        if (connection != null) {
+            connection.send(frame);
+        }
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        Channel listening = listener;
+        if (listening != null && listening.isOpen()) {
+            listening.close().awaitUninterruptibly();
+        }
+        dialled.values().forEach(Connection::close);
+        accepted.forEach(Connection::close);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    private void accept(Channel channel) {
+        Connection connection = new Connection(host.loopOf(channel.eventLoop()), this::deliver, 2 * MAX_UNUSED_TICKS);
+        connection.attach(channel, credentials.listening());
+        accepted.add(connection);
+        connection.ended().whenComplete((unused, failure) -> {
+            accepted.remove(connection);
+            LOG.debug("The connection from {} ended", channel.remoteAddress(), failure);
+        });
+        if (closed || accepted.size() > maxConnections) {
+            connection.close();
+        }
+    }
+
+    private synchronized @Nullable Connection reconnect(String hostPort) {
+        Connection previous = dialled.get(hostPort);
+        if (closed || (previous != null && !previous.ended().isDone())) {
+            return previous;
+        }
+        if (previous == null && dialled.size() >= maxConnections) {
+            hangUpOnLeastRecentlyUsed();
+        }
+        boolean retry = previous != null && !previous.wasEstablished();
+        NettyLoop loop = host.nextLoop();
+        Connection connection = new Connection(loop, this::deliver, MAX_UNUSED_TICKS);
+        connection.ended().exceptionally(failure -> {
+            if (!retry && !connection.wasEstablished()) {
+                LOG.warn("Cannot reach {}: {}", hostPort, failure.toString());
+            }
+            loop.execute(() -> receiver.unreachable(hostPort));
+            return null;
+        });
+        dialled.put(hostPort, connection);
+        loop.schedule(retry ? RETRY_DELAY_NANOS : 0, () -> connect(connection, loop, hostPort));
+        return connection;
+    }
+
+    private void hangUpOnLeastRecentlyUsed() {
+        dialled.entrySet().stream()
+                .min(Comparator.comparingLong(entry -> entry.getValue().lastUsedNanos()))
+                .ifPresent(oldest -> {
+                    dialled.remove(oldest.getKey());
+                    oldest.getValue().close();
+                });
+    }
+
+    private void connect(Connection connection, NettyLoop loop, String hostPort) {
+        Bootstrap bootstrap = new Bootstrap()
+                .group(loop.eventLoop())
+                .channel(Transport.socketChannel())
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(initializer(channel -> connection.attach(channel, credentials.dialling())));
+        CompletableFuture.supplyAsync(() -> HostPort.parse(hostPort).resolve(), host.resolver())
+                .thenAccept(remote -> bootstrap.connect(remote).addListener(attempt -> {
+                    if (!attempt.isSuccess()) {
+                        connection.fail(attempt.cause());
+                    }
+                }))
+                .exceptionally(failure -> {
+                    connection.fail(failure);
+                    return null;
+                });
+    }
+
+    private void deliver(Peer from, byte[] frame) {
+        try {
+            receiver.receive(from, frame);
+        } catch (Throwable failure) {
+            host.halt("handling a frame failed", failure);
+        }
+    }
+
+    private static UncheckedIOException cannotListen(HostPort address, IOException cause) {
+        return new UncheckedIOException("cannot listen on " + address + ": " + cause.getMessage(), cause);
+    }
+
+    private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                setUp.accept(channel);
+            }
+        };
+    }
+}
