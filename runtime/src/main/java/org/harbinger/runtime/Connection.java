@@ -61,7 +61,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         handshake.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
         newChannel.pipeline().addLast(handshake, new FrameCodec(), this);
         Cancellable ticks = loop.repeat(TimeUnit.MILLISECONDS.toNanos(Liveness.TICK_MILLIS), this::tick);
-        ended.whenComplete((unused, failure) -> {
+        ended.whenComplete((_, _) -> {
             ticks.cancel();
             newChannel.close();
         });
@@ -174,7 +174,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         ByteBuf out = open.alloc().heapBuffer(batchBytes);
         batch.forEach(frame -> FrameCodec.writeData(out, frame));
         liveness.sentData();
-        open.write(out).addListener(written -> waitingBytes.addAndGet(-batchBytes));
+        open.write(out).addListener(_ -> waitingBytes.addAndGet(-batchBytes));
     }
 
     private void tick() {

@@ -207,7 +207,7 @@ public final class FileDisk implements Disk, Closeable {
             if (allSyncs.isDone()) {
                 file.close();
             } else {
-                allSyncs.whenComplete((unused, failure) -> onSyncThread(file::close));
+                allSyncs.whenComplete((_, _) -> onSyncThread(file::close));
             }
         }
     }

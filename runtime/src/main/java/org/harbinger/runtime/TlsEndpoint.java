@@ -108,7 +108,7 @@ final class TlsEndpoint implements Endpoint {
         Connection connection = new Connection(host.loopOf(channel.eventLoop()), this::deliver, 2 * MAX_UNUSED_TICKS);
         connection.attach(channel, credentials.listening());
         accepted.add(connection);
-        connection.ended().whenComplete((unused, failure) -> {
+        connection.ended().whenComplete((_, failure) -> {
             accepted.remove(connection);
             LOG.debug("The connection from {} ended", channel.remoteAddress(), failure);
         });
