@@ -1,0 +1,31 @@
+package org.harbinger.protocol;
+
+import java.util.function.Consumer;
+import org.harbinger.protocol.wire.Result;
+
+/** How a {@link Relay} reaches its sensors. The relay calls it on its own loop, so no method may block. */
+public interface Radio {
+    /** Whether there is such a sensor. This must not contact it. */
+    boolean reaches(String sensor);
+
+    /**
+     * Transmits one request, once, with no retry at any layer. Calls {@code done} exactly once, from any thread and
+     * within a bounded time, when the request has left or can no longer leave.
+     */
+    void transmit(String sensor, long seq, Consumer<Reply> done);
+
+    /** How a transmission ended. */
+    record Reply(Result result, double value) {
+        public static final Reply NONE = new Reply(Result.RESULT_NO_REPLY, 0);
+
+        /** The sensor took this reading after the request was transmitted. */
+        public static Reply fresh(double value) {
+            return new Reply(Result.RESULT_READING, value);
+        }
+
+        /** The value may be older than the request. */
+        public static Reply stale(double value) {
+            return new Reply(Result.RESULT_STALE_READING, value);
+        }
+    }
+}
