@@ -15,6 +15,7 @@
 
   <modules>
     <module>api</module>
+    <module>wire</module>
     <module>runtime</module>
     <module>sim</module>
     <module>protocol</module>

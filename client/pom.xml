@@ -12,8 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>org.harbinger</groupId>
-      <artifactId>harbinger-api</artifactId>
+      <artifactId>harbinger-wire</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
     </dependency>
   </dependencies>
 </project>

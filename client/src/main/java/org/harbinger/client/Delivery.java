@@ -1,0 +1,105 @@
+package org.harbinger.client;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Label;
+import org.harbinger.api.Query;
+import org.harbinger.api.Reading;
+import org.harbinger.api.Rows;
+
+/**
+ * The two promises that only a client can keep, for one user of answers. It has no clock or socket, and is not
+ * thread-safe. Call {@link #begin} before a request leaves, and then {@link #deliver} or {@link #abandon}.
+ *
+ * <p><b>Freshness.</b> A verified row that ran out on the way is demoted.
+ *
+ * <p><b>Sequence numbers never go back.</b> Reads are linearizable, so a request that leaves after an answer arrived
+ * sees all that the answer showed. Only a request that was already under way can bring something older. So an answer's
+ * readings are remembered just until those requests end, and they replace any older ones that turn up. Requests that do
+ * not overlap cost nothing. If the memory fills, the oldest readings are forgotten, and the requests that needed them
+ * show no reading that cannot be proved current.
+ */
+public final class Delivery {
+    /** About 40 MB. */
+    private static final int MAX_REMEMBERED = 250_000;
+
+    /** {@code lastTicket} is the last request that began before this reading was shown. */
+    private record Shown(Reading reading, long lastTicket) {}
+
+    private final int maxRemembered;
+    private final LinkedHashSet<Long> underWay = LinkedHashSet.newLinkedHashSet(2);
+    /** By sensor, in the order of {@code lastTicket}. */
+    private LinkedHashMap<String, Shown> shown = new LinkedHashMap<>();
+
+    private long lastTicket;
+    private long forgottenThroughTicket;
+
+    public Delivery() {
+        this(MAX_REMEMBERED);
+    }
+
+    Delivery(int maxRemembered) {
+        this.maxRemembered = maxRemembered;
+    }
+
+    /** Returns the ticket of a request that is about to leave. */
+    public long begin() {
+        underWay.add(++lastTicket);
+        return lastTicket;
+    }
+
+    /** Ends a request, and returns its answer as the user may see it at {@code nowNanos}. Changes the rows in place. */
+    public Answer deliver(long ticket, Query query, Answer answer, long nowNanos) {
+        if (underWay.size() > 1 || !shown.isEmpty() || ticket <= forgottenThroughTicket) {
+            Rows rows = answer.rows();
+            for (int row = 0; row < rows.size(); row++) {
+                if (rows.hasReading(row) && rows.label(row) != Label.REJECTED) {
+                    keepRising(ticket, query, rows, row, nowNanos);
+                }
+            }
+        }
+        abandon(ticket);
+        return answer.demoteExpired(query, nowNanos);
+    }
+
+    /** Ends a request that failed. */
+    public void abandon(long ticket) {
+        underWay.remove(ticket);
+        if (underWay.isEmpty()) {
+            if (!shown.isEmpty()) {
+                shown = new LinkedHashMap<>(); // clear() would keep the table
+            }
+            return;
+        }
+        long oldestTicket = underWay.getFirst();
+        for (Iterator<Shown> oldestFirst = shown.values().iterator(); oldestFirst.hasNext(); ) {
+            long neededThrough = oldestFirst.next().lastTicket();
+            if (neededThrough >= oldestTicket && shown.size() <= maxRemembered) {
+                break;
+            }
+            forgottenThroughTicket = neededThrough;
+            oldestFirst.remove();
+        }
+    }
+
+    private void keepRising(long ticket, Query query, Rows rows, int row, long nowNanos) {
+        String id = rows.id(row);
+        Shown before = shown.get(id);
+        if (before == null && ticket <= forgottenThroughTicket) {
+            rows.setReading(row, 0, 0, 0);
+            rows.setVerifiedUntilNanos(row, nowNanos);
+        } else if (before == null || before.reading().seq() < rows.seq(row)) {
+            Reading reading = new Reading(rows.value(row), rows.seq(row), rows.takenAtMillis(row));
+            shown.putLast(id, new Shown(reading, lastTicket));
+        } else if (before.reading().seq() > rows.seq(row)) {
+            // The later reading is younger, so it verifies the row for at least as long, if it matches.
+            Reading later = before.reading();
+            rows.setReading(row, later.value(), later.seq(), later.takenAtMillis());
+            if (!query.range().contains(later.value())) {
+                rows.setVerifiedUntilNanos(row, nowNanos);
+            }
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package org.harbinger.wire;
+
+import org.harbinger.api.Answer;
+import org.harbinger.api.Rows;
+
+/**
+ * How one {@link Format} spells the parts of an answer. {@link AnswerEncoder} decides their order: {@link #open}, the
+ * rejected rows, {@link #openCandidates}, the candidates, {@link #close}.
+ */
+interface AnswerSyntax {
+    void open(Bytes out, Rows rows);
+
+    void rejected(Bytes out, Rows rows, int row, boolean first);
+
+    void openCandidates(Bytes out);
+
+    /** {@code verifiedForMillis} means something only for a verified row. */
+    void candidate(Bytes out, Rows rows, int row, long verifiedForMillis, boolean first);
+
+    void close(Bytes out, Answer answer);
+
+    /** Told of each piece but the last, before it is sent. */
+    default void sent(Bytes piece) {}
+}

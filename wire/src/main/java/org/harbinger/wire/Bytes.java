@@ -1,0 +1,70 @@
+package org.harbinger.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * A reusable array that answers are encoded into. Not thread-safe.
+ *
+ * <p>The {@code put} methods do not grow it: an encoder calls {@link #reserve} once for a whole row. Numbers are
+ * little-endian.
+ */
+public final class Bytes {
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private byte[] array = new byte[4096];
+    private int size;
+
+    /** The backing array, valid up to {@link #size} until the next {@link #reserve}. */
+    public byte[] array() {
+        return array;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Drops everything after the first {@code newSize} bytes. */
+    public void truncate(int newSize) {
+        size = newSize;
+    }
+
+    void reserve(int more) {
+        if (array.length - size < more) {
+            array = Arrays.copyOf(array, Math.max(array.length * 2, size + more));
+        }
+    }
+
+    /** Steps over {@code count} bytes for the caller to fill, and returns where they start. */
+    int skip(int count) {
+        size += count;
+        return size - count;
+    }
+
+    void putByte(int value) {
+        array[size++] = (byte) value;
+    }
+
+    void put(byte[] bytes) {
+        System.arraycopy(bytes, 0, array, skip(bytes.length), bytes.length);
+    }
+
+    void putInt(int value) {
+        INTS.set(array, skip(Integer.BYTES), value);
+    }
+
+    void putLong(long value) {
+        LONGS.set(array, skip(Long.BYTES), value);
+    }
+
+    void putFloat(float value) {
+        putInt(Float.floatToRawIntBits(value));
+    }
+
+    void putDouble(double value) {
+        putLong(Double.doubleToRawLongBits(value));
+    }
+}

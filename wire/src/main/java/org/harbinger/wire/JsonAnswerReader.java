@@ -1,0 +1,190 @@
+package org.harbinger.wire;
+
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
+import org.harbinger.api.Reason;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Rows;
+import org.harbinger.api.WireNames;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** Streams a JSON answer into {@link Rows}. It skips members that it does not know, so that servers can add some. */
+final class JsonAnswerReader {
+    private static final JsonFactory FACTORY = new JsonFactory();
+    private static final int TYPICAL_ROW_BYTES = 100;
+    private static final Map<String, Label> LABELS = byWireName(Label.values());
+    private static final Map<String, Reason> REASONS = byWireName(Reason.values());
+
+    private final JsonParser in;
+    private final Rows rows;
+    private final long sentNanos;
+
+    // The reading of the row being read, whose members may come before the row's id.
+    private double value;
+    private long seq;
+    private long takenAtMillis;
+
+    private JsonAnswerReader(JsonParser in, Rows rows, long sentNanos) {
+        this.in = in;
+        this.rows = rows;
+        this.sentNanos = sentNanos;
+    }
+
+    static Answer read(byte[] bytes, int length, long sentNanos) throws MalformedAnswerException {
+        try (JsonParser in = FACTORY.createParser(ObjectReadContext.empty(), bytes, 0, length)) {
+            return new JsonAnswerReader(in, new Rows(length / TYPICAL_ROW_BYTES), sentNanos).answer();
+        } catch (JacksonException | Refusal | DateTimeException | NumberFormatException e) {
+            throw new MalformedAnswerException("its JSON is cut short or damaged", e);
+        }
+    }
+
+    private Answer answer() throws MalformedAnswerException {
+        Counts counts = null;
+        double expectedMatches = 0;
+        boolean complete = false;
+        List<Area.Box> missing = new ArrayList<>();
+        String cursor = null;
+        long sentAtMillis = 0;
+        in.nextToken();
+        for (String name = nextMember(); name != null; name = nextMember()) {
+            switch (name) {
+                case "rejected", "candidates" -> {
+                    while (in.nextToken() == JsonToken.START_OBJECT) {
+                        row(name.equals("rejected") ? Label.REJECTED : null);
+                    }
+                }
+                case "counts" -> counts = counts();
+                case "expected_matches" -> expectedMatches = in.getDoubleValue();
+                case "complete" -> complete = in.getBooleanValue();
+                case "missing" -> {
+                    while (in.nextToken() == JsonToken.START_ARRAY) {
+                        missing.add(new Area.Box(nextNumber(), nextNumber(), nextNumber(), nextNumber()));
+                        in.nextToken();
+                    }
+                }
+                case "next" -> cursor = isNull() ? null : Url.parse(in.getString()).parameters().optional("cursor");
+                case "sent_at" -> sentAtMillis = time();
+                default -> in.skipChildren();
+            }
+        }
+        return new Answer(
+                required(counts, "counts"), expectedMatches, rows, complete, missing, cursor, sentAtMillis);
+    }
+
+    private void row(@Nullable Label listLabel) throws MalformedAnswerException {
+        String id = null;
+        Label label = listLabel;
+        Reason reason = Reason.NOT_WAITED;
+        float probability = Float.NaN;
+        double lat = 0;
+        double lon = 0;
+        double distanceMeters = Double.NaN;
+        int verifiedForMillis = 0;
+        value = 0;
+        seq = 0;
+        takenAtMillis = 0;
+        for (String name = nextMember(); name != null; name = nextMember()) {
+            switch (name) {
+                case "id" -> id = in.getString();
+                case "label" -> label = LABELS.get(in.getString());
+                case "reason" -> reason = REASONS.getOrDefault(in.getString(), reason);
+                case "probability" -> probability = isNull() ? Float.NaN : in.getFloatValue();
+                case "lat" -> lat = in.getDoubleValue();
+                case "lon" -> lon = in.getDoubleValue();
+                case "distance_m" -> distanceMeters = in.getDoubleValue();
+                case "verified_for_ms" -> verifiedForMillis = in.getIntValue();
+                case "reading" -> reading();
+                default -> in.skipChildren();
+            }
+        }
+        int row = rows.add(required(id, "id").getBytes(StandardCharsets.UTF_8), required(label, "label"), probability);
+        rows.setReason(row, reason);
+        rows.setPlace(row, lat, lon, distanceMeters);
+        rows.setReading(row, value, seq, takenAtMillis);
+        rows.setVerifiedUntilNanos(row, AnswerDecoder.verifiedUntilNanos(sentNanos, verifiedForMillis));
+    }
+
+    private void reading() throws MalformedAnswerException {
+        for (String name = nextMember(); name != null; name = nextMember()) {
+            switch (name) {
+                case "value" -> value = in.getDoubleValue();
+                case "seq" -> seq = in.getLongValue();
+                case "taken_at" -> takenAtMillis = time();
+                default -> in.skipChildren();
+            }
+        }
+    }
+
+    private Counts counts() {
+        Counts counts = Counts.NONE;
+        for (String name = nextMember(); name != null; name = nextMember()) {
+            Label label = LABELS.get(name.replace('_', '-'));
+            if (label != null) {
+                counts = counts.plus(label, in.getIntValue());
+            }
+            in.skipChildren();
+        }
+        return counts;
+    }
+
+    /** Reads the one layout that {@link JsonText#time} writes. {@code Instant.parse} would cost more than the row. */
+    private long time() throws MalformedAnswerException {
+        String text = in.getString();
+        if (text.length() != "2027-01-04T08:01:10.250Z".length()) {
+            throw new MalformedAnswerException("'" + text + "' is no time");
+        }
+        long days = LocalDate.of(part(text, 0, 4), part(text, 5, 7), part(text, 8, 10))
+                .toEpochDay();
+        long seconds = ((days * 24 + part(text, 11, 13)) * 60 + part(text, 14, 16)) * 60 + part(text, 17, 19);
+        return seconds * 1000 + part(text, 20, 23);
+    }
+
+    private static int part(String text, int from, int to) {
+        return Integer.parseInt(text, from, to, 10);
+    }
+
+    /** Steps to the value of the object's next member and returns its name, or null at the object's end. */
+    private @Nullable String nextMember() {
+        String name = in.nextName();
+        if (name != null) {
+            in.nextToken();
+        }
+        return name;
+    }
+
+    private double nextNumber() {
+        in.nextToken();
+        return in.getDoubleValue();
+    }
+
+    private boolean isNull() {
+        return in.currentToken() == JsonToken.VALUE_NULL;
+    }
+
+    private static <T> T required(@Nullable T member, String name) throws MalformedAnswerException {
+        if (member == null) {
+            throw new MalformedAnswerException("'" + name + "' is missing");
+        }
+        return member;
+    }
+
+    private static <E extends Enum<E>> Map<String, E> byWireName(E[] constants) {
+        return Arrays.stream(constants).collect(Collectors.toMap(WireNames::of, Function.identity()));
+    }
+}

@@ -1,0 +1,87 @@
+package org.harbinger.wire;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** The parameters of a query string. Every method refuses a bad one by name. */
+public final class Parameters {
+    private final Map<String, String> values = new LinkedHashMap<>();
+
+    Parameters(String query) {
+        for (String pair : query.split("&", -1)) {
+            if (!pair.isEmpty()) {
+                int equals = pair.indexOf('=');
+                String name = Url.decode("query", equals < 0 ? pair : pair.substring(0, equals));
+                String value = equals < 0 ? "" : pair.substring(equals + 1).replace('+', ' ');
+                Refusal.require(values.put(name, Url.decode(name, value)) == null, name, "is given twice");
+            }
+        }
+    }
+
+    /** Refuses any other parameter: a misspelt filter must not widen a search in silence. */
+    public void allowOnly(List<String> known) {
+        for (String name : values.keySet()) {
+            if (!known.contains(name)) {
+                String choices = known.isEmpty() ? "it takes none" : "it takes " + String.join(", ", known);
+                throw Refusal.invalid(name, "is not a parameter of this path; " + choices);
+            }
+        }
+    }
+
+    public boolean has(String name) {
+        return values.containsKey(name);
+    }
+
+    public @Nullable String optional(String name) {
+        return has(name) ? text(name) : null;
+    }
+
+    public String text(String name) {
+        String value = values.get(name);
+        if (value == null || value.isEmpty()) {
+            throw Refusal.invalid(name, value == null ? "is required" : "must not be empty");
+        }
+        return value;
+    }
+
+    public double number(String name) {
+        return parseNumber(name, text(name));
+    }
+
+    public double number(String name, double fallback) {
+        return has(name) ? number(name) : fallback;
+    }
+
+    public int integer(String name, int fallback) {
+        double number = number(name, fallback);
+        Refusal.require(number == Math.rint(number), name, "must be a whole number");
+        return (int) number;
+    }
+
+    /** Accepts plain decimals only: Java's own parser also takes "NaN", "0x1p3" and "5d". */
+    static double parseNumber(String name, String text) {
+        double number = Double.NaN;
+        try {
+            number = hasOnlyDecimalCharacters(text) ? Double.parseDouble(text) : Double.NaN;
+        } catch (NumberFormatException e) {
+            // Refused below.
+        }
+        if (!Double.isFinite(number)) {
+            throw Refusal.invalid(name, "must be a number, not '" + text + "'");
+        }
+        return number;
+    }
+
+    private static boolean hasOnlyDecimalCharacters(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if ((c < '0' || c > '9') && ".-+eE".indexOf(c) < 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,121 @@
+package org.harbinger.wire;
+
+import java.util.List;
+import org.harbinger.api.Area;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.WireNames;
+
+/** A {@link Query} as the address of a search, in both directions. */
+public final class SearchUrl {
+    public static final String PATH = "/v1/search";
+    public static final List<String> PARAMETERS = List.of(
+            "kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below limit cursor format".split(" "));
+
+    private SearchUrl() {}
+
+    /** The path and query that {@link #parse} turns back into {@code query}. Defaults are left out. */
+    public static String of(Query query) {
+        StringBuilder url = new StringBuilder(160).append(PATH + "?kind=").append(Url.encode(query.kind()));
+        switch (query.area()) {
+            case Area.Circle(double lat, double lon, double radiusMeters) ->
+                url.append("&lat=" + lat + "&lon=" + lon + "&radius=" + radiusMeters);
+            case Area.Box(double west, double south, double east, double north) ->
+                url.append("&bbox=" + west + "," + south + "," + east + "," + north);
+            case Area.Everywhere _ -> {}
+        }
+        Range range = query.range();
+        if (Double.isFinite(range.min()) || !Double.isFinite(range.max())) {
+            url.append("&gte=").append(Math.max(range.min(), -Double.MAX_VALUE));
+        }
+        if (Double.isFinite(range.max())) {
+            url.append("&lte=").append(range.max());
+        }
+        Query defaults = Query.of(query.kind(), query.area(), range, query.mode());
+        if (query.mode() != Mode.RELIABLE) {
+            url.append("&mode=").append(WireNames.of(query.mode()));
+        }
+        if (query.waitMillis() != defaults.waitMillis()) {
+            url.append("&wait_ms=").append(query.waitMillis());
+        }
+        if (query.confidence() != defaults.confidence() || query.rejectBelow() != defaults.rejectBelow()) {
+            url.append("&confidence=" + query.confidence() + "&reject_below=" + query.rejectBelow());
+        }
+        if (query.limit() != defaults.limit()) {
+            url.append("&limit=").append(query.limit());
+        }
+        if (query.cursor() != null) {
+            url.append("&cursor=").append(Url.encode(query.cursor()));
+        }
+        return url.toString();
+    }
+
+    /** @throws Refusal naming the first parameter that is unknown, missing or wrong */
+    public static Query parse(Parameters given) {
+        given.allowOnly(PARAMETERS);
+        Mode mode = given.has("mode") ? WireNames.parse(Mode.class, "mode", given.text("mode")) : Mode.RELIABLE;
+        Query defaults = Query.of(given.text("kind"), area(given), range(given), mode);
+        double confidence = given.number("confidence", defaults.confidence());
+        return new Query(
+                defaults.kind(),
+                defaults.area(),
+                defaults.range(),
+                mode,
+                given.integer("wait_ms", defaults.waitMillis()),
+                confidence,
+                given.number("reject_below", Math.min(defaults.rejectBelow(), confidence)),
+                given.integer("limit", defaults.limit()),
+                given.optional("cursor"));
+    }
+
+    private static Area area(Parameters given) {
+        boolean circle = given.has("lat") || given.has("lon") || given.has("radius");
+        if (given.has("bbox")) {
+            Refusal.require(!circle, "bbox", "cannot be used together with lat, lon or radius");
+            return box(given.text("bbox").split(",", -1));
+        }
+        return circle
+                ? new Area.Circle(given.number("lat"), given.number("lon"), meters(given.text("radius")))
+                : Area.EVERYWHERE;
+    }
+
+    private static Area box(String[] edges) {
+        Refusal.require(edges.length == 4, "bbox", "must be four numbers: west,south,east,north");
+        double[] degrees = new double[edges.length];
+        for (int i = 0; i < edges.length; i++) {
+            degrees[i] = Parameters.parseNumber("bbox", edges[i].strip());
+        }
+        return new Area.Box(degrees[0], degrees[1], degrees[2], degrees[3]);
+    }
+
+    private static double meters(String radius) {
+        int unitLength = radius.endsWith("km") ? 2 : radius.endsWith("m") ? 1 : 0;
+        try {
+            double number = Parameters.parseNumber("radius", radius.substring(0, radius.length() - unitLength));
+            return unitLength == 2 ? number * 1000 : number;
+        } catch (Refusal notANumber) {
+            throw Refusal.invalid("radius", "must be a distance such as 500, 500m or 2km, not '" + radius + "'");
+        }
+    }
+
+    private static Range range(Parameters given) {
+        boolean hasLower = given.has("gte") || given.has("gt");
+        boolean hasUpper = given.has("lte") || given.has("lt");
+        Refusal.require(hasLower || hasUpper, "gte", "or gt, lte or lt is required: a search needs a range");
+        Refusal.require(!(given.has("gte") && given.has("gt")), "gt", "cannot be used together with gte");
+        Refusal.require(!(given.has("lte") && given.has("lt")), "lt", "cannot be used together with lte");
+        double min = given.has("gt") ? Math.nextUp(given.number("gt")) : given.number("gte", Double.NEGATIVE_INFINITY);
+        double max =
+                given.has("lt") ? Math.nextDown(given.number("lt")) : given.number("lte", Double.POSITIVE_INFINITY);
+        String lower = given.has("gt") ? "gt" : "gte";
+        String upper = given.has("lt") ? "lt" : "lte";
+        Refusal.require(min < Double.POSITIVE_INFINITY, lower, "leaves no value that could match");
+        Refusal.require(max > Double.NEGATIVE_INFINITY, upper, "leaves no value that could match");
+        if (min > max) {
+            throw Refusal.invalid(lower, "and " + upper + " leave no value between them");
+        }
+        return new Range(min, max);
+    }
+}
