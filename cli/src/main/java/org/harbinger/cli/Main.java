@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.harbinger.api.Refusal;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -60,6 +61,7 @@ public final class Main {
             case AccessDeniedException denied -> "permission denied: " + denied.getFile();
             case IOException failure -> failure.getMessage();
             case IllegalArgumentException bad -> bad.getMessage();
+            case Refusal refusal -> refusal.getMessage();
             default -> throw problem;
         };
         command.getErr().printf("%s: %s%n", command.getCommandSpec().qualifiedName(), message);

@@ -3,6 +3,7 @@ package org.harbinger.client;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.function.LongSupplier;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
@@ -50,10 +51,11 @@ public final class Delivery {
         return lastTicket;
     }
 
-    /** Ends a request, and returns its answer as the user may see it at {@code nowNanos}. Changes the rows in place. */
-    public Answer deliver(long ticket, Query query, Answer answer, long nowNanos) {
+    /** Ends a request, and returns its answer as the user may see it now. Changes the rows in place. */
+    public Answer deliver(long ticket, Query query, Answer answer, LongSupplier monotonicNanos) {
         if (underWay.size() > 1 || !shown.isEmpty() || ticket <= forgottenThroughTicket) {
             Rows rows = answer.rows();
+            long nowNanos = monotonicNanos.getAsLong();
             for (int row = 0; row < rows.size(); row++) {
                 if (rows.hasReading(row) && rows.label(row) != Label.REJECTED) {
                     keepRising(ticket, query, rows, row, nowNanos);
@@ -61,7 +63,7 @@ public final class Delivery {
             }
         }
         abandon(ticket);
-        return answer.demoteExpired(query, nowNanos);
+        return answer.demoteExpired(query, monotonicNanos.getAsLong());
     }
 
     /** Ends a request that failed. */

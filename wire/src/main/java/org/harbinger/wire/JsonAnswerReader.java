@@ -78,13 +78,15 @@ final class JsonAnswerReader {
                         in.nextToken();
                     }
                 }
-                case "next" -> cursor = isNull() ? null : Url.parse(in.getString()).parameters().optional("cursor");
+                case "next" ->
+                    cursor = isNull()
+                            ? null
+                            : Url.parse(in.getString()).parameters().optional("cursor");
                 case "sent_at" -> sentAtMillis = time();
                 default -> in.skipChildren();
             }
         }
-        return new Answer(
-                required(counts, "counts"), expectedMatches, rows, complete, missing, cursor, sentAtMillis);
+        return new Answer(required(counts, "counts"), expectedMatches, rows, complete, missing, cursor, sentAtMillis);
     }
 
     private void row(@Nullable Label listLabel) throws MalformedAnswerException {

@@ -11,8 +11,9 @@ import org.harbinger.api.WireNames;
 /** A {@link Query} as the address of a search, in both directions. */
 public final class SearchUrl {
     public static final String PATH = "/v1/search";
-    public static final List<String> PARAMETERS = List.of(
-            "kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below limit cursor format".split(" "));
+    public static final List<String> PARAMETERS =
+            List.of("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below limit cursor format"
+                    .split(" "));
 
     private SearchUrl() {}
 

@@ -1,0 +1,122 @@
+package org.harbinger.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.harbinger.api.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop with its own links to every server. Lanes share nothing, so nothing is locked. Only {@link #submit} may
+ * be called from another thread. One periodic tick serves as the timer of every call and link.
+ */
+final class Lane {
+    private static final int MAX_CALLS = 8192;
+    private static final long TICK_MILLIS = 10;
+
+    private final EventLoop loop;
+    private final List<Link> links = new ArrayList<>();
+    private final Set<Call<?>> calls = new LinkedHashSet<>();
+    private byte[] scratch = new byte[0];
+    private int nextLink;
+    private boolean closed;
+
+    Lane(EventLoop loop, List<URI> servers, @Nullable SslContext tls, long patienceNanos) {
+        this.loop = loop;
+        Bootstrap bootstrap = new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 3000);
+        for (URI server : servers) {
+            links.add(new Link(server, bootstrap, server.getScheme().equals("https") ? tls : null, patienceNanos));
+        }
+        nextLink = ThreadLocalRandom.current().nextInt(links.size());
+        loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Runs {@code start} on this lane, and passes on its outcome. */
+    <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> start) {
+        try {
+            return CompletableFuture.supplyAsync(start, loop).thenCompose(Function.identity());
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(closedRefusal());
+        }
+    }
+
+    <T> CompletableFuture<T> call(Request<T> request) {
+        if (closed) {
+            return CompletableFuture.failedFuture(closedRefusal());
+        }
+        if (calls.size() >= MAX_CALLS) {
+            return CompletableFuture.failedFuture(
+                    new Refusal(Refusal.Code.OVER_QUOTA, "this client has too many requests under way"));
+        }
+        Call<T> call = new Call<>(this, request);
+        calls.add(call);
+        return call.start();
+    }
+
+    void ended(Call<?> call) {
+        calls.remove(call);
+    }
+
+    /** The next server in turn that is not {@code excluded}: a preferred one if there is any. */
+    @Nullable
+    Link pick(List<Link> excluded, long nowNanos) {
+        Link fallback = null;
+        for (int i = 0; i < links.size(); i++) {
+            nextLink = (nextLink + 1) % links.size();
+            Link link = links.get(nextLink);
+            if (excluded.contains(link)) {
+                continue;
+            }
+            if (link.isPreferred(nowNanos)) {
+                return link;
+            }
+            if (fallback == null || (fallback.isDown() && !link.isDown())) {
+                fallback = link;
+            }
+        }
+        return fallback;
+    }
+
+    /** Copies {@code content} to the start of an array that the next call reuses. */
+    byte[] copyOf(ByteBuf content) {
+        if (scratch.length < content.readableBytes()) {
+            scratch = new byte[content.readableBytes()];
+        }
+        content.getBytes(content.readerIndex(), scratch, 0, content.readableBytes());
+        return scratch;
+    }
+
+    private void tick() {
+        long nowNanos = System.nanoTime();
+        links.forEach(link -> link.tick(nowNanos));
+        List.copyOf(calls).forEach(call -> call.tick(nowNanos));
+    }
+
+    /** Fails every call, present and future. */
+    CompletableFuture<Void> close() {
+        closed = true;
+        List.copyOf(calls).forEach(call -> call.fail(closedRefusal()));
+        return CompletableFuture.allOf();
+    }
+
+    private static Refusal closedRefusal() {
+        return new Refusal(Refusal.Code.UNAVAILABLE, "the client is closed");
+    }
+}

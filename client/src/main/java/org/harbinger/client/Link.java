@@ -1,0 +1,143 @@
+package org.harbinger.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's connections to one server, and its opinion of that server. Not thread-safe.
+ *
+ * <p>A slow reply proves nothing, since a query may wait seconds for sensors. Silence does: if requests are under way and
+ * no byte has come for {@link #QUIET_NANOS}, the link asks for {@code /healthz}, and if the silence lasts for the
+ * client's patience as well, the server is <em>down</em>, as it is when a connection breaks. Any byte brings it back.
+ */
+final class Link implements Connection.Listener {
+    private static final long QUIET_NANOS = 30_000_000;
+    private static final long PING_PERIOD_WHILE_DOWN_NANOS = 200_000_000;
+    private static final long PING_TIMEOUT_NANOS = 2_000_000_000;
+    private static final long SHUN_NANOS = 1_000_000_000;
+    private static final int MAX_IDLE_CONNECTIONS = 1024;
+
+    private final URI server;
+    private final Bootstrap bootstrap;
+    private final @Nullable SslContext tls;
+    private final long patienceNanos;
+    private final Deque<Connection> idle = new ArrayDeque<>();
+
+    private int underWay;
+    private boolean down;
+    private long quietSinceNanos = System.nanoTime();
+    private long shunnedUntilNanos = quietSinceNanos;
+    private long pingSentNanos = quietSinceNanos;
+    private @Nullable Connection ping;
+
+    Link(URI server, Bootstrap bootstrap, @Nullable SslContext tls, long patienceNanos) {
+        this.server = server;
+        this.bootstrap = bootstrap;
+        this.tls = tls;
+        this.patienceNanos = patienceNanos;
+    }
+
+    URI server() {
+        return server;
+    }
+
+    String host() {
+        return server.getHost();
+    }
+
+    int port() {
+        return server.getPort() >= 0 ? server.getPort() : tls == null ? 80 : 443;
+    }
+
+    boolean isDown() {
+        return down;
+    }
+
+    boolean isPreferred(long nowNanos) {
+        return !down && nowNanos - shunnedUntilNanos >= 0;
+    }
+
+    /** Prefers other servers for a while: this one is alive, but answers worse than they do. */
+    void shun(long nowNanos) {
+        shunnedUntilNanos = nowNanos + SHUN_NANOS;
+    }
+
+    /** Starts an exchange, which the caller ends with {@link #ended}. */
+    Connection start(FullHttpRequest request, Connection.Listener listener, long nowNanos) {
+        if (underWay++ == 0) {
+            quietSinceNanos = nowNanos;
+        }
+        return send(request, listener);
+    }
+
+    void ended() {
+        underWay--;
+    }
+
+    private Connection send(FullHttpRequest request, Connection.Listener listener) {
+        request.headers().set(HttpHeaderNames.HOST, server.getRawAuthority());
+        Connection connection = idle.isEmpty() ? new Connection(this, bootstrap, tls) : idle.removeLast();
+        connection.send(request, listener);
+        return connection;
+    }
+
+    void tick(long nowNanos) {
+        long sincePingNanos = nowNanos - pingSentNanos;
+        long quietNanos = nowNanos - quietSinceNanos;
+        if (ping == null) {
+            if (down ? sincePingNanos > PING_PERIOD_WHILE_DOWN_NANOS : underWay > 0 && quietNanos > QUIET_NANOS) {
+                pingSentNanos = nowNanos;
+                ping = send(new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/healthz"), this);
+            }
+        } else if (sincePingNanos > PING_TIMEOUT_NANOS) {
+            ping.cancel();
+            ping = null;
+        } else if (Math.min(sincePingNanos, quietNanos) > patienceNanos) {
+            down = true;
+        }
+    }
+
+    @Override
+    public void replied(FullHttpResponse response) {
+        ping = null;
+    }
+
+    @Override
+    public void failed(Throwable cause) {
+        ping = null;
+    }
+
+    void heard() {
+        quietSinceNanos = System.nanoTime();
+        down = false;
+    }
+
+    void broke() {
+        down = true;
+    }
+
+    void keep(Connection connection) {
+        idle.addLast(connection);
+        if (idle.size() > MAX_IDLE_CONNECTIONS) {
+            idle.removeFirst().cancel();
+        }
+    }
+
+    void forget(Connection connection) {
+        idle.remove(connection);
+    }
+
+    void execute(Runnable task) {
+        bootstrap.config().group().execute(task);
+    }
+}

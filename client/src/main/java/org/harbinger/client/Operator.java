@@ -1,0 +1,171 @@
+package org.harbinger.client;
+
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Sensor;
+import org.harbinger.wire.BulkReport;
+import org.harbinger.wire.Json;
+import org.harbinger.wire.Model;
+import org.harbinger.wire.SensorState;
+import org.harbinger.wire.Url;
+import org.harbinger.wire.Written;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The registry and the cluster's controls, for whoever holds the operator's token. It is thread-safe.
+ *
+ * <p>A write has been saved by a majority when its future completes. Futures fail with a {@link Refusal}. After
+ * {@code UNAVAILABLE} a write may or may not have happened, and is safe to repeat.
+ */
+public final class Operator {
+    /** A good size for a bulk call, with about four under way at once. */
+    public static final int BATCH_ROWS = 10_000;
+
+    /** A server keeps trying for this long. */
+    private static final long WAIT_NANOS = 30_000_000_000L;
+
+    private final Supplier<Lane> lanes;
+    private final HttpHeaders headers = new DefaultHttpHeaders();
+
+    Operator(Supplier<Lane> lanes, String token) {
+        this.lanes = lanes;
+        if (!token.matches("[!-~]*")) { // Checked here, since the HTTP library's complaint could quote the token.
+            throw new IllegalArgumentException("the operator's token holds a space or a character that no token has");
+        }
+        if (!token.isEmpty()) {
+            headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
+        }
+    }
+
+    /** Registers, changes or moves a sensor. */
+    public CompletableFuture<Written> putSensor(Sensor sensor) {
+        return call("PUT", sensorPath(sensor.id()), sensor, Written.class);
+    }
+
+    /** Line n of the report is the n-th sensor. With {@code dryRun}, nothing is changed. */
+    public CompletableFuture<BulkReport> putSensors(List<Sensor> sensors, boolean dryRun) {
+        return send("POST", "/v1/sensors?dry_run=" + dryRun, Json.lines(sensors), BulkReport.class);
+    }
+
+    public CompletableFuture<SensorState> sensor(String id) {
+        return call("GET", sensorPath(id), null, SensorState.class);
+    }
+
+    /** Those of {@code ids}, at most {@link #BATCH_ROWS}, that are registered. */
+    public CompletableFuture<List<SensorState>> sensors(List<String> ids, boolean withModels) {
+        return call("POST", "/v1/sensor-lookups?models=" + withModels, Map.of("ids", ids), SensorState.Page.class)
+                .thenApply(SensorState.Page::sensors);
+    }
+
+    /** One page of all sensors, from the start if {@code cursor} is null. */
+    public CompletableFuture<SensorState.Page> listSensors(@Nullable String cursor, int limit, boolean withModels) {
+        String from = cursor == null ? "" : "&cursor=" + Url.encode(cursor);
+        return call("GET", "/v1/sensors?limit=" + limit + "&models=" + withModels + from, null, SensorState.Page.class);
+    }
+
+    /** Says whether there was such a sensor. */
+    public CompletableFuture<Boolean> deleteSensor(String id) {
+        return call("DELETE", sensorPath(id), null)
+                .thenApply(reply -> reply.path("existed").asBoolean());
+    }
+
+    public CompletableFuture<Written> putModel(Model model) {
+        return call("PUT", sensorPath(model.id()) + "/model", model, Written.class);
+    }
+
+    public CompletableFuture<BulkReport> putModels(List<Model> models) {
+        return send("POST", "/v1/models", Json.lines(models), BulkReport.class);
+    }
+
+    public CompletableFuture<Model> model(String sensorId) {
+        return call("GET", sensorPath(sensorId) + "/model", null, Model.class);
+    }
+
+    public CompletableFuture<Kind> putKind(Kind kind) {
+        return call("PUT", "/v1/kinds/" + kind.name(), kind, Kind.class);
+    }
+
+    public CompletableFuture<List<Kind>> kinds() {
+        return list("kinds", Kind[].class);
+    }
+
+    /** Uploads the fitted model that a kind's sensors share. Upload it before theirs. */
+    public CompletableFuture<Void> putKindModel(String kind, byte[] model) {
+        return call("PUT", kindModelPath(kind), Model.of(kind, model)).thenAccept(reply -> {});
+    }
+
+    /** Empty if none was uploaded. */
+    public CompletableFuture<byte[]> kindModel(String kind) {
+        return call("GET", kindModelPath(kind), null, Model.class).thenApply(Model::model);
+    }
+
+    /** Adds, changes, pauses or resumes gateways, all or none. */
+    public CompletableFuture<Void> putGateways(List<Gateway> gateways) {
+        return send("POST", "/v1/gateways", Json.lines(gateways), JsonNode.class)
+                .thenAccept(reply -> {});
+    }
+
+    public CompletableFuture<List<Gateway>> gateways() {
+        return list("gateways", Gateway[].class);
+    }
+
+    /** The cluster's health, servers, groups and problems, as docs/api.md describes them. */
+    public CompletableFuture<JsonNode> status() {
+        return call("GET", "/v1/status", null);
+    }
+
+    /** Changes the settings named, such as {@code shard_sensors}, and gives all of them. */
+    public CompletableFuture<JsonNode> changeSettings(Map<String, ? extends Number> changes) {
+        return call("PATCH", "/v1/settings", changes);
+    }
+
+    /** Halves the {@code count} busiest shards, and gives the number split. */
+    public CompletableFuture<Integer> splitBusiest(int count) {
+        return call("POST", "/v1/splits", Map.of("count", count))
+                .thenApply(reply -> reply.path("split").asInt());
+    }
+
+    /** Any other call of the HTTP API. {@code body}, unless null, is sent as JSON. */
+    public CompletableFuture<JsonNode> call(String method, String target, @Nullable Object body) {
+        return call(method, target, body, JsonNode.class);
+    }
+
+    private <T> CompletableFuture<List<T>> list(String name, Class<T[]> type) {
+        return call("GET", "/v1/" + name, null)
+                .thenApply(reply -> List.of(Json.MAPPER.treeToValue(reply.path(name), type)));
+    }
+
+    private <T> CompletableFuture<T> call(String method, String target, @Nullable Object body, Class<T> replyType) {
+        return send(method, target, body == null ? Request.NO_BODY : Json.MAPPER.writeValueAsBytes(body), replyType);
+    }
+
+    private <T> CompletableFuture<T> send(String method, String target, byte[] body, Class<T> replyType) {
+        Request<T> request = new Request<>(
+                HttpMethod.valueOf(method),
+                spentNanos -> target,
+                headers,
+                body,
+                WAIT_NANOS,
+                (reply, length, server, sentNanos) -> Json.MAPPER.readValue(reply, 0, length, replyType),
+                reply -> true);
+        Lane lane = lanes.get();
+        return lane.submit(() -> lane.call(request));
+    }
+
+    private static String sensorPath(String id) {
+        return "/v1/sensors/" + Url.encode(id);
+    }
+
+    private static String kindModelPath(String kind) {
+        return "/v1/kinds/" + Url.encode(kind) + "/model";
+    }
+}

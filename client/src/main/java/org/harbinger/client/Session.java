@@ -1,0 +1,79 @@
+package org.harbinger.client;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Query;
+import org.harbinger.wire.AnswerDecoder;
+import org.harbinger.wire.Format;
+import org.harbinger.wire.SearchUrl;
+
+/**
+ * Searches on behalf of one user: across its answers, in the order in which they complete, no sensor's sequence number
+ * goes back. A session is a few hundred bytes, shares its client's connections and needs no closing. It is thread-safe.
+ *
+ * <p>Futures complete on one of the client's threads, so their callbacks must not block. They fail with a {@link Refusal}.
+ */
+public final class Session {
+    private final Lane lane;
+    private final Format format;
+    private final HttpHeaders headers;
+    private final Delivery delivery = new Delivery();
+
+    Session(Lane lane, Format format, HttpHeaders headers) {
+        this.lane = lane;
+        this.format = format;
+        this.headers = headers;
+    }
+
+    /** One answer, or in reliable mode one page. A row that it calls verified is so as the future completes. */
+    public CompletableFuture<Answer> search(Query query) {
+        return search(query, arrival -> {});
+    }
+
+    /** As {@link #search(Query)}, but first shows {@code observer} what the server sent. */
+    public CompletableFuture<Answer> search(Query query, Consumer<Arrival> observer) {
+        return lane.submit(() -> {
+            long ticket = delivery.begin();
+            return lane.call(requestFor(query))
+                    .thenApply(arrival -> {
+                        observer.accept(arrival);
+                        return delivery.deliver(ticket, query, arrival.answer(), System::nanoTime);
+                    })
+                    .whenComplete((answer, failure) -> {
+                        if (failure != null) {
+                            delivery.abandon(ticket);
+                        }
+                    });
+        });
+    }
+
+    /** Hands each page to {@code consumer} as it arrives, and completes after the last. */
+    public CompletableFuture<Void> forEachPage(Query query, Consumer<Answer> consumer) {
+        return search(query).thenCompose(page -> {
+            consumer.accept(page);
+            return page.nextCursor() == null
+                    ? CompletableFuture.allOf()
+                    : forEachPage(query.withCursor(page.nextCursor()), consumer);
+        });
+    }
+
+    private Request<Arrival> requestFor(Query query) {
+        return new Request<>(
+                HttpMethod.GET,
+                spentNanos -> SearchUrl.of(withLessWait(query, spentNanos)),
+                headers,
+                Request.NO_BODY,
+                TimeUnit.MILLISECONDS.toNanos(query.waitMillis()),
+                (body, length, server, sentNanos) ->
+                        new Arrival(AnswerDecoder.decode(format, body, length, sentNanos), server, sentNanos, length),
+                arrival -> arrival.answer().complete());
+    }
+
+    private static Query withLessWait(Query query, long spentNanos) {
+        return query.withWaitMillis((int) Math.max(0, query.waitMillis() - spentNanos / 1_000_000));
+    }
+}

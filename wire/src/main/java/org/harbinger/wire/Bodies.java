@@ -1,0 +1,60 @@
+package org.harbinger.wire;
+
+import java.util.List;
+import org.harbinger.api.Family;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Sensor;
+import org.harbinger.api.WireNames;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what an operator registers. Each method also accepts what {@code GET} returns for the same thing, so that an
+ * export can be sent back unchanged. A null {@code pathId} means that the body holds the id, as in a bulk load.
+ */
+public final class Bodies {
+    private static final List<String> SENSOR_FIELDS =
+            List.of(("id kind gateway lat lon name capacity reads_per_hour paused"
+                            + " version reading reads_left misses model_version model")
+                    .split(" "));
+
+    private Bodies() {}
+
+    public static Sensor sensor(Fields fields, @Nullable String pathId) {
+        fields.allowOnly(SENSOR_FIELDS);
+        return new Sensor(
+                fields.id("id", pathId),
+                fields.text("kind"),
+                fields.id("gateway"),
+                fields.number("lat"),
+                fields.number("lon"),
+                fields.text("name", ""),
+                fields.integer("capacity", 0),
+                fields.integer("reads_per_hour", Sensor.MAX_READS_PER_HOUR),
+                fields.flag("paused", false));
+    }
+
+    public static Model model(Fields fields, @Nullable String pathId) {
+        fields.allowOnly(List.of("id", "model", "version"));
+        return new Model(fields.id("id", pathId), fields.base64("model"), 0);
+    }
+
+    public static Gateway gateway(Fields fields, @Nullable String pathId) {
+        fields.allowOnly(List.of("id", "address", "reads_per_s", "paused"));
+        return new Gateway(
+                fields.id("id", pathId),
+                fields.text("address"),
+                fields.number("reads_per_s"),
+                fields.flag("paused", false));
+    }
+
+    public static Kind kind(Fields fields, String pathName) {
+        fields.allowOnly(List.of("name", "unit", "family", "min", "max"));
+        return new Kind(
+                fields.id("name", pathName),
+                fields.text("unit"),
+                WireNames.parse(Family.class, "family", fields.text("family")),
+                fields.number("min"),
+                fields.number("max"));
+    }
+}

@@ -1,0 +1,115 @@
+package org.harbinger.wire;
+
+import java.util.Base64;
+import java.util.List;
+import org.harbinger.api.Refusal;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** The fields of a JSON object that a user sent. Every method refuses a bad one by name. Null counts as absent. */
+public final class Fields {
+    private final JsonNode object;
+
+    private Fields(JsonNode object) {
+        this.object = object;
+    }
+
+    public static Fields parse(byte[] json) {
+        return parse(json, 0, json.length);
+    }
+
+    public static Fields parse(byte[] json, int from, int to) {
+        try {
+            JsonNode node = Json.MAPPER.readTree(json, from, to - from);
+            Refusal.require(node.isObject(), "body", "must be a JSON object");
+            return new Fields(node);
+        } catch (JacksonException e) {
+            throw Refusal.invalid("body", "is not valid JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    public Fields allowOnly(List<String> known) {
+        for (String name : object.propertyNames()) {
+            if (!known.contains(name)) {
+                throw Refusal.invalid(name, "is not a field here; the fields are " + String.join(", ", known));
+            }
+        }
+        return this;
+    }
+
+    public boolean has(String name) {
+        return object.hasNonNull(name);
+    }
+
+    /** A string, or a whole number taken as its digits: feeds write the same id both ways. */
+    public String id(String name) {
+        return required(name).isIntegralNumber() ? required(name).asString() : text(name);
+    }
+
+    /** The id from the request's path if it has one, which the body may then repeat but not contradict. */
+    public String id(String name, @Nullable String fromPath) {
+        if (fromPath == null) {
+            return id(name);
+        }
+        Refusal.require(!has(name) || id(name).equals(fromPath), name, "differs from the one in the path");
+        return fromPath;
+    }
+
+    public String text(String name) {
+        Refusal.require(required(name).isString(), name, "must be a string");
+        return required(name).stringValue();
+    }
+
+    public String text(String name, String fallback) {
+        return has(name) ? text(name) : fallback;
+    }
+
+    public double number(String name) {
+        JsonNode node = required(name);
+        double number = node.isNumber() ? node.numberValue().doubleValue() : Double.NaN;
+        Refusal.require(Double.isFinite(number), name, "must be a number");
+        return number;
+    }
+
+    public double number(String name, double fallback) {
+        return has(name) ? number(name) : fallback;
+    }
+
+    public long wholeNumber(String name) {
+        JsonNode node = required(name);
+        Refusal.require(node.isIntegralNumber() && node.canConvertToLong(), name, "must be a whole number");
+        return node.longValue();
+    }
+
+    public int integer(String name, int fallback) {
+        double number = number(name, fallback);
+        Refusal.require(number == (int) number, name, "must be a whole number under 2^31");
+        return (int) number;
+    }
+
+    public boolean flag(String name, boolean fallback) {
+        Refusal.require(!has(name) || required(name).isBoolean(), name, "must be true or false");
+        return has(name) ? required(name).booleanValue() : fallback;
+    }
+
+    public byte[] base64(String name) {
+        try {
+            return Base64.getDecoder().decode(text(name));
+        } catch (IllegalArgumentException e) {
+            throw Refusal.invalid(name, "must be Base64");
+        }
+    }
+
+    public List<String> texts(String name) {
+        JsonNode array = required(name);
+        boolean valid = array.isArray() && array.valueStream().allMatch(JsonNode::isString);
+        Refusal.require(valid, name, "must be a list of strings");
+        return array.valueStream().map(JsonNode::stringValue).toList();
+    }
+
+    private JsonNode required(String name) {
+        Refusal.require(has(name), name, "is required");
+        return object.get(name);
+    }
+}

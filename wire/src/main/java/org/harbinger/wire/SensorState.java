@@ -1,0 +1,30 @@
+package org.harbinger.wire;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.time.Instant;
+import java.util.List;
+import org.harbinger.api.Sensor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sensor as the index holds it.
+ *
+ * @param readsLeft how many contacts its budget allows right now
+ * @param misses how many contacts in a row it has left unanswered
+ * @param model null unless it was asked for
+ */
+public record SensorState(
+        @JsonUnwrapped Sensor sensor,
+        long version,
+        @Nullable LastReading reading,
+        int readsLeft,
+        int misses,
+        long modelVersion,
+        @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] model) {
+
+    public record LastReading(double value, long seq, Instant takenAt) {}
+
+    /** Some sensors, and the cursor of the next page if there is one. A page before the last may be empty. */
+    public record Page(List<SensorState> sensors, @Nullable String nextCursor) {}
+}
