@@ -9,7 +9,7 @@ public final class AnswerDecoder {
 
     private AnswerDecoder() {}
 
-    /** @param sentNanos a moment, on this process's monotonic clock, before the request left */
+    /** Decodes an answer. {@code sentNanos} is a moment, on this process's monotonic clock, before the request left */
     public static Answer decode(Format format, byte[] bytes, int length, long sentNanos)
             throws MalformedAnswerException {
         return switch (format) {

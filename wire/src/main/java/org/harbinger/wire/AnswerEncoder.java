@@ -33,7 +33,7 @@ public final class AnswerEncoder {
     private boolean[] inTail = new boolean[0];
     private OptionalLong expiresNanos = OptionalLong.empty();
 
-    /** @param arrivedNanos when the request reached this process; {@code verified_for_ms} counts from then */
+    /** {@code arrivedNanos} is when the request reached this process; {@code verified_for_ms} counts from then */
     public AnswerEncoder(Format format, Query query, Answer answer, long arrivedNanos) {
         this.syntax = format == Format.BINARY ? new BinarySyntax() : new JsonSyntax(format, query);
         this.query = query;

@@ -53,7 +53,7 @@ public final class SearchUrl {
         return url.toString();
     }
 
-    /** @throws Refusal naming the first parameter that is unknown, missing or wrong */
+    /** Reads a search, or refuses the first parameter that is unknown, missing or wrong */
     public static Query parse(Parameters given) {
         given.allowOnly(PARAMETERS);
         Mode mode = given.has("mode") ? WireNames.parse(Mode.class, "mode", given.text("mode")) : Mode.RELIABLE;
