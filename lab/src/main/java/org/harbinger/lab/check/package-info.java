@@ -1,0 +1,2 @@
+/** The five promises, checked from outside. */
+package org.harbinger.lab.check;

@@ -1,0 +1,35 @@
+package org.harbinger.lab.evidence;
+
+import java.util.List;
+import org.harbinger.api.Answer;
+import org.harbinger.lab.traffic.Request;
+
+/**
+ * A request and all that came back for it.
+ *
+ * @param plannedMillis when the request was due to leave
+ * @param endedMillis when its last page arrived, or when it failed
+ * @param failed whether some page never came; the earlier ones are kept
+ */
+public record Exchange(Request request, long plannedMillis, long endedMillis, List<Page> pages, boolean failed) {
+    /** A first page that takes this much longer than its {@code wait_ms} is late, and claims nothing. */
+    public static final long LATE_MILLIS = 1000;
+
+    /** A one-page exchange for a harness with a single clock, whose nanoseconds are its milliseconds times 10^6. */
+    public static Exchange of(Request request, long askedMillis, Answer answer, long answeredMillis) {
+        Page page = new Page(answer.sentAt(answeredMillis), askedMillis, answeredMillis, answeredMillis * 1_000_000);
+        return new Exchange(request, askedMillis, answeredMillis, List.of(page), false);
+    }
+
+    /** Whether every page came, the first in time. */
+    public boolean isAnswered() {
+        return !failed
+                && pages.getFirst().receivedMillis() - plannedMillis
+                        <= request.query().waitMillis() + LATE_MILLIS;
+    }
+
+    /** Whether every page came and called itself complete. */
+    public boolean isWhole() {
+        return !failed && pages.stream().allMatch(page -> page.answer().complete());
+    }
+}

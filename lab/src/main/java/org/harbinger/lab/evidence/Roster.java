@@ -1,0 +1,140 @@
+package org.harbinger.lab.evidence;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Area;
+import org.harbinger.api.Rows;
+
+/**
+ * Which sensor was registered where and when, going by the writes that the cluster acknowledged. Not thread-safe.
+ *
+ * <p>Most sensors never change, and lie sorted by latitude so that a scope is a scan of one band. The few that were
+ * written to during the run are each tested against their own history.
+ */
+public final class Roster {
+    /** One kind's initial sensors, from south to north. */
+    private record Band(int[] sensors, double[] lats, double[] lons) {}
+
+    private final Sensors sensors;
+    private final Map<String, Band> bands = new HashMap<>();
+    private final BitSet written = new BitSet();
+    private final Map<String, Map<Integer, List<Write>>> histories = new HashMap<>();
+
+    public Roster(Sensors sensors) {
+        this.sensors = sensors;
+    }
+
+    public Sensors sensors() {
+        return sensors;
+    }
+
+    /** Notes a write as it begins, and again when it is acknowledged. A sensor's writes must come in order. */
+    public void record(Write write) {
+        written.set(write.sensor());
+        List<Write> history = historiesOf(sensors.kind(write.sensor()))
+                .computeIfAbsent(write.sensor(), sensor -> new ArrayList<>(List.of(initial(sensor))));
+        Write last = history.getLast();
+        if (last.acknowledgedMillis() == Write.NEVER && last.beganMillis() == write.beganMillis()) {
+            history.removeLast();
+        }
+        history.add(write);
+    }
+
+    /** The index of each row's sensor, or -1 for an id that the city does not have. */
+    public int[] resolve(Rows rows) {
+        int[] indexes = new int[rows.size()];
+        Arrays.setAll(indexes, row -> sensors.indexOf(rows.id(row)));
+        return indexes;
+    }
+
+    /** The scope of a query that ran from {@code fromMillis} to {@code toMillis}. */
+    public Members scope(String kind, Area area, long fromMillis, long toMillis) {
+        Members members = new Members();
+        scanUnchanged(bands.computeIfAbsent(kind, this::sortByLatitude), area, members);
+        historiesOf(kind).forEach((sensor, history) -> test(sensor, history, area, fromMillis, toMillis, members));
+        return members;
+    }
+
+    private void scanUnchanged(Band band, Area area, Members members) {
+        double south = -90;
+        double north = 90;
+        double centreLon = 0;
+        double reachLon = 180;
+        if (area instanceof Area.Circle circle) {
+            double reachLat = (circle.radiusMeters() + 1) / Geometry.METERS_PER_DEGREE;
+            south = circle.lat() - reachLat;
+            north = circle.lat() + reachLat;
+            double poleward = Math.abs(circle.lat()) + reachLat;
+            centreLon = circle.lon();
+            reachLon = poleward < 89 ? reachLat / Math.cos(Math.toRadians(poleward)) : 180;
+        }
+        int found = Arrays.binarySearch(band.lats(), south);
+        double[] lats = band.lats();
+        for (int at = found < 0 ? -found - 1 : found; at < lats.length && lats[at] <= north; at++) {
+            double lon = band.lons()[at];
+            if (Geometry.degreesApart(lon, centreLon) <= reachLon && !written.get(band.sensors()[at])) {
+                double outside = Geometry.metersOutside(area, lats[at], lon);
+                classify(band.sensors()[at], outside, outside, members);
+            }
+        }
+    }
+
+    /** A query may see any write that began before its end, unless a later one was acknowledged before its start. */
+    private static void test(
+            int sensor, List<Write> history, Area area, long fromMillis, long toMillis, Members members) {
+        double nearest = Double.POSITIVE_INFINITY;
+        double farthest = Double.NEGATIVE_INFINITY;
+        for (Write write : history.reversed()) {
+            if (write.beganMillis() <= toMillis) {
+                double outside = write.removes()
+                        ? Double.POSITIVE_INFINITY
+                        : Geometry.metersOutside(area, write.lat(), write.lon());
+                nearest = Math.min(nearest, outside);
+                farthest = Math.max(farthest, outside);
+            }
+            if (write.acknowledgedMillis() < fromMillis) {
+                break;
+            }
+        }
+        classify(sensor, nearest, farthest, members);
+    }
+
+    private static void classify(int sensor, double nearest, double farthest, Members members) {
+        if (farthest < -Geometry.EDGE_METERS) {
+            members.addCertain(sensor, farthest);
+        } else if (nearest <= Geometry.EDGE_METERS) {
+            members.addDoubtful(sensor);
+        }
+    }
+
+    private Map<Integer, List<Write>> historiesOf(String kind) {
+        return histories.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
+    }
+
+    private Write initial(int sensor) {
+        double lat = sensor < sensors.initialCount() ? sensors.lat(sensor) : Double.NaN;
+        return new Write(sensor, lat, sensors.lon(sensor), -1, Long.MIN_VALUE, Long.MIN_VALUE);
+    }
+
+    private Band sortByLatitude(String kind) {
+        IntArrayList ofKind = new IntArrayList();
+        for (int sensor = 0; sensor < sensors.initialCount(); sensor++) {
+            if (sensors.kind(sensor).equals(kind)) {
+                ofKind.add(sensor);
+            }
+        }
+        int[] sorted = ofKind.toIntArray();
+        IntArrays.unstableSort(sorted, (a, b) -> Double.compare(sensors.lat(a), sensors.lat(b)));
+        return new Band(
+                sorted,
+                Arrays.stream(sorted).mapToDouble(sensors::lat).toArray(),
+                Arrays.stream(sorted).mapToDouble(sensors::lon).toArray());
+    }
+}

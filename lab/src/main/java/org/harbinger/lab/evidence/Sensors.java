@@ -1,0 +1,20 @@
+package org.harbinger.lab.evidence;
+
+/** Every sensor that a run may register, by index, at its first place. */
+public interface Sensors {
+    int count();
+
+    /** The sensors below this index are registered before the run starts. */
+    int initialCount();
+
+    /** The sensor's index, or -1 if there is none with this id. */
+    int indexOf(String id);
+
+    String id(int sensor);
+
+    String kind(int sensor);
+
+    double lat(int sensor);
+
+    double lon(int sensor);
+}

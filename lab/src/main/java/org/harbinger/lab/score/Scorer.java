@@ -1,0 +1,279 @@
+package org.harbinger.lab.score;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.lab.evidence.Exchange;
+import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.RecentContacts;
+import org.harbinger.lab.evidence.Roster;
+import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.Request.Origin;
+
+/**
+ * Judges answers against the true values at the moment each was sent. Not thread-safe.
+ *
+ * <p>A count's totals cover sensors that cannot be scored, so its error is taken from answers that show the
+ * probabilities behind one: a city-wide listing, or a count to which a harness attached its rows.
+ */
+public final class Scorer {
+    private static final long STORM_SETTLED_MILLIS = 300_000;
+    private static final int VERIFIABLE_BELOW_CONTACTS = 10;
+    /** A pause this long between herd queries starts a new burst. */
+    private static final long BURST_GAP_MILLIS = 5000;
+
+    private final Roster roster;
+    private final GroundTruth truth;
+    private final RecentContacts contacts;
+    private final FaultLog faults;
+    private final long startMillis;
+    private final Map<String, KindBook> books = new TreeMap<>();
+    private Share answered = Share.NONE;
+    private Share verified = Share.NONE;
+    private long lastHerdMillis;
+
+    /** The caller adds every contact to {@code contacts}, those of the warm-up too. */
+    public Scorer(Roster roster, GroundTruth truth, RecentContacts contacts, FaultLog faults, long startMillis) {
+        this.roster = roster;
+        this.truth = truth;
+        this.contacts = contacts;
+        this.faults = faults;
+        this.startMillis = startMillis;
+    }
+
+    /** Scores an exchange, unless it belongs to the warm-up or is outside the sample. */
+    public void add(Exchange exchange) {
+        if (exchange.request().isJudged() && exchange.plannedMillis() >= startMillis) {
+            new Marking(exchange).run();
+        }
+    }
+
+    public Score score() {
+        Map<String, Score.OfKind> kinds = new TreeMap<>();
+        List<Slice> slices = new ArrayList<>();
+        books.forEach((kind, book) -> {
+            kinds.put(kind, book.score());
+            slices.addAll(book.slices(kind));
+        });
+        return new Score(kinds, slices, answered, verified);
+    }
+
+    /** The marking of one answer. */
+    private final class Marking {
+        private final Exchange exchange;
+        private final Request request;
+        private final Query query;
+        private final Statement statement;
+        private final KindBook book;
+        private final boolean faultless;
+        private final Tally all = new Tally();
+        private final Tally storm = new Tally();
+        private final Tally settledStorm = new Tally();
+
+        Marking(Exchange exchange) {
+            this.exchange = exchange;
+            request = exchange.request();
+            query = request.query();
+            statement = new Statement(exchange, roster);
+            book = books.computeIfAbsent(
+                    query.kind(), _ -> new KindBook(roster.sensors().count()));
+            faultless = !faults.overlaps(exchange.plannedMillis(), exchange.endedMillis());
+        }
+
+        void run() {
+            if (request.origin() == Origin.VERIFICATION && faultless) {
+                markVerification();
+            }
+            if (query.mode() == Mode.COUNT || (query.mode() == Mode.RELIABLE && query.area() instanceof Area.Everywhere)) {
+                markCount();
+            }
+            if (!request.sampled()) {
+                return;
+            }
+            if (faultless) {
+                answered = answered.plus(new Share(exchange.isAnswered() ? 1 : 0, 1));
+            }
+            if (query.mode() != Mode.COUNT) {
+                record(query.mode() == Mode.TOP ? markTop() : markListing());
+                markProbabilities();
+            }
+        }
+
+        /** Returns how many sensors share the query's weight. */
+        private int markListing() {
+            for (int sensor : scope(false)) {
+                int entry = statement.entryOf(sensor);
+                double value = scoredValue(sensor, entry);
+                if (!Double.isNaN(value)) {
+                    boolean matching = query.range().contains(value);
+                    tally(sensor, entry, matching, matching);
+                }
+            }
+            return all.sensors();
+        }
+
+        /** A claimed sensor that is left out takes its place in the answer with it, so one match fewer is wanted. */
+        private int markTop() {
+            int wanted = query.limit();
+            int[] claims = statement.claimedEntries();
+            boolean[] tallied = new boolean[statement.size()];
+            for (int entry : claims) {
+                tallied[entry] = Double.isNaN(scoredValue(statement.sensor(entry), entry));
+                wanted -= tallied[entry] ? 1 : 0;
+            }
+            int spread = wanted;
+            // Without a centre any match is as good as another, so those claimed come first.
+            if (!(query.area() instanceof Area.Circle)) {
+                for (int entry : claims) {
+                    wanted -= wanted > 0 && tallyIfMatching(statement.sensor(entry), tallied) ? 1 : 0;
+                }
+            }
+            int[] ranked = scope(true);
+            for (int at = 0; at < ranked.length && wanted > 0; at++) {
+                wanted -= tallyIfMatching(ranked[at], tallied) ? 1 : 0;
+            }
+            for (int entry : claims) {
+                if (!tallied[entry]) {
+                    int sensor = statement.sensor(entry);
+                    tally(sensor, entry, false, query.range().contains(scoredValue(sensor, entry)));
+                }
+            }
+            return spread;
+        }
+
+        private boolean tallyIfMatching(int sensor, boolean[] tallied) {
+            int entry = statement.entryOf(sensor);
+            boolean listed = entry != Statement.ABSENT;
+            if ((listed && tallied[entry]) || !query.range().contains(scoredValue(sensor, entry))) {
+                return false;
+            }
+            if (listed) {
+                tallied[entry] = true;
+            }
+            tally(sensor, entry, true, true);
+            return true;
+        }
+
+        private void tally(int sensor, int entry, boolean wanted, boolean matching) {
+            boolean claimed = statement.isClaimed(entry);
+            all.add(wanted, matching, claimed);
+            long stormAgeMillis = truth.stormAgeMillis(sensor, statement.sentMillis(entry));
+            if (stormAgeMillis >= 0) {
+                storm.add(wanted, matching, claimed);
+            }
+            if (stormAgeMillis >= STORM_SETTLED_MILLIS) {
+                settledStorm.add(wanted, matching, claimed);
+            }
+        }
+
+        private void record(int spread) {
+            if (spread == 0) {
+                return;
+            }
+            Errors errors = all.weighted(spread);
+            book.addToHour(hour(), errors);
+            book.add(Slice.Part.STORM, storm.weighted(spread));
+            book.add(Slice.Part.SETTLED_STORM, settledStorm.weighted(spread));
+            if (request.leastAsked()) {
+                book.add(Slice.Part.LEAST_ASKED, errors);
+            }
+            if (request.origin() == Origin.HERD) {
+                if (exchange.plannedMillis() - lastHerdMillis > BURST_GAP_MILLIS) {
+                    book.clear(Slice.Part.LAST_BURST);
+                }
+                lastHerdMillis = Math.max(lastHerdMillis, exchange.plannedMillis());
+                book.add(Slice.Part.HERD, errors);
+                book.add(Slice.Part.LAST_BURST, errors);
+            }
+        }
+
+        /** Feeds the calibration, and the share of live sensors that are unchecked. */
+        private void markProbabilities() {
+            int live = 0;
+            int unchecked = 0;
+            for (int entry = 0; entry < statement.size(); entry++) {
+                int sensor = statement.sensor(entry);
+                double value = scoredValue(sensor, entry);
+                if (Double.isNaN(value)) {
+                    continue;
+                }
+                long sentMillis = statement.sentMillis(entry);
+                long stormAgeMillis = truth.stormAgeMillis(sensor, sentMillis);
+                if (stormAgeMillis < 0) {
+                    live++;
+                    unchecked += statement.label(entry) == Label.UNCHECKED ? 1 : 0;
+                }
+                float probability = statement.probability(entry);
+                if (!Float.isNaN(probability) && book.takeCase(query.range(), sensor, sentMillis - startMillis)) {
+                    book.calibrate(probability, query.range().contains(value), stormAgeMillis);
+                }
+            }
+            if (faultless && live > 0) {
+                book.addUnchecked((double) unchecked / live);
+            }
+        }
+
+        private void markCount() {
+            int scored = 0;
+            int matches = 0;
+            double expected = 0;
+            for (int sensor : scope(false)) {
+                int entry = statement.entryOf(sensor);
+                double value = scoredValue(sensor, entry);
+                if (!Double.isNaN(value)) {
+                    scored++;
+                    matches += query.range().contains(value) ? 1 : 0;
+                    float probability = statement.probability(entry);
+                    expected += Float.isNaN(probability) ? 0 : probability;
+                }
+            }
+            if (scored == 0) {
+                return;
+            }
+            if (statement.size() > 0 || !exchange.isAnswered()) {
+                book.addToHour(hour(), Errors.ofCount(Math.abs(expected - matches) / scored));
+            } else {
+                Answer answer = exchange.pages().getFirst().answer();
+                double stated = Share.of(answer.expectedMatches(), answer.counts().inScope());
+                book.addTotalsError(Math.abs(stated - (double) matches / scored));
+            }
+        }
+
+        private void markVerification() {
+            for (int entry = 0; entry < statement.size(); entry++) {
+                int sensor = statement.sensor(entry);
+                long sentMillis = statement.sentMillis(entry);
+                if (statement.label(entry) != Label.REJECTED
+                        && query.range().contains(truth.value(sensor, sentMillis))
+                        && truth.stormAgeMillis(sensor, sentMillis) < 0
+                        && contacts.countInHourBefore(sensor, exchange.plannedMillis()) < VERIFIABLE_BELOW_CONTACTS) {
+                    verified = verified.plus(new Share(statement.label(entry) == Label.VERIFIED_MATCH ? 1 : 0, 1));
+                }
+            }
+        }
+
+        /** The sensor's true value, or NaN if it is left out of the score. */
+        private double scoredValue(int sensor, int entry) {
+            long sentMillis = statement.sentMillis(entry);
+            boolean excused = !statement.isClaimed(entry)
+                    && contacts.wasSilent(sensor, sentMillis)
+                    && truth.isJustBack(sensor, sentMillis);
+            return excused ? Double.NaN : truth.value(sensor, sentMillis);
+        }
+
+        private int[] scope(boolean byDistance) {
+            var members = roster.scope(query.kind(), query.area(), exchange.plannedMillis(), exchange.endedMillis());
+            return byDistance ? members.certainByDistance() : members.certain();
+        }
+
+        private int hour() {
+            return (int) ((exchange.plannedMillis() - startMillis) / RecentContacts.HOUR_MILLIS);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package org.harbinger.lab.traffic;
+
+import org.harbinger.api.Query;
+
+/**
+ * One query that the traffic plans to send.
+ *
+ * @param atNanos when it is due, from the start of measuring; negative in the warm-up
+ * @param leastAsked whether its place is in the least-asked half
+ * @param sampled whether its client is in the seeded sample that is checked and scored in full
+ */
+public record Request(long atNanos, int client, Query query, Origin origin, boolean leastAsked, boolean sampled) {
+    /** Where a request comes from. The order is stored, so add at the end. */
+    public enum Origin {
+        MIX,
+        /** A city-wide listing of the mix, picked because it shows the probabilities behind a count. */
+        CENSUS,
+        HERD,
+        /** Added by the lab, to see that an app can have its matches verified. */
+        VERIFICATION
+    }
+
+    /** Whether the checker and the scorer need its answer. For any other request they need only the outcome. */
+    public boolean isJudged() {
+        return sampled || origin == Origin.VERIFICATION || origin == Origin.CENSUS;
+    }
+}
