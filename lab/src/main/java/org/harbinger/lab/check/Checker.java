@@ -1,0 +1,76 @@
+package org.harbinger.lab.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.evidence.Exchange;
+import org.harbinger.lab.evidence.Page;
+import org.harbinger.lab.evidence.RecentContacts;
+import org.harbinger.lab.evidence.Roster;
+
+/**
+ * Checks the five promises on a stream of evidence. Not thread-safe.
+ *
+ * <p>Give it each contact before any answer that shows its reading, each write (through the roster) before any
+ * exchange that ends after the write began, and exchanges in the order in which they ended.
+ */
+public final class Checker {
+    private final Roster roster;
+    private final ReadingBook readings;
+    private final Freshness freshness;
+    private final Completeness completeness;
+    private final Budget budget;
+    private final Durability durability = new Durability();
+    private final Monotonic monotonic;
+
+    /**
+     * Makes a checker for one run.
+     *
+     * @param recent receives every contact that the checker is given
+     * @param startMillis any time within three weeks of all the evidence
+     */
+    public Checker(Roster roster, RecentContacts recent, long startMillis) {
+        this.roster = roster;
+        readings = new ReadingBook(roster.sensors().count());
+        freshness = new Freshness(readings);
+        completeness = new Completeness(roster);
+        budget = new Budget(roster.sensors(), recent);
+        monotonic = new Monotonic(roster.sensors(), readings, startMillis);
+    }
+
+    public void contact(Contact contact) {
+        readings.add(contact);
+        budget.check(contact);
+        monotonic.check(contact);
+    }
+
+    public void exchange(Exchange exchange) {
+        List<int[]> sensors = new ArrayList<>();
+        for (Page page : exchange.pages()) {
+            int[] indexes = roster.resolve(page.answer().rows());
+            sensors.add(indexes);
+            freshness.check(exchange.request().query().range(), page, indexes);
+            monotonic.checkReadings(page, indexes);
+            if (exchange.request().sampled()) {
+                monotonic.checkOrder(exchange.request().client(), page, indexes);
+            }
+        }
+        completeness.check(exchange, sensors);
+    }
+
+    public void readBack(ReadBack readBack) {
+        durability.check(readBack);
+    }
+
+    public Promises promises() {
+        return new Promises(
+                freshness.verdict(),
+                completeness.verdict(),
+                budget.verdict(),
+                durability.verdict(),
+                monotonic.verdict(),
+                freshness.lateArrivals(),
+                budget.mostInAnyHour(),
+                budget.pressedSensors());
+    }
+}

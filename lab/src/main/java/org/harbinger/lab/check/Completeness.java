@@ -1,0 +1,113 @@
+package org.harbinger.lab.check;
+
+import java.util.BitSet;
+import java.util.List;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.lab.evidence.Exchange;
+import org.harbinger.lab.evidence.Members;
+import org.harbinger.lab.evidence.Roster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reliable answer lists each sensor in scope exactly once, or names the part that is missing. No answer lists a
+ * sensor twice or from outside its scope, and totals agree with the scope.
+ */
+final class Completeness {
+    /** Totals are shared between queries for up to a second. */
+    private static final long COUNT_AGE_MILLIS = 1000;
+
+    private final Findings findings = new Findings();
+    private final Roster roster;
+    private final BitSet listed = new BitSet();
+    private final BitSet allowed = new BitSet();
+
+    Completeness(Roster roster) {
+        this.roster = roster;
+    }
+
+    /** {@code sensors} has the sensor of each row, for each page. */
+    void check(Exchange exchange, List<int[]> sensors) {
+        if (exchange.pages().isEmpty()) {
+            return;
+        }
+        Query query = exchange.request().query();
+        if (query.mode() == Mode.RELIABLE && exchange.isWhole()) {
+            findings.countCase();
+        }
+        String fault = query.mode() == Mode.COUNT ? null : faultInRows(exchange, sensors);
+        if (fault == null && query.mode() != Mode.TOP) {
+            fault = faultInTotals(exchange);
+        }
+        if (fault != null) {
+            String found = fault;
+            findings.violation(() -> found + ", from " + exchange.plannedMillis() + " to " + exchange.endedMillis()
+                    + ", in " + query);
+        }
+    }
+
+    private @Nullable String faultInRows(Exchange exchange, List<int[]> sensors) {
+        Members members = scope(exchange, 0);
+        int[] certain = members.certain();
+        allowed.clear();
+        listed.clear();
+        for (int[] group : List.of(certain, members.doubtful())) {
+            for (int sensor : group) {
+                allowed.set(sensor);
+            }
+        }
+        for (int page = 0; page < sensors.size(); page++) {
+            int[] rows = sensors.get(page);
+            for (int row = 0; row < rows.length; row++) {
+                boolean stranger = rows[row] < 0 || !allowed.get(rows[row]);
+                // An incomplete answer may come from a replica that has not heard of a move or removal.
+                if ((stranger && (rows[row] < 0 || isComplete(exchange))) || listed.get(rows[row])) {
+                    String id = exchange.pages().get(page).answer().rows().id(row);
+                    return id + (stranger ? " is listed out of scope" : " is listed twice");
+                }
+                listed.set(rows[row]);
+            }
+        }
+        if (exchange.request().query().mode() == Mode.RELIABLE && exchange.isWhole()) {
+            for (int sensor : certain) {
+                if (!listed.get(sensor)) {
+                    return roster.sensors().id(sensor) + " is missing from an answer that calls itself complete";
+                }
+            }
+        }
+        return null;
+    }
+
+    private @Nullable String faultInTotals(Exchange exchange) {
+        Answer first = exchange.pages().getFirst().answer();
+        if (first.complete() && !first.missing().isEmpty()) {
+            return "the answer calls itself complete, and names a missing area";
+        }
+        Counts counts = first.counts();
+        if (exchange.request().query().mode() == Mode.RELIABLE && first.nextCursor() == null) {
+            Counts ofRows = first.rows().counts();
+            return ofRows.equals(counts) ? null : "the totals are " + counts + " and the rows " + ofRows;
+        }
+        Members members = scope(exchange, COUNT_AGE_MILLIS);
+        int least = members.certain().length;
+        int most = least + members.doubtful().length;
+        boolean fits = least <= counts.inScope() && counts.inScope() <= most;
+        return fits || !first.complete() ? null : "in_scope is " + counts.inScope() + ", not " + least + " to " + most;
+    }
+
+    private static boolean isComplete(Exchange exchange) {
+        return exchange.pages().stream().allMatch(page -> page.answer().complete());
+    }
+
+    private Members scope(Exchange exchange, long slackMillis) {
+        Query query = exchange.request().query();
+        long fromMillis = exchange.pages().getFirst().askedMillis() - slackMillis;
+        return roster.scope(query.kind(), query.area(), fromMillis, exchange.endedMillis());
+    }
+
+    Verdict verdict() {
+        return findings.verdict();
+    }
+}

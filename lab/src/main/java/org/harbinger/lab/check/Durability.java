@@ -1,0 +1,42 @@
+package org.harbinger.lab.check;
+
+import org.harbinger.api.Sensor;
+import org.jspecify.annotations.Nullable;
+
+/** Every acknowledged registration, removal and model upload is still in force after the run. */
+final class Durability {
+    /** About a centimetre: the index may round a place to seven decimals. */
+    private static final double ROUNDING_DEGREES = 1e-7;
+
+    private final Findings findings = new Findings();
+
+    void check(ReadBack readBack) {
+        findings.countCase();
+        if (!same(readBack.acknowledged(), readBack.found())) {
+            findings.violation(
+                    () -> readBack.id() + " was saved as " + readBack.acknowledged() + " and is " + readBack.found());
+        }
+        if (readBack.modelsAcknowledged() > 0) {
+            findings.countCase();
+            if (readBack.modelVersion() < readBack.modelsAcknowledged()) {
+                findings.violation(() -> readBack.id() + " has model version " + readBack.modelVersion() + " after "
+                        + readBack.modelsAcknowledged() + " acknowledged uploads");
+            }
+        }
+    }
+
+    private static boolean same(@Nullable Sensor saved, @Nullable Sensor found) {
+        if (saved == null || found == null) {
+            return saved == null && found == null;
+        }
+        return saved.kind().equals(found.kind())
+                && saved.gateway().equals(found.gateway())
+                && saved.capacity() == found.capacity()
+                && Math.abs(saved.lat() - found.lat()) <= ROUNDING_DEGREES
+                && Math.abs(saved.lon() - found.lon()) <= ROUNDING_DEGREES;
+    }
+
+    Verdict verdict() {
+        return findings.verdict();
+    }
+}
