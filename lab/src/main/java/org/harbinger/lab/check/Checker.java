@@ -5,6 +5,7 @@ import java.util.List;
 import org.harbinger.lab.evidence.Contact;
 import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.Page;
+import org.harbinger.lab.evidence.ReadBack;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
 

@@ -1,6 +1,7 @@
 package org.harbinger.lab.check;
 
 import org.harbinger.api.Sensor;
+import org.harbinger.lab.evidence.ReadBack;
 import org.jspecify.annotations.Nullable;
 
 /** Every acknowledged registration, removal and model upload is still in force after the run. */

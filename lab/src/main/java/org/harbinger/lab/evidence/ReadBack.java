@@ -1,4 +1,4 @@
-package org.harbinger.lab.check;
+package org.harbinger.lab.evidence;
 
 import org.harbinger.api.Sensor;
 import org.jspecify.annotations.Nullable;

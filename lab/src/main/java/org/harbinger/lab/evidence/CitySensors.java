@@ -1,0 +1,41 @@
+package org.harbinger.lab.evidence;
+
+import org.harbinger.field.world.City;
+
+/** A scenario's city as {@link Sensors}. */
+public record CitySensors(City city) implements Sensors {
+    @Override
+    public int count() {
+        return city.sensors();
+    }
+
+    @Override
+    public int initialCount() {
+        return city.initialSensors();
+    }
+
+    @Override
+    public int indexOf(String id) {
+        return city.sensorOf(id);
+    }
+
+    @Override
+    public String id(int sensor) {
+        return city.id(sensor);
+    }
+
+    @Override
+    public String kind(int sensor) {
+        return city.kindName(sensor);
+    }
+
+    @Override
+    public double lat(int sensor) {
+        return city.lat(sensor);
+    }
+
+    @Override
+    public double lon(int sensor) {
+        return city.lon(sensor);
+    }
+}

@@ -1,0 +1,101 @@
+package org.harbinger.lab.report;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.harbinger.field.world.City;
+import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
+import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.evidence.RecentContacts;
+
+/** Counts the contacts made while a run was measured. Not thread-safe. */
+public final class ContactBook {
+    private static final int WINDOW_SECONDS = 5;
+    private static final long MINUTE_MILLIS = 60_000;
+
+    /**
+     * The cost of a run.
+     *
+     * @param peakGatewayLoad the most that one gateway transmitted in five seconds, as a share of its capacity
+     * @param rereadWithin5s contacts that came within five seconds of an answered one with the same sensor
+     */
+    public record Totals(
+            long total,
+            double perSensorHour,
+            int mostInAnyHour,
+            int peakGatewayPerS,
+            double peakGatewayLoad,
+            long rereadWithin5s,
+            Map<String, Double> perSensorHourByKind,
+            List<Integer> byMinute) {}
+
+    private final World world;
+    private final Timeline timeline;
+    private final long[] byKind;
+    private final int[] byMinute;
+    private final int[][] byGatewaySecond;
+    private final long[] lastAnsweredMillis;
+    private long rereads;
+
+    public ContactBook(World world, Timeline timeline) {
+        this.world = world;
+        this.timeline = timeline;
+        long durationMillis = world.scenario().durationMillis();
+        byKind = new long[world.scenario().kinds().size()];
+        byMinute = new int[(int) Math.ceilDiv(durationMillis, MINUTE_MILLIS)];
+        byGatewaySecond = new int[world.city().gateways()][(int) Math.ceilDiv(durationMillis, 1000)];
+        lastAnsweredMillis = new long[world.city().sensors()];
+    }
+
+    public void add(Contact contact) {
+        long millis = timeline.scenarioMillis(contact.timeMillis());
+        if (millis >= 0 && millis < world.scenario().durationMillis()) {
+            byKind[world.city().kind(contact.sensor())]++;
+            byMinute[(int) (millis / MINUTE_MILLIS)]++;
+            byGatewaySecond[contact.gateway()][(int) (millis / 1000)]++;
+            rereads += contact.timeMillis() - lastAnsweredMillis[contact.sensor()] < WINDOW_SECONDS * 1000 ? 1 : 0;
+        }
+        if (contact.answered()) {
+            lastAnsweredMillis[contact.sensor()] = contact.timeMillis();
+        }
+    }
+
+    /** Rates are per sensor that was there from the start. */
+    public Totals totals(int mostInAnyHour) {
+        City city = world.city();
+        double hours = (double) world.scenario().durationMillis() / RecentContacts.HOUR_MILLIS;
+        int[] sensorsByKind = new int[byKind.length];
+        for (int sensor = 0; sensor < city.initialSensors(); sensor++) {
+            sensorsByKind[city.kind(sensor)]++;
+        }
+        Map<String, Double> rates = new TreeMap<>();
+        for (int kind = 0; kind < byKind.length; kind++) {
+            rates.put(world.scenario().kinds().get(kind), byKind[kind] / (Math.max(1, sensorsByKind[kind]) * hours));
+        }
+        long total = Arrays.stream(byKind).sum();
+        double capacity = WINDOW_SECONDS * world.scenario().radio().gatewayReadsPerSecond();
+        return new Totals(
+                total,
+                total / (city.initialSensors() * hours),
+                mostInAnyHour,
+                busiestWindow(1),
+                busiestWindow(WINDOW_SECONDS) / capacity,
+                rereads,
+                rates,
+                Arrays.stream(byMinute).boxed().toList());
+    }
+
+    private int busiestWindow(int seconds) {
+        int most = 0;
+        for (int[] bySecond : byGatewaySecond) {
+            int sum = 0;
+            for (int second = 0; second < bySecond.length; second++) {
+                sum += bySecond[second] - (second >= seconds ? bySecond[second - seconds] : 0);
+                most = Math.max(most, sum);
+            }
+        }
+        return most;
+    }
+}

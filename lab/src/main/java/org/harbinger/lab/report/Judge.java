@@ -1,0 +1,91 @@
+package org.harbinger.lab.report;
+
+import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
+import org.harbinger.lab.check.Checker;
+import org.harbinger.lab.check.Promises;
+import org.harbinger.lab.evidence.CitySensors;
+import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.evidence.Exchange;
+import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.ReadBack;
+import org.harbinger.lab.evidence.RecentContacts;
+import org.harbinger.lab.evidence.Roster;
+import org.harbinger.lab.evidence.Witness;
+import org.harbinger.lab.evidence.Write;
+import org.harbinger.lab.score.FieldTruth;
+import org.harbinger.lab.score.Scorer;
+
+/**
+ * Checks, scores and counts one run of a scenario, from evidence in the order that {@link Checker} needs. Promises
+ * are checked in the warm-up too; everything else counts from the start of measuring. Not thread-safe.
+ */
+public final class Judge implements Witness {
+    private final World world;
+    private final Timeline timeline;
+    private final Roster roster;
+    private final FaultLog faults = new FaultLog();
+    private final Checker checker;
+    private final Scorer scorer;
+    private final ContactBook contacts;
+    private final QueryBook queries = new QueryBook(faults);
+
+    public Judge(World world, Timeline timeline) {
+        this.world = world;
+        this.timeline = timeline;
+        long startMillis = timeline.originUnixMillis();
+        roster = new Roster(new CitySensors(world.city()));
+        RecentContacts recent = new RecentContacts(world.city().sensors());
+        checker = new Checker(roster, recent, startMillis);
+        scorer = new Scorer(roster, new FieldTruth(world.truth(), timeline), recent, faults, startMillis);
+        contacts = new ContactBook(world, timeline);
+    }
+
+    public void contact(Contact contact) {
+        checker.contact(contact);
+        contacts.add(contact);
+    }
+
+    @Override
+    public void outcome(Outcome outcome) {
+        if (outcome.plannedMillis() >= timeline.originUnixMillis()) {
+            queries.add(outcome);
+        }
+    }
+
+    @Override
+    public void exchange(Exchange exchange) {
+        checker.exchange(exchange);
+        scorer.add(exchange);
+    }
+
+    @Override
+    public void write(Write write) {
+        roster.record(write);
+    }
+
+    @Override
+    public void fault(FaultLog.Entry fault) {
+        faults.add(fault);
+    }
+
+    @Override
+    public void readBack(ReadBack readBack) {
+        checker.readBack(readBack);
+    }
+
+    /** The report on the evidence so far. */
+    public Report report() {
+        Promises promises = checker.promises();
+        return new Report(
+                world.scenario(),
+                world.traces().recorded(),
+                promises,
+                contacts.totals(promises.mostInAnyHour()),
+                scorer.score(),
+                queries.totals(),
+                queries.latencies(),
+                queries.faultEffects(timeline.originUnixMillis()));
+    }
+}

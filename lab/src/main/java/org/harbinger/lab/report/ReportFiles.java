@@ -1,0 +1,107 @@
+package org.harbinger.lab.report;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.harbinger.api.WireNames;
+import org.harbinger.lab.score.Errors;
+import org.harbinger.lab.score.Gates;
+import org.harbinger.lab.score.Score;
+import org.harbinger.lab.score.Slice;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Writes a report as {@code report.json} and {@code summary.txt}, with whatever its command adds. */
+public final class ReportFiles {
+    /** How the lab reads and writes JSON: records, with their names in snake case. */
+    public static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(SerializationFeature.INDENT_OUTPUT)
+            .build();
+
+    private final Report report;
+    private final ObjectNode root = JSON.createObjectNode();
+    private final Map<String, String> remarks = new LinkedHashMap<>();
+
+    public ReportFiles(Report report) {
+        this.report = report;
+        root.put("format", 1)
+                .put("scenario", report.scenario().name())
+                .put("seed", report.scenario().seed())
+                .put("duration_s", report.scenario().durationMillis() / 1e3)
+                .put("sensors", report.scenario().city().sensors())
+                .put("traces", report.recordedTraces() ? "recorded" : "generated")
+                .put("passed", report.failures().isEmpty());
+        put("failures", report.failures());
+        put("promises", report.promises().byName());
+        report.promises().byName().keySet().forEach(name -> put("promises." + name + ".exercised", report.exercises(name)));
+        put("promises.freshness.late_raw_arrivals", report.promises().lateArrivals());
+        put("promises.budget.sensors_at_25", report.promises().pressedSensors());
+        put("contacts", report.contacts());
+        putScore(report.score());
+        put("latency_ms", report.latencies());
+        put("queries", report.queries());
+        put("queries.per_s", report.queries().sent() * 1e3 / report.scenario().durationMillis());
+        put("faults", report.faults());
+        put("gates", Gates.withoutPoll(report.score()).passes());
+    }
+
+    /** Sets a field of {@code report.json} by its path, such as {@code queries.per_core_s}. */
+    public ReportFiles put(String path, Object value) {
+        String[] names = path.split("\\.", -1);
+        ObjectNode parent = root;
+        for (int depth = 0; depth < names.length - 1; depth++) {
+            parent = parent.withObjectProperty(names[depth]);
+        }
+        JsonNode node = JSON.valueToTree(value);
+        parent.set(names[names.length - 1], node);
+        return this;
+    }
+
+    /** Adds a line to the summary, and to {@code notes} in the JSON. */
+    public ReportFiles remark(String topic, String text) {
+        remarks.put(topic, text);
+        return put("notes", remarks);
+    }
+
+    /** Writes both files, and returns the summary. */
+    public String write(Path folder) throws IOException {
+        String summary = Summary.of(report, remarks);
+        Files.createDirectories(folder);
+        Files.writeString(folder.resolve("report.json"), JSON.writeValueAsString(root) + "\n");
+        Files.writeString(folder.resolve("summary.txt"), summary);
+        return summary;
+    }
+
+    private void putScore(Score score) {
+        ObjectNode quality = root.putObject("quality");
+        score.kinds()
+                .forEach((kind, own) -> putErrors(quality.putObject(kind), own.errors())
+                        .put("unchecked", own.unchecked().fraction())
+                        .put("calibration_error", own.calibrationError())
+                        .put("count_error", own.countError())
+                        .put("totals_error", own.totalsError().fraction())
+                        .put("storm_calibration_error", own.stormCalibrationError()));
+        root.putObject("verification")
+                .put("cases", (long) score.verified().whole())
+                .put("verified", score.verified().fraction());
+        ArrayNode slices = root.putArray("slices");
+        for (Slice slice : score.slices()) {
+            ObjectNode node = slices.addObject().put("kind", slice.kind()).put("part", WireNames.of(slice.part()));
+            putErrors(node.put("hour", slice.hour()), slice.errors())
+                    .put("count_error", slice.errors().meanCountError());
+        }
+    }
+
+    private static ObjectNode putErrors(ObjectNode node, Errors errors) {
+        return node.put("scored_queries", Math.round(errors.weight()))
+                .put("missed", errors.missedShare())
+                .put("false", errors.falseShare());
+    }
+}

@@ -1,0 +1,100 @@
+package org.harbinger.lab.report;
+
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.Locale;
+import java.util.Map;
+import org.harbinger.lab.score.Gates;
+
+/** A report as text for people. */
+final class Summary {
+    private final Report report;
+    private final StringBuilder text = new StringBuilder();
+
+    private Summary(Report report) {
+        this.report = report;
+    }
+
+    static String of(Report report, Map<String, String> remarks) {
+        Summary summary = new Summary(report);
+        summary.line(
+                "%s, seed %d: %,d sensors on %s traces for %,d s",
+                report.scenario().name(),
+                report.scenario().seed(),
+                report.scenario().city().sensors(),
+                report.recordedTraces() ? "recorded" : "generated",
+                report.scenario().durationMillis() / 1000);
+        summary.promises();
+        summary.quality();
+        summary.queries();
+        summary.faults();
+        summary.text.append('\n');
+        remarks.forEach((topic, remark) -> summary.line("%s: %s", topic, remark));
+        report.failures().forEach(failure -> summary.line("FAILED: %s", failure));
+        if (report.failures().isEmpty()) {
+            summary.line("PASSED");
+        }
+        return summary.text.toString();
+    }
+
+    private void promises() {
+        line("%n%-14s %13s %11s", "Promise", "checked", "violations");
+        report.promises().byName().forEach((name, verdict) -> {
+            String note = report.exercises(name) ? "" : "  (this run cannot exercise it)";
+            line("%-14s %,13d %,11d%s", name, verdict.checked(), verdict.violations(), note);
+            verdict.examples().forEach(example -> line("    %s", example));
+        });
+    }
+
+    private void quality() {
+        ContactBook.Totals contacts = report.contacts();
+        line("%n%-14s %14s %8s %8s %10s %12s", "Kind", "contacts/hour", "missed", "false", "unchecked", "calibration");
+        report.score()
+                .kinds()
+                .forEach((kind, score) -> line(
+                        "%-14s %14.2f %7.2f%% %7.2f%% %9.2f%% %12.3f",
+                        kind,
+                        contacts.perSensorHourByKind().getOrDefault(kind, 0.0),
+                        100 * score.errors().missedShare(),
+                        100 * score.errors().falseShare(),
+                        100 * score.unchecked().fraction(),
+                        score.calibrationError()));
+        line(
+                "Contacts: %,d, or %.2f a sensor-hour; at most %d in an hour for a sensor, and %d a second for a gateway",
+                contacts.total(), contacts.perSensorHour(), contacts.mostInAnyHour(), contacts.peakGatewayPerS());
+        Gates.withoutPoll(report.score())
+                .failures()
+                .forEach((gate, why) -> line("Gate %s: %s", gate, why.isEmpty() ? "passed" : String.join("; ", why)));
+    }
+
+    private void queries() {
+        QueryBook.Totals queries = report.queries();
+        line(
+                "%nQueries: %,d sent, %,d failed, %,d incomplete; outside faults %.3f%% answered whole",
+                queries.sent(), queries.failed(), queries.incomplete(), 100 * queries.wholeOutsideFaults());
+        line("%-14s %11s %9s %9s %9s %9s", "Latency, ms", "queries", "p50", "p99", "p99.9", "max");
+        report.latencies()
+                .forEach((name, ms) -> line(
+                        "%-14s %,11d %9.1f %9.1f %9.1f %9.1f", name, ms.count(), ms.p50(), ms.p99(), ms.p999(), ms.max()));
+    }
+
+    private void faults() {
+        if (!report.faults().isEmpty()) {
+            line("%n%-26s %7s %7s %11s %14s %12s", "Fault", "at, s", "failed", "incomplete", "whole after, s", "p99 10 s, ms");
+        }
+        for (QueryBook.FaultEffect fault : report.faults()) {
+            line(
+                    "%-26s %7.0f %,7d %,11d %14.1f %12.1f",
+                    fault.action() + " " + fault.target(),
+                    fault.atS(),
+                    fault.failed(),
+                    fault.incomplete(),
+                    fault.wholeAgainMs() / 1e3,
+                    fault.noWaitNext10s().p99());
+        }
+    }
+
+    @FormatMethod
+    private void line(String format, Object... values) {
+        text.append(String.format(Locale.ROOT, format, values)).append('\n');
+    }
+}

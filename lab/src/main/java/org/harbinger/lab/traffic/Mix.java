@@ -1,0 +1,59 @@
+package org.harbinger.lab.traffic;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.harbinger.api.Area;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.WireNames;
+import org.harbinger.field.scenario.Scenario.QuerySpec;
+
+/** Draws queries from a scenario's mix. */
+final class Mix {
+    private static final double JITTER_METERS = 100;
+    private static final int VERIFICATION_LIMIT = 5;
+
+    private final List<QuerySpec> lines;
+    private final List<Mode> modes;
+    private final double[] cumulativeShares;
+    private final Places places;
+
+    Mix(List<QuerySpec> lines, Places places) {
+        this.lines = lines;
+        this.places = places;
+        modes = lines.stream()
+                .map(line -> WireNames.parse(Mode.class, "mode", line.mode()))
+                .toList();
+        cumulativeShares = lines.stream().mapToDouble(QuerySpec::share).toArray();
+        for (int line = 1; line < cumulativeShares.length; line++) {
+ cumulativeShares[line] += cumulativeShares[line - 1];
+}
+    }
+
+    Query draw(int place, RandomGenerator random) {
+        int index = Places.drawIndex(cumulativeShares, random);
+        QuerySpec line = lines.get(index);
+        Area area = line.radiusMeters().isEmpty()
+                ? Area.EVERYWHERE
+                : places.circleNear(place, JITTER_METERS, pick(line.radiusMeters(), 0, random), random);
+        Range range = new Range(
+                pick(line.min(), Double.NEGATIVE_INFINITY, random), pick(line.max(), Double.POSITIVE_INFINITY, random));
+        Query plain = Query.of(line.kind(), area, range, modes.get(index));
+        double confidence = line.confidence().orElse(plain.confidence());
+        return plain.withWaitMillis(line.waitMillis().orElse(plain.waitMillis()))
+                .withLimit(line.limit().orElse(plain.limit()))
+                .withThresholds(confidence, Math.min(confidence, plain.rejectBelow()));
+    }
+
+    /** Asks for the nearest five verified matches, with the kind, area and range of {@code model}. */
+    static Query verification(Query model) {
+        return Query.of(model.kind(), model.area(), model.range(), Mode.TOP)
+                .withLimit(VERIFICATION_LIMIT)
+                .withThresholds(1, Query.DEFAULT_REJECT_BELOW);
+    }
+
+    private static double pick(List<Double> choices, double otherwise, RandomGenerator random) {
+        return choices.isEmpty() ? otherwise : choices.get(random.nextInt(choices.size()));
+    }
+}

@@ -1,0 +1,212 @@
+package org.harbinger.lab.traffic;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
+import org.harbinger.api.Area;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.field.scenario.Event;
+import org.harbinger.field.scenario.Scenario;
+import org.harbinger.field.world.City;
+import org.harbinger.lab.traffic.Request.Origin;
+
+/**
+ * A scenario's requests in order of time: the mix with its surges, the verification queries and the herds. They
+ * depend on the seed alone, never on the answers. Each source has its own random numbers, so changing a herd leaves
+ * the other queries as they were. Not thread-safe.
+ */
+public final class Traffic implements Iterator<Request> {
+    private static final double VERIFICATION_SHARE = 0.001;
+    private static final long CENSUS_GAP_NANOS = 20_000_000_000L;
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    private final Scenario scenario;
+    private final Places places;
+    private final Mix mix;
+    private final Slot slot;
+    private final int sampledClients;
+    private final long fromNanos;
+    private final long toNanos;
+    private final PriorityQueue<Source> sources = new PriorityQueue<>(Comparator.comparingLong(s -> s.dueNanos));
+    private long nextCensusNanos;
+
+    /**
+     * The whole scenario, from one process.
+     *
+     * @param sampleShare the share of the clients whose answers are checked and scored
+     */
+    public static Traffic of(Scenario scenario, City city, long warmUpMillis, double sampleShare) {
+        return new Traffic(scenario, city, -warmUpMillis, scenario.durationMillis(), sampleShare, Slot.ONLY);
+    }
+
+    /** One process's share of the requests between two scenario times. */
+    public Traffic(Scenario scenario, City city, long fromMillis, long toMillis, double sampleShare, Slot slot) {
+        if (slot.count() > scenario.traffic().clients()) {
+            throw new IllegalArgumentException("there are more load processes than the scenario has clients");
+        }
+        this.scenario = scenario;
+        this.slot = slot;
+        places = new Places(city, scenario.traffic().placeSkew());
+        mix = new Mix(scenario.traffic().queries(), places);
+        sampledClients = (int) Math.ceil(sampleShare * scenario.traffic().clients());
+        fromNanos = fromMillis * NANOS_PER_MILLI;
+        toNanos = toMillis * NANOS_PER_MILLI;
+        List<Source> all = new ArrayList<>(List.of(new Steady(Origin.MIX), new Steady(Origin.VERIFICATION)));
+        for (Event.Herd herd : scenario.events(Event.Herd.class)) {
+            all.add(new Bursts(herd, all.size()));
+        }
+        all.forEach(this::advance);
+    }
+
+    @Override
+    public boolean hasNext() {
+        return !sources.isEmpty();
+    }
+
+    /** When the next request is due. There must be one. */
+    public long nextNanos() {
+        return Objects.requireNonNull(sources.peek()).dueNanos;
+    }
+
+    @Override
+    public Request next() {
+        Source source = sources.poll();
+        if (source == null) {
+            throw new NoSuchElementException("the traffic has ended");
+        }
+        Request request = source.request();
+        advance(source);
+        return request;
+    }
+
+    private void advance(Source source) {
+        do {
+            source.dueNanos = source.following();
+        } while (source.dueNanos < fromNanos);
+        if (source.dueNanos < toNanos) {
+            sources.add(source);
+        }
+    }
+
+    private SplittableRandom random(long source, long part) {
+        return new SplittableRandom(new SplittableRandom(scenario.seed()).nextLong() + (source << 32) + part).split();
+    }
+
+    /** A stream of requests. */
+    private abstract class Source {
+        final SplittableRandom random;
+        long dueNanos = fromNanos;
+
+        Source(SplittableRandom random) {
+            this.random = random;
+        }
+
+        /** When the request after the one at {@link #dueNanos} is due. */
+        abstract long following();
+
+        abstract Request request();
+
+        Request from(Query query, Origin origin, int place) {
+            int ownClients = Math.ceilDiv(scenario.traffic().clients() - slot.index(), slot.count());
+            int client = slot.index() + slot.count() * random.nextInt(ownClients);
+            boolean leastAsked = query.area() instanceof Area.Circle && places.isLeastAsked(place);
+            return new Request(dueNanos, client, query, origin, leastAsked, client < sampledClients);
+        }
+    }
+
+    /** Poisson arrivals. They are drawn at the highest rate that surges can reach, and thinned to the current one. */
+    private final class Steady extends Source {
+        private final Origin origin;
+        private final List<Event.Surge> surges = scenario.events(Event.Surge.class);
+        private final double highestFactor =
+                surges.stream().mapToDouble(surge -> Math.max(1, surge.times())).reduce(1, (a, b) -> a * b);
+
+        Steady(Origin origin) {
+            super(random(origin == Origin.MIX ? 0 : 1, slot.index() + fromNanos));
+            this.origin = origin;
+        }
+
+        @Override
+        long following() {
+            double share = (origin == Origin.MIX ? 1 : VERIFICATION_SHARE) / slot.count();
+            double meanGapNanos = 1e9 / (scenario.traffic().queriesPerSecond() * share * highestFactor);
+            long atNanos = dueNanos;
+            do {
+                atNanos += (long) Math.min(1e17, random.nextExponential() * meanGapNanos);
+            } while (atNanos < toNanos && random.nextDouble(highestFactor) >= factorAt(atNanos / NANOS_PER_MILLI));
+            return atNanos;
+        }
+
+        private double factorAt(long millis) {
+            double factor = 1;
+            for (Event.Surge surge : surges) {
+                factor *= millis >= surge.atMillis() && millis - surge.atMillis() < surge.lastsMillis() ? surge.times() : 1;
+            }
+            return factor;
+        }
+
+        @Override
+        Request request() {
+            if (origin == Origin.VERIFICATION) {
+                int place = places.drawLeastAsked(random);
+                return from(Mix.verification(mix.draw(place, random)), origin, place);
+            }
+            int place = places.draw(random);
+            Query query = mix.draw(place, random);
+            boolean listsCity = query.mode() == Mode.RELIABLE && query.area() instanceof Area.Everywhere;
+            if (listsCity && slot.index() == 0 && dueNanos >= nextCensusNanos) {
+                nextCensusNanos = dueNanos + CENSUS_GAP_NANOS;
+                return from(query, Origin.CENSUS, place);
+            }
+            return from(query, origin, place);
+        }
+    }
+
+    /** A herd: each burst has exactly its number of queries, at random moments, around one place. */
+    private final class Bursts extends Source {
+        private final Event.Herd herd;
+        private final int place;
+        private Iterator<Double> moments = List.<Double>of().iterator();
+        private int burst = -1;
+
+        Bursts(Event.Herd herd, int number) {
+            super(random(number, 1 + slot.index()));
+            this.herd = herd;
+            place = places.draw(random(number, 0));
+        }
+
+        @Override
+        long following() {
+            int ownQueries = Math.ceilDiv(herd.queries() - slot.index(), slot.count());
+            if (!moments.hasNext()) {
+                burst++;
+                if (ownQueries <= 0 || (burst > 0 && burst * herd.repeatEveryMillis() >= herd.lastsMillis())) {
+                    return Long.MAX_VALUE;
+                }
+                moments = DoubleStream.generate(random::nextDouble)
+                        .limit(ownQueries)
+                        .sorted()
+                        .iterator();
+            }
+            double millis = (double) (herd.atMillis() + burst * herd.repeatEveryMillis())
+                    + moments.next() * (double) herd.overMillis();
+            return (long) (millis * NANOS_PER_MILLI);
+        }
+
+        @Override
+        Request request() {
+            Area area = places.circleNear(place, herd.jitterMeters(), herd.radiusMeters(), random);
+            Range range =
+                    new Range(herd.min().orElse(Double.NEGATIVE_INFINITY), herd.max().orElse(Double.POSITIVE_INFINITY));
+            return from(Query.of(herd.kind(), area, range, Mode.RELIABLE), Origin.HERD, place);
+        }
+    }
+}
