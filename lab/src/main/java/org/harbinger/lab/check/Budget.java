@@ -29,8 +29,8 @@ final class Budget {
             pressed.set(contact.sensor());
         }
         if (inHour > LIMIT) {
-            findings.violation(() ->
-                    sensors.id(contact.sensor()) + " had " + inHour + " contacts in the hour to " + contact.timeMillis());
+            findings.violation(() -> sensors.id(contact.sensor()) + " had " + inHour + " contacts in the hour to "
+                    + contact.timeMillis());
         }
     }
 

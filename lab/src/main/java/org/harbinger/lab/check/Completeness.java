@@ -43,8 +43,8 @@ final class Completeness {
         }
         if (fault != null) {
             String found = fault;
-            findings.violation(() -> found + ", from " + exchange.plannedMillis() + " to " + exchange.endedMillis()
-                    + ", in " + query);
+            findings.violation(() ->
+                    found + ", from " + exchange.plannedMillis() + " to " + exchange.endedMillis() + ", in " + query);
         }
     }
 

@@ -68,7 +68,8 @@ final class Monotonic {
 
     /** Checks a page against the client's marks, and raises them. */
     void checkOrder(int client, Page page, int[] indexes) {
-        Marks marks = clients.computeIfAbsent(client, _ -> new Marks(new Int2LongOpenHashMap(), new Int2LongOpenHashMap()));
+        Marks marks =
+                clients.computeIfAbsent(client, _ -> new Marks(new Int2LongOpenHashMap(), new Int2LongOpenHashMap()));
         Rows rows = page.answer().rows();
         for (int row = 0; row < indexes.length; row++) {
             int sensor = indexes[row];
@@ -77,7 +78,8 @@ final class Monotonic {
                 continue;
             }
             long highest = marks.highest().get(sensor);
-            long binding = arrivedBefore(highest, page) ? highest : marks.previous().get(sensor);
+            long binding =
+                    arrivedBefore(highest, page) ? highest : marks.previous().get(sensor);
             if (binding != 0 && arrivedBefore(binding, page)) {
                 findings.countCase();
                 if (seq < seqOf(binding)) {

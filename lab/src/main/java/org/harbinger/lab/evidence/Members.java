@@ -30,8 +30,7 @@ public final class Members {
     /** The same sensors, nearest to a circle's centre first. */
     public int[] certainByDistance() {
         int[] order = IntStream.range(0, certain.size()).toArray();
-        IntArrays.unstableSort(
-                order, (a, b) -> Double.compare(metersOutside.getDouble(a), metersOutside.getDouble(b)));
+        IntArrays.unstableSort(order, (a, b) -> Double.compare(metersOutside.getDouble(a), metersOutside.getDouble(b)));
         for (int at = 0; at < order.length; at++) {
             order[at] = certain.getInt(order[at]);
         }

@@ -34,7 +34,13 @@ public final class QueryBook {
      * @param noWaitNext10s the latency of small requests that may not wait, in the ten seconds from the fault
      */
     public record FaultEffect(
-            String action, String target, double atS, long failed, long incomplete, long wholeAgainMs, Latency noWaitNext10s) {}
+            String action,
+            String target,
+            double atS,
+            long failed,
+            long incomplete,
+            long wholeAgainMs,
+            Latency noWaitNext10s) {}
 
     /** The running sums behind a {@link FaultEffect}. */
     private static final class Aftermath {

@@ -51,7 +51,8 @@ public record Report(
             case "budget" -> scenario.durationMillis() >= RecentContacts.HOUR_MILLIS;
             case "completeness" -> anyLine(line -> line.mode().equals("reliable"));
             case "freshness" ->
-                anyLine(line -> !line.mode().equals("count") && line.waitMillis().orElse(1) > 0);
+                anyLine(line ->
+                        !line.mode().equals("count") && line.waitMillis().orElse(1) > 0);
             case "monotonic" -> anyLine(line -> !line.mode().equals("count"));
             default -> true;
         };

@@ -40,7 +40,10 @@ public final class ReportFiles {
                 .put("passed", report.failures().isEmpty());
         put("failures", report.failures());
         put("promises", report.promises().byName());
-        report.promises().byName().keySet().forEach(name -> put("promises." + name + ".exercised", report.exercises(name)));
+        report.promises()
+                .byName()
+                .keySet()
+                .forEach(name -> put("promises." + name + ".exercised", report.exercises(name)));
         put("promises.freshness.late_raw_arrivals", report.promises().lateArrivals());
         put("promises.budget.sensors_at_25", report.promises().pressedSensors());
         put("contacts", report.contacts());

@@ -74,12 +74,15 @@ final class Summary {
         line("%-14s %11s %9s %9s %9s %9s", "Latency, ms", "queries", "p50", "p99", "p99.9", "max");
         report.latencies()
                 .forEach((name, ms) -> line(
-                        "%-14s %,11d %9.1f %9.1f %9.1f %9.1f", name, ms.count(), ms.p50(), ms.p99(), ms.p999(), ms.max()));
+                        "%-14s %,11d %9.1f %9.1f %9.1f %9.1f",
+                        name, ms.count(), ms.p50(), ms.p99(), ms.p999(), ms.max()));
     }
 
     private void faults() {
         if (!report.faults().isEmpty()) {
-            line("%n%-26s %7s %7s %11s %14s %12s", "Fault", "at, s", "failed", "incomplete", "whole after, s", "p99 10 s, ms");
+            line(
+                    "%n%-26s %7s %7s %11s %14s %12s",
+                    "Fault", "at, s", "failed", "incomplete", "whole after, s", "p99 10 s, ms");
         }
         for (QueryBook.FaultEffect fault : report.faults()) {
             line(

@@ -131,15 +131,24 @@ public record Gates(Map<String, List<String>> failures) {
 
     private static Errors counterpart(Slice slice, Score score) {
         return score.slices().stream()
-                .filter(other ->
-                        other.kind().equals(slice.kind()) && other.part() == slice.part() && other.hour() == slice.hour())
+                .filter(other -> other.kind().equals(slice.kind())
+                        && other.part() == slice.part()
+                        && other.hour() == slice.hour())
                 .map(Slice::errors)
                 .reduce(Errors.NONE, Errors::plus);
     }
 
     private static void compareLabels(List<String> failures, Pair pair, double factor, double margin) {
-        limit(failures, pair.name() + " missed", pair.ours().missedShare(), factor * pair.poll().missedShare() + margin);
-        limit(failures, pair.name() + " false", pair.ours().falseShare(), factor * pair.poll().falseShare() + margin);
+        limit(
+                failures,
+                pair.name() + " missed",
+                pair.ours().missedShare(),
+                factor * pair.poll().missedShare() + margin);
+        limit(
+                failures,
+                pair.name() + " false",
+                pair.ours().falseShare(),
+                factor * pair.poll().falseShare() + margin);
     }
 
     private static void limit(List<String> failures, String name, double value, double allowed) {

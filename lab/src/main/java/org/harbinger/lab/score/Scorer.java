@@ -90,7 +90,8 @@ public final class Scorer {
             if (request.origin() == Origin.VERIFICATION && faultless) {
                 markVerification();
             }
-            if (query.mode() == Mode.COUNT || (query.mode() == Mode.RELIABLE && query.area() instanceof Area.Everywhere)) {
+            if (query.mode() == Mode.COUNT
+                    || (query.mode() == Mode.RELIABLE && query.area() instanceof Area.Everywhere)) {
                 markCount();
             }
             if (!request.sampled()) {
@@ -240,7 +241,8 @@ public final class Scorer {
                 book.addToHour(hour(), Errors.ofCount(Math.abs(expected - matches) / scored));
             } else {
                 Answer answer = exchange.pages().getFirst().answer();
-                double stated = Share.of(answer.expectedMatches(), answer.counts().inScope());
+                double stated =
+                        Share.of(answer.expectedMatches(), answer.counts().inScope());
                 book.addTotalsError(Math.abs(stated - (double) matches / scored));
             }
         }

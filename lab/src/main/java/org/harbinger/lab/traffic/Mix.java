@@ -27,8 +27,8 @@ final class Mix {
                 .toList();
         cumulativeShares = lines.stream().mapToDouble(QuerySpec::share).toArray();
         for (int line = 1; line < cumulativeShares.length; line++) {
- cumulativeShares[line] += cumulativeShares[line - 1];
-}
+            cumulativeShares[line] += cumulativeShares[line - 1];
+        }
     }
 
     Query draw(int place, RandomGenerator random) {

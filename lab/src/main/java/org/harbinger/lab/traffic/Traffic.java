@@ -148,7 +148,9 @@ public final class Traffic implements Iterator<Request> {
         private double factorAt(long millis) {
             double factor = 1;
             for (Event.Surge surge : surges) {
-                factor *= millis >= surge.atMillis() && millis - surge.atMillis() < surge.lastsMillis() ? surge.times() : 1;
+                factor *= millis >= surge.atMillis() && millis - surge.atMillis() < surge.lastsMillis()
+                        ? surge.times()
+                        : 1;
             }
             return factor;
         }
@@ -204,8 +206,8 @@ public final class Traffic implements Iterator<Request> {
         @Override
         Request request() {
             Area area = places.circleNear(place, herd.jitterMeters(), herd.radiusMeters(), random);
-            Range range =
-                    new Range(herd.min().orElse(Double.NEGATIVE_INFINITY), herd.max().orElse(Double.POSITIVE_INFINITY));
+            Range range = new Range(
+                    herd.min().orElse(Double.NEGATIVE_INFINITY), herd.max().orElse(Double.POSITIVE_INFINITY));
             return from(Query.of(herd.kind(), area, range, Mode.RELIABLE), Origin.HERD, place);
         }
     }
