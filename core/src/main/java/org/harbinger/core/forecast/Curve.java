@@ -1,0 +1,212 @@
+package org.harbinger.core.forecast;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+
+/**
+ * A sensor's forecast for the next hour or so: one distribution at each of a few knots, and between two knots a blend
+ * of both. Every range is answered from the same distribution, so probabilities agree with each other.
+ *
+ * <p>At a knot the value has stayed exactly as it was, or else it has moved. Two states can only flip. Other values
+ * move by a mixture of logistic distributions, and what falls outside the kind's range lands on its end.
+ *
+ * <p>The first curve starts at the last reading. As that ages, a new one starts every {@link #STRIDE_MILLIS}.
+ */
+final class Curve {
+    static final int[] KNOT_SECONDS = {0, 120, 240, 480, 960, 1920, 3840};
+    static final int KNOTS = KNOT_SECONDS.length;
+    static final long STRIDE_MILLIS = KNOT_SECONDS[KNOTS - 2] * 1000L;
+    static final int PARTS = 3;
+    /** A knot's parameters: the log odds of staying, then each part's log weight, log scale and centre in scales. */
+    static final int WEIGHT = 1;
+
+    static final int SCALE = WEIGHT + PARTS;
+    static final int CENTRE = SCALE + PARTS;
+
+    private static final float LEVELS = 12;
+    private static final float LARGEST = 127 / LEVELS;
+    /** A continuous reading counts as an interval of this many units each way, so that rounding makes no spikes. */
+    private static final float BLUR = 0.1f;
+
+    private final Kind kind;
+    final int width;
+    final float[] parameters;
+    /** Which curve since the last reading this is. */
+    int stride;
+    /** The size of a usual movement, which scales are relative to. */
+    float unit;
+
+    private final float[][] knotSlopes;
+    private final float[] weights = new float[PARTS];
+
+    Curve(Kind kind) {
+        this.kind = kind;
+        width = kind.family() == Family.TWO_STATE ? 1 : CENTRE + PARTS;
+        parameters = new float[KNOTS * width];
+        knotSlopes = new float[2][width];
+    }
+
+    static int strideAt(long ageMillis) {
+        return (int) Math.min(ageMillis / STRIDE_MILLIS, Integer.MAX_VALUE);
+    }
+
+    long ageMillisAt(int knot) {
+        return stride * STRIDE_MILLIS + KNOT_SECONDS[knot] * 1000L;
+    }
+
+    /** The knot that begins the span holding an age. */
+    int knotBefore(long ageMillis) {
+        int knot = 0;
+        while (knot < KNOTS - 2 && ageMillisAt(knot + 1) <= ageMillis) {
+            knot++;
+        }
+        return knot;
+    }
+
+    private float shareOfSpan(int knot, long ageMillis) {
+        float share = (float) (ageMillis - ageMillisAt(knot)) / (ageMillisAt(knot + 1) - ageMillisAt(knot));
+        return Math.max(0, Math.min(1, share));
+    }
+
+    /** Adds the network's corrections to the plain forecast that the parameters hold. */
+    void correct(float[] outputs) {
+        for (int i = 0; i < parameters.length; i++) {
+            parameters[i] = Maths.limit(parameters[i] + outputs[i], LARGEST);
+        }
+    }
+
+    /** The chance that a value which was {@code last} is at least {@code edge} at an age. */
+    float atLeast(double last, double edge, long ageMillis) {
+        int knot = knotBefore(ageMillis);
+        float share = shareOfSpan(knot, ageMillis);
+        float before = atLeastAtKnot(last, edge, knot);
+        return share == 0 ? before : before + share * (atLeastAtKnot(last, edge, knot + 1) - before);
+    }
+
+    /** The chance of the part of the distribution that has not moved at all. */
+    float stays(long ageMillis) {
+        int knot = knotBefore(ageMillis);
+        float before = ageMillisAt(knot) == 0 ? 1 : Maths.sigmoid(parameters[knot * width]);
+        return before + shareOfSpan(knot, ageMillis) * (Maths.sigmoid(parameters[(knot + 1) * width]) - before);
+    }
+
+    private float atLeastAtKnot(double last, double edge, int knot) {
+        if (edge <= kind.min() || edge > kind.max()) {
+            return edge <= kind.min() ? 1 : 0;
+        }
+        float ifStayed = last >= edge ? 1 : 0;
+        if (ageMillisAt(knot) == 0) {
+            return ifStayed;
+        }
+        int at = knot * width;
+        float ifMoved = 1 - ifStayed;
+        if (width > 1) {
+            float distance = (float) ((kind.family() == Family.COUNT ? edge - 0.5 - last : edge - last) / unit);
+            weigh(at);
+            ifMoved = 0;
+            for (int part = 0; part < PARTS; part++) {
+                float scales = distance * Maths.exp(-parameters[at + SCALE + part]);
+                ifMoved += weights[part] * Maths.sigmoid(parameters[at + CENTRE + part] - scales);
+            }
+        }
+        return Math.min(1, ifMoved + Maths.sigmoid(parameters[at]) * (ifStayed - ifMoved));
+    }
+
+    private void weigh(int at) {
+        float sum = 0;
+        for (int part = 0; part < PARTS; part++) {
+            weights[part] = Maths.exp(parameters[at + WEIGHT + part]);
+            sum += weights[part];
+        }
+        for (int part = 0; part < PARTS; part++) {
+            weights[part] /= sum;
+        }
+    }
+
+    /** Returns the likelihood of a reading at an age, and adds the slope of its log loss to {@code slopes}. */
+    float likelihood(double last, double value, long ageMillis, float[] slopes) {
+        int knot = knotBefore(ageMillis);
+        float later = shareOfSpan(knot, ageMillis);
+        float total = 1e-12f;
+        for (int side = 0; side < 2; side++) {
+            float share = side == 0 ? 1 - later : later;
+            Arrays.fill(knotSlopes[side], 0);
+            total += share > 0 ? share * likelihoodAtKnot(last, value, knot + side, knotSlopes[side]) : 0;
+        }
+        for (int side = 0; side < 2; side++) {
+            float factor = (side == 0 ? 1 - later : later) / total;
+            for (int i = 0; i < width; i++) {
+                int at = (knot + side) * width + i;
+                float slope = Maths.limit(-factor * knotSlopes[side][i], 5);
+                boolean pinned = Math.abs(parameters[at]) >= LARGEST && slope * parameters[at] < 0;
+                slopes[at] += pinned ? 0 : slope;
+            }
+        }
+        return total;
+    }
+
+    /** Also fills {@code slopes} with the slope of the likelihood itself. */
+    private float likelihoodAtKnot(double last, double value, int knot, float[] slopes) {
+        float ifStayed = value == last ? 1 : 0;
+        if (ageMillisAt(knot) == 0) {
+            return ifStayed;
+        }
+        float stays = Maths.sigmoid(parameters[knot * width]);
+        float ifMoved = width == 1 ? 1 - ifStayed : movedLikelihood(last, value, knot * width, 1 - stays, slopes);
+        slopes[0] = stays * (1 - stays) * (ifStayed - ifMoved);
+        return stays * ifStayed + (1 - stays) * ifMoved;
+    }
+
+    private float movedLikelihood(double last, double value, int at, float moves, float[] slopes) {
+        float blur = kind.family() == Family.COUNT ? 0.5f / unit : BLUR;
+        float distance = (float) ((value - last) / unit);
+        float low = value <= kind.min() ? -1e9f : distance - blur;
+        float high = value >= kind.max() ? 1e9f : distance + blur;
+        weigh(at);
+        float total = 0;
+        for (int part = 0; part < PARTS; part++) {
+            float perScale = Maths.exp(-parameters[at + SCALE + part]);
+            float centre = parameters[at + CENTRE + part];
+            // Floats are exact only in the lower tail, so an interval above the centre is mirrored.
+            float sign = distance * perScale > centre ? -1 : 1;
+            float belowLow = Maths.sigmoid(sign * (low * perScale - centre));
+            float belowHigh = Maths.sigmoid(sign * (high * perScale - centre));
+            float densityLow = belowLow * (1 - belowLow);
+            float densityHigh = belowHigh * (1 - belowHigh);
+            float mass = sign * (belowHigh - belowLow);
+            float share = moves * weights[part];
+            total += weights[part] * mass;
+            slopes[WEIGHT + part] = share * mass;
+            slopes[SCALE + part] = share * perScale * (densityLow * low - densityHigh * high);
+            slopes[CENTRE + part] = share * (densityLow - densityHigh);
+        }
+        for (int part = 0; part < PARTS; part++) {
+            slopes[WEIGHT + part] -= moves * weights[part] * total;
+        }
+        return total;
+    }
+
+    int bytes() {
+        return Integer.BYTES + (width > 1 ? Float.BYTES : 0) + parameters.length;
+    }
+
+    void write(ByteBuffer out) {
+        out.putInt(stride);
+        if (width > 1) {
+            out.putFloat(unit);
+        }
+        for (float parameter : parameters) {
+            out.put((byte) Math.round(parameter * LEVELS));
+        }
+    }
+
+    void read(ByteBuffer in) {
+        stride = in.getInt();
+        unit = width > 1 ? in.getFloat() : 1;
+        for (int i = 0; i < parameters.length; i++) {
+            parameters[i] = in.get() * (1 / LEVELS);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package org.harbinger.core.forecast;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For the few edges that queries keep asking about, each sensor's chance of being at least that high.
+ *
+ * <p>A forecast is a straight line between two knots, so an entry is one long: when the line starts, how long it is,
+ * and its two ends. Any thread may look one up with no lock. A slot's entries are written and forgotten only under
+ * that slot's lock, so none outlives the reading that it came from.
+ */
+final class EdgeCache {
+    static final int LONGEST_SECONDS = 1023;
+    /** Returned by {@link #chance} when the entry does not cover the moment. */
+    static final float MISS = -1;
+
+    private static final int MOST_EDGES = 6;
+    private static final long IDLE_MILLIS = 120_000;
+    private static final int CLOCK_MASK = (1 << 26) - 1;
+    private static final int UNKNOWN = (1 << 14) - 1;
+    private static final int CERTAIN = UNKNOWN - 1;
+    private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
+
+    private static final class Column {
+        final double edge;
+        final long[] entries;
+        volatile long usedMillis;
+
+        Column(double edge, int slots, long nowMillis) {
+            this.edge = edge;
+            entries = new long[slots];
+            usedMillis = nowMillis;
+        }
+    }
+
+    private volatile Column[] columns = {};
+    private int slots;
+
+    /** The entries of an edge, or null when busier edges fill the cache. */
+    long @Nullable [] entries(double edge, long nowMillis) {
+        Column[] current = columns;
+        boolean room = current.length < MOST_EDGES;
+        for (Column column : current) {
+            long idleMillis = Math.abs(nowMillis - column.usedMillis);
+            if (column.edge == edge) {
+                if (idleMillis > IDLE_MILLIS / 8) {
+                    column.usedMillis = nowMillis;
+                }
+                return column.entries;
+            }
+            room |= idleMillis > IDLE_MILLIS;
+        }
+        return room ? admit(edge, nowMillis) : null;
+    }
+
+    private synchronized long @Nullable [] admit(double edge, long nowMillis) {
+        Column[] kept = Arrays.stream(columns)
+                .filter(column -> Math.abs(nowMillis - column.usedMillis) <= IDLE_MILLIS)
+                .toArray(Column[]::new);
+        if (kept.length == MOST_EDGES || Arrays.stream(kept).anyMatch(column -> column.edge == edge)) {
+            return null;
+        }
+        Column[] next = Arrays.copyOf(kept, kept.length + 1);
+        next[kept.length] = new Column(edge, slots, nowMillis);
+        columns = next;
+        return next[kept.length].entries;
+    }
+
+    /** Makes room for a slot. Growing empties the cache. */
+    synchronized void reserve(int slot) {
+        if (slot >= slots) {
+            slots = slot + Math.max(64, slot / 8);
+            clear();
+        }
+    }
+
+    synchronized void clear() {
+        columns = new Column[0];
+    }
+
+    void forget(int slot) {
+        for (Column column : columns) {
+            put(column.entries, slot, 0);
+        }
+    }
+
+    static void put(long[] entries, int slot, long entry) {
+        if (slot < entries.length) {
+            ENTRY.setOpaque(entries, slot, entry);
+        }
+    }
+
+    static long get(long[] entries, int slot) {
+        return slot < entries.length ? (long) ENTRY.getOpaque(entries, slot) : 0;
+    }
+
+    /** A line between two chances, which are both NaN for a sensor with no evidence. */
+    static long line(long startMillis, int seconds, float first, float last) {
+        return (long) secondOf(startMillis) << 38 | (long) seconds << 28 | level(first) << 14 | level(last);
+    }
+
+    private static int level(float chance) {
+        return Float.isNaN(chance) ? UNKNOWN : Math.round(chance * CERTAIN);
+    }
+
+    static int secondOf(long timeMillis) {
+        return (int) Math.floorDiv(timeMillis, 1000) & CLOCK_MASK;
+    }
+
+    /** The chance in a second given by {@link #secondOf}, or {@link #MISS}. */
+    static float chance(long entry, int second) {
+        int elapsed = (second - (int) (entry >>> 38)) & CLOCK_MASK;
+        int seconds = (int) (entry >>> 28) & LONGEST_SECONDS;
+        if (elapsed >= seconds) {
+            return MISS;
+        }
+        int first = (int) (entry >>> 14) & UNKNOWN;
+        int last = (int) entry & UNKNOWN;
+        return first == UNKNOWN
+                ? Float.NaN
+                : (float) (first * seconds + (last - first) * elapsed) / (seconds * CERTAIN);
+    }
+}

@@ -1,0 +1,66 @@
+package org.harbinger.core.forecast;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.harbinger.api.Family;
+import org.harbinger.api.Refusal;
+
+/** The frame of each stored forecast format: a letter, a version, the family, the content, and a CRC32C of those. */
+enum Envelope {
+    SENSOR_MODEL('S', "model"),
+    KIND_MODEL('K', "kind model"),
+    SHARED_STATE('F', "forecast state");
+
+    private static final byte VERSION = 1;
+    private static final int HEADER_BYTES = 3;
+
+    private final byte letter;
+    private final String title;
+
+    Envelope(char letter, String title) {
+        this.letter = (byte) letter;
+        this.title = title;
+    }
+
+    /** A buffer that is ready for exactly {@code contentBytes}, and then for {@link #seal}. */
+    ByteBuffer begin(Family family, int contentBytes) {
+        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + contentBytes + Integer.BYTES);
+        return out.put(letter).put(VERSION).put(familyCode(family));
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // begin() allocated it.
+    static byte[] seal(ByteBuffer out) {
+        return out.putInt(checksum(out.array())).array();
+    }
+
+    /** The content, or a {@link Refusal} that says what is wrong. */
+    ByteBuffer open(Family family, byte[] bytes) {
+        int contentBytes = bytes.length - HEADER_BYTES - Integer.BYTES;
+        require(contentBytes >= 0 && bytes[0] == letter, "is not in Harbinger's format for it");
+        if (bytes[1] != VERSION) {
+            throw Refusal.invalid(title, "has format version " + bytes[1] + ", and this server reads " + VERSION);
+        }
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        require(in.getInt(bytes.length - Integer.BYTES) == checksum(bytes), "is damaged: its checksum is wrong");
+        require(bytes[2] == familyCode(family), "was fitted for a kind of another family");
+        return in.position(HEADER_BYTES).limit(HEADER_BYTES + contentBytes);
+    }
+
+    void require(boolean valid, String problem) {
+        Refusal.require(valid, title, problem);
+    }
+
+    private static byte familyCode(Family family) {
+        return switch (family) {
+            case TWO_STATE -> 0;
+            case COUNT -> 1;
+            case CONTINUOUS -> 2;
+        };
+    }
+
+    private static int checksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, bytes.length - Integer.BYTES);
+        return (int) crc.getValue();
+    }
+}

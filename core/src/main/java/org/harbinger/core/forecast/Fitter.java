@@ -1,0 +1,98 @@
+package org.harbinger.core.forecast;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.harbinger.api.Kind;
+
+/**
+ * Fits models to history: one for a kind, from a sample of its sensors, and then one for each sensor. The same
+ * history and seed give the same bytes. Immutable, so any number of threads may fit sensors at once.
+ */
+public final class Fitter {
+    /** A random sample of this many sensors is enough for {@link #train}. */
+    public static final int SAMPLE_SENSORS = 4000;
+
+    /** Examples in a row come from different days, or each batch would pull the network toward one sensor. */
+    private static final int REHEARSALS = 256;
+
+    private static final float RATE = Float.parseFloat(System.getProperty("lr", "0.003"));
+    /** More examples than this for each sensor-hour only teach the network the history by heart. */
+    private static final int EXAMPLES_PER_HOUR = 30;
+
+    /** How long to train for. */
+    public enum Effort {
+        /** About a second of one core. */
+        QUICK(60_000),
+        /** About twenty seconds of one core. */
+        THOROUGH(Integer.getInteger("steps", 2_000_000));
+
+        private final int examples;
+
+        Effort(int examples) {
+            this.examples = examples;
+        }
+    }
+
+    private final Kind kind;
+    private final KindModel kindModel;
+
+    private Fitter(Kind kind, KindModel kindModel) {
+        this.kind = kind;
+        this.kindModel = kindModel;
+    }
+
+    /** Trains a kind's model on the calling thread. With no history it is the model that a new kind starts with. */
+    public static Fitter train(Kind kind, List<History> sample, Effort effort, long seed) {
+        List<History> usable = sample.stream()
+                .map(history -> history.validFor(kind))
+                .filter(history -> history.lastSampleMillis() != History.NONE)
+                .toList();
+        long hours = usable.stream()
+                .mapToLong(history -> (history.endMillis() - history.startMillis()) / Profile.HOUR_MILLIS)
+                .sum();
+        long examples = Math.min(effort.examples, hours * EXAMPLES_PER_HOUR);
+        if (examples == 0) {
+            return new Fitter(kind, KindModel.untrained(kind));
+        }
+        SplittableRandom random = new SplittableRandom(seed);
+        Trainer trainer = new Trainer(Predictor.untrained(kind, random.nextLong()));
+        List<Rehearsal> rehearsals = Stream.generate(() -> new Rehearsal(kind, usable, random))
+                .limit(REHEARSALS)
+                .toList();
+        for (long example = 0; example < examples; example++) {
+            float left = 1 - (float) example / examples;
+            rehearsals.get((int) (example % REHEARSALS)).teach(trainer, RATE * left);
+        }
+        return new Fitter(kind, new KindModel(trainer.network(), true));
+    }
+
+    /** Takes up a kind's model from an earlier {@link #kindModel}. */
+    public static Fitter of(Kind kind, byte[] kindModel) {
+        return new Fitter(kind, KindModel.decode(kind, kindModel));
+    }
+
+    /** The bytes for {@link Forecaster#uploadKindModel}. */
+    public byte[] kindModel() {
+        return kindModel.encode(kind);
+    }
+
+    /** The bytes for {@link Forecaster#uploadModel}. Values that the kind cannot read count as gaps. */
+    public byte[] fitSensor(History recorded) {
+        History history = recorded.validFor(kind);
+        SensorModel model = new SensorModel(kind);
+        long lastMillis = history.lastSampleMillis();
+        if (lastMillis != History.NONE) {
+            model.profile.fit(history, lastMillis - Profile.FIT_MILLIS, lastMillis + 1, lastMillis + 1);
+            History.Cursor cursor = history.cursor(lastMillis - Profile.DAY_MILLIS);
+            long timeMillis = cursor.seek(lastMillis - Profile.DAY_MILLIS);
+            while (timeMillis < lastMillis) {
+                model.observe(cursor.value(), timeMillis, false);
+                timeMillis = Profile.nextSample(kind, cursor, timeMillis);
+            }
+            cursor = history.cursor(lastMillis);
+            model.observe(cursor.value(), lastMillis, false);
+        }
+        return model.encode();
+    }
+}

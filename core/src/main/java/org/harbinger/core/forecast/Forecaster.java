@@ -1,0 +1,328 @@
+package org.harbinger.core.forecast;
+
+import java.nio.ByteBuffer;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Range;
+import org.harbinger.core.forecast.ModelRows.Desk;
+import org.harbinger.core.search.ShardSearch;
+import org.harbinger.core.table.SensorTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The forecasts of one shard replica.
+ *
+ * <p>Any thread may ask for a probability, which is NaN for a sensor that was never read. Everything else belongs to
+ * the writer thread. What is exported depends only on the writer's calls, so replicas that apply one log agree on it.
+ * Their probabilities may differ slightly, since each makes a curve with the network as it is when first asked.
+ */
+public final class Forecaster implements ShardSearch.Odds {
+    /** How many slices on each side of an edge {@link #crossing} sums over. */
+    private static final int SLICES = 5;
+
+    private final Kind kind;
+    private final SensorTable table;
+    private final ModelRows rows;
+    private final EdgeCache cache = new EdgeCache();
+    private final Learner learner;
+    private int slots;
+
+    public Forecaster(Kind kind, SensorTable table) {
+        this.kind = kind;
+        this.table = table;
+        rows = new ModelRows(kind);
+        learner = new Learner(kind);
+    }
+
+    /** Throws a {@link org.harbinger.api.Refusal} unless the bytes are a model of a sensor of this kind. */
+    public static void validateModel(Kind kind, byte[] model) {
+        SensorModel.decode(kind, model);
+    }
+
+    /** Throws a {@link org.harbinger.api.Refusal} unless the bytes are a model of this kind. */
+    public static void validateKindModel(Kind kind, byte[] kindModel) {
+        KindModel.decode(kind, kindModel);
+    }
+
+    /** Starts a slot that the table has just added, with no evidence. */
+    public void add(int slot) {
+        rows.reserve(slot);
+        cache.reserve(slot);
+        slots = Math.max(slots, slot + 1);
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            desk.model.clear();
+            store(desk, slot, desk.model);
+        }
+    }
+
+    /** Ends a slot's part in what the shard learns. It keeps its forecast, for listings that began earlier. */
+    public void remove(int slot) {
+        cache.forget(slot);
+    }
+
+    /** Takes in a committed reading, which the kind must accept. */
+    public void learn(int slot, double value, long timeMillis, Purpose purpose) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            desk.load(slot);
+            long ageMillis = timeMillis - desk.track.lastMillis;
+            if (!desk.track.isEmpty() && ageMillis >= 1000) {
+                desk.predictor.predict(learner.network(), Curve.strideAt(ageMillis));
+                learner.learn(desk.predictor, value, ageMillis);
+            }
+            desk.model.observe(value, timeMillis, true);
+            store(desk, slot, desk.model);
+        }
+    }
+
+    /** A contact went unanswered. That says nothing about the value, so the forecast goes on ageing. */
+    public void noteSilence(int slot, long timeMillis) {}
+
+    private void store(Desk desk, int slot, SensorModel model) {
+        desk.store(slot, model);
+        cache.forget(slot);
+    }
+
+    /** All that is known about a sensor. */
+    public byte[] exportModel(int slot) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            desk.load(slot);
+            return desk.model.encode();
+        }
+    }
+
+    /** Replaces all that is known about a sensor. */
+    public void importModel(int slot, byte[] model) {
+        SensorModel imported = SensorModel.decode(kind, model);
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            store(desk, slot, imported);
+        }
+    }
+
+    /** Takes a model's habits, and its last readings too unless the sensor has been read since. */
+    public void uploadModel(int slot, byte[] model) {
+        SensorModel uploaded = SensorModel.decode(kind, model);
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            if (desk.loadLast(slot) && desk.track.lastMillis >= uploaded.track.lastMillis) {
+                desk.loadTrack(slot, uploaded.track);
+            }
+            store(desk, slot, uploaded);
+        }
+    }
+
+    /** Replaces the kind's network with one from the {@link Fitter}. */
+    public void uploadKindModel(byte[] kindModel) {
+        learner.adopt(KindModel.decode(kind, kindModel));
+        forgetCurves();
+    }
+
+    /** All state that belongs to no one sensor. */
+    public byte[] exportShared() {
+        ByteBuffer out = Envelope.SHARED_STATE.begin(kind.family(), learner.bytes());
+        learner.write(out);
+        return Envelope.seal(out);
+    }
+
+    public void importShared(byte[] shared) {
+        learner.read(Envelope.SHARED_STATE.open(kind.family(), shared));
+        forgetCurves();
+    }
+
+    private void forgetCurves() {
+        for (int slot = 0; slot < slots; slot++) {
+            Desk desk = rows.deskOf(slot);
+            synchronized (desk) {
+                desk.forgetCurve(slot);
+            }
+        }
+        cache.clear();
+    }
+
+    /** Sets {@code out[i]} to the chance that {@code slots[i]} is in range, for i from {@code from} up to {@code to}. */
+    @Override
+    public void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
+        double lowEdge = lowEdge(range);
+        double highEdge = highEdge(range);
+        boolean needsHigh = highEdge <= kind.max();
+        boolean needsLow = lowEdge > kind.min() || !needsHigh;
+        long[] low = needsLow ? cache.entries(lowEdge, nowMillis) : null;
+        long[] high = needsHigh ? cache.entries(highEdge, nowMillis) : null;
+        int second = EdgeCache.secondOf(nowMillis);
+        for (int i = from; i < to; i++) {
+            float chance = needsLow ? atLeast(low, slots[i], lowEdge, second, nowMillis) : 1;
+            out[i] = needsHigh ? Math.max(0, chance - atLeast(high, slots[i], highEdge, second, nowMillis)) : chance;
+        }
+    }
+
+    private float atLeast(long @Nullable [] entries, int slot, double edge, int second, long nowMillis) {
+        float chance = entries == null ? EdgeCache.MISS : EdgeCache.chance(EdgeCache.get(entries, slot), second);
+        return chance == EdgeCache.MISS ? refresh(entries, slot, edge, nowMillis) : chance;
+    }
+
+    private float refresh(long @Nullable [] entries, int slot, double edge, long nowMillis) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            long line = desk.loadLast(slot)
+                    ? lineAt(desk, slot, edge, nowMillis)
+                    : EdgeCache.line(nowMillis, EdgeCache.LONGEST_SECONDS, Float.NaN, Float.NaN);
+            if (entries != null) {
+                EdgeCache.put(entries, slot, line);
+            }
+            return EdgeCache.chance(line, EdgeCache.secondOf(nowMillis));
+        }
+    }
+
+    /** The straight part of a forecast from now on. */
+    private long lineAt(Desk desk, int slot, double edge, long nowMillis) {
+        desk.loadCurve(slot, nowMillis, learner.network());
+        long ageMillis = desk.track.ageMillis(nowMillis);
+        long straightMillis = desk.curve.ageMillisAt(desk.curve.knotBefore(ageMillis) + 1) - ageMillis;
+        int seconds = nowMillis < desk.track.lastMillis ? 1 : (int) Math.ceilDiv(straightMillis, 1000);
+        return EdgeCache.line(
+                nowMillis,
+                seconds,
+                atLeast(desk, slot, edge, ageMillis),
+                atLeast(desk, slot, edge, ageMillis + seconds * 1000L));
+    }
+
+    private float atLeast(Desk desk, int slot, double edge, long ageMillis) {
+        int capacity = kind.family() == Family.COUNT ? table.capacity(slot) : 0;
+        boolean overCapacity = capacity > 0 && edge > capacity && desk.track.value <= capacity;
+        return overCapacity ? 0 : desk.curve.atLeast(desk.track.value, edge, ageMillis);
+    }
+
+    private float inRange(Desk desk, int slot, Range range, long ageMillis) {
+        float fromLow = atLeast(desk, slot, lowEdge(range), ageMillis);
+        return Math.max(0, fromLow - atLeast(desk, slot, highEdge(range), ageMillis));
+    }
+
+    /** The least value in the range. */
+    private double lowEdge(Range range) {
+        return kind.family() == Family.CONTINUOUS ? range.min() : Math.ceil(range.min());
+    }
+
+    /** The least value above the range. */
+    private double highEdge(Range range) {
+        return kind.family() == Family.CONTINUOUS ? Math.nextUp(range.max()) : Math.floor(range.max()) + 1;
+    }
+
+    /** The chance that a sensor is in range at a moment, past or future, given its readings so far. */
+    public float probability(int slot, Range range, long atMillis) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            if (!desk.loadLast(slot)) {
+                return Float.NaN;
+            }
+            desk.loadCurve(slot, atMillis, learner.network());
+            return inRange(desk, slot, range, desk.track.ageMillis(atMillis));
+        }
+    }
+
+    /**
+     * Sets {@code out[i]} to the chance of being in range {@code aheadMillis[i]} from now, with no new reading. It
+     * costs no run of the network, and sees at least half an hour ahead; later moments repeat the last that it sees.
+     */
+    public void outlook(int slot, Range range, long nowMillis, long[] aheadMillis, float[] out) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            boolean known = desk.loadLast(slot);
+            if (known) {
+                desk.loadCurve(slot, nowMillis, learner.network());
+            }
+            for (int i = 0; i < aheadMillis.length; i++) {
+                out[i] = known
+                        ? inRange(desk, slot, range, desk.track.ageMillis(nowMillis) + aheadMillis[i])
+                        : Float.NaN;
+            }
+        }
+    }
+
+    /** As {@link #outlook}, had a read just returned {@code value}. It runs the network once. */
+    public void outlookAfterRead(int slot, double value, Range range, long nowMillis, long[] aheadMillis, float[] out) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            suppose(desk, slot, value, nowMillis);
+            for (int i = 0; i < aheadMillis.length; i++) {
+                out[i] = inRange(desk, slot, range, aheadMillis[i]);
+            }
+        }
+    }
+
+    private void suppose(Desk desk, int slot, double value, long nowMillis) {
+        desk.load(slot);
+        desk.model.observe(value, nowMillis, false);
+        desk.predictor.predict(learner.network(), 0);
+    }
+
+    /**
+     * The chance that a reading taken now would be on the wrong side of the range {@code horizonMillis} later, averaged
+     * over what it might be. It runs the network two or three times.
+     */
+    public float crossing(int slot, Range range, long nowMillis, long horizonMillis) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            if (!desk.loadLast(slot)) {
+                return Float.NaN;
+            }
+            float overLow = crossing(desk, slot, lowEdge(range), nowMillis, horizonMillis);
+            return Math.min(1, overLow + crossing(desk, slot, highEdge(range), nowMillis, horizonMillis));
+        }
+    }
+
+    /** The value now is the last one, or lies in one of a few slices that widen away from the edge. */
+    private float crossing(Desk desk, int slot, double edge, long nowMillis, long horizonMillis) {
+        if (edge <= kind.min() || edge > kind.max()) {
+            return 0;
+        }
+        desk.loadLast(slot);
+        desk.loadCurve(slot, nowMillis, learner.network());
+        double last = desk.track.value;
+        long ageMillis = desk.track.ageMillis(nowMillis);
+        float stayed = desk.curve.stays(ageMillis);
+        boolean continuous = kind.family() == Family.CONTINUOUS;
+        double width = desk.curve.unit * Math.sqrt((double) horizonMillis / Profile.STEP_MILLIS) / 2;
+        width = continuous ? width : Math.ceil(width);
+        double[] bounds = new double[2 * SLICES + 1];
+        float[] movedAbove = new float[bounds.length];
+        for (int i = 0; i < bounds.length; i++) {
+            int out = Math.abs(i - SLICES);
+            bounds[i] = edge + Math.signum(i - SLICES) * width * (out == 0 ? 0 : 1 << (out - 1));
+            movedAbove[i] = desk.curve.atLeast(last, bounds[i], ageMillis) - (last >= bounds[i] ? stayed : 0);
+        }
+        suppose(desk, slot, last, nowMillis);
+        float crossing = stayed * crosses(desk.curve, last, edge, horizonMillis);
+        if (movedAbove[0] - movedAbove[2 * SLICES] > 1e-3f) {
+            suppose(desk, slot, kind.family() == Family.TWO_STATE ? 1 - last : edge, nowMillis);
+        }
+        for (int i = 0; i < 2 * SLICES; i++) {
+            float mass = movedAbove[i] - movedAbove[i + 1];
+            double middle = (bounds[i] + bounds[i + 1] - (continuous ? 0 : 1)) / 2;
+            crossing += mass > 1e-5f ? mass * crosses(desk.curve, middle, edge, horizonMillis) : 0;
+        }
+        return crossing;
+    }
+
+    private static float crosses(Curve curve, double value, double edge, long ageMillis) {
+        float above = curve.atLeast(value, edge, ageMillis);
+        return value >= edge ? 1 - above : above;
+    }
+
+    /** When the newest reading that the model knows was taken, history included, or {@link Long#MIN_VALUE}. */
+    public long lastReadMillis(int slot) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            desk.loadLast(slot);
+            return desk.track.lastMillis;
+        }
+    }
+
+    /** From 0 in calm to 1 when the sensor's district has raised an alarm and its shift is not yet known. */
+    public float surprise(int slot) {
+        return 0;
+    }
+}

@@ -1,0 +1,211 @@
+package org.harbinger.core.forecast;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+
+/**
+ * A sensor's habits: how fast it moves up and down, overall and in each hour of the day.
+ *
+ * <p>A rate is movement over exposure, in steps of ten minutes. For two states that is the hazard of leaving a state.
+ * Other values wander, so their exposure grows with the root of the time. A sensor at the end of its kind's range is
+ * not exposed in that direction: an empty dock says nothing about the demand for bikes. Hours are those of UTC, since a
+ * habit needs no time zone.
+ */
+final class Profile {
+    static final int UP = 0;
+    static final int DOWN = 1;
+    static final long STEP_MILLIS = 600_000;
+    static final long HOUR_MILLIS = 3_600_000;
+    static final long DAY_MILLIS = 24 * HOUR_MILLIS;
+
+    /** The most history that a fit needs. */
+    static final long FIT_MILLIS = 28 * DAY_MILLIS;
+
+    private static final int HOURS = 24;
+    static final int BYTES = 2 * HOURS + 5 * Float.BYTES;
+
+    /** Two readings further apart than this cannot be pinned on an hour. */
+    private static final long LONGEST_PAIR_MILLIS = 2 * HOUR_MILLIS;
+    /** Evidence is capped at two weeks of steps, so that habits can change. */
+    private static final float MOST_EXPOSURE = 14 * 144;
+    /** Each hour starts with this many steps at the overall rate. */
+    private static final float HOUR_PRIOR = 4;
+
+    private static final float LEVELS_PER_LOG = 24;
+
+    private final Kind kind;
+    private final float[] rate = new float[2];
+    private final float[] exposure = new float[2];
+    /** The logarithm of each hour's rate over the overall rate: the hours up, then the hours down. */
+    private final byte[] hourly = new byte[2 * HOURS];
+
+    private float highest;
+
+    Profile(Kind kind) {
+        this.kind = kind;
+    }
+
+    /** Fits to the part of a history from {@code fromMillis} to {@code toMillis}, and all from {@code resumeMillis}. */
+    void fit(History history, long fromMillis, long toMillis, long resumeMillis) {
+        clear();
+        float[] moved = new float[2 * HOURS];
+        float[] exposed = new float[2 * HOURS];
+        tally(history, fromMillis, toMillis, moved, exposed);
+        tally(history, resumeMillis, Math.min(history.endMillis() + 1, toMillis + FIT_MILLIS), moved, exposed);
+        for (int direction = UP; direction <= DOWN; direction++) {
+            float allMoved = 0;
+            float allExposed = 0;
+            for (int at = direction * HOURS; at < (direction + 1) * HOURS; at++) {
+                allMoved += moved[at];
+                allExposed += exposed[at];
+            }
+            rate[direction] = allExposed > 0 ? allMoved / allExposed : 0;
+            exposure[direction] = Math.min(allExposed, MOST_EXPOSURE);
+            for (int at = direction * HOURS; allMoved > 0 && at < (direction + 1) * HOURS; at++) {
+                setRatio(at, (moved[at] / rate[direction] + HOUR_PRIOR) / (exposed[at] + HOUR_PRIOR), 0.5f);
+            }
+        }
+    }
+
+    private void tally(History history, long fromMillis, long toMillis, float[] moved, float[] exposed) {
+        History.Cursor cursor = history.cursor(fromMillis);
+        long before = cursor.seek(fromMillis);
+        while (before < toMillis) {
+            float from = cursor.value();
+            highest = Math.max(highest, from);
+            long after = nextSample(kind, cursor, before);
+            if (after < toMillis && after - before <= LONGEST_PAIR_MILLIS) {
+                float steps = exposureOf(after - before, 0);
+                for (int direction = UP; direction <= DOWN; direction++) {
+                    if (canMove(direction, from)) {
+                        int at = direction * HOURS + hourOf((before + after) / 2);
+                        moved[at] += movement(direction, from, cursor.value());
+                        exposed[at] += steps;
+                    }
+                }
+            }
+            before = after;
+        }
+    }
+
+    /** Walks a history about a step at a time, which for two states includes every change. */
+    static long nextSample(Kind kind, History.Cursor cursor, long nowMillis) {
+        long dueMillis = nowMillis + STEP_MILLIS;
+        return kind.family() == Family.TWO_STATE ? cursor.seekOrChange(nowMillis, dueMillis) : cursor.seek(dueMillis);
+    }
+
+    /** Learns from two readings in a row. */
+    void learn(double from, double to, long gapMillis, long timeMillis) {
+        highest = Math.max(highest, (float) to);
+        if (gapMillis > LONGEST_PAIR_MILLIS) {
+            return;
+        }
+        long middleMillis = timeMillis - gapMillis / 2;
+        float steps = exposure(gapMillis, middleMillis);
+        // An hour has a byte, and most changes are less than one level. Rounding by a hash keeps their mean.
+        float rounding = (HashCommon.murmurHash3(timeMillis) >>> 40) / (float) (1 << 24);
+        for (int direction = UP; direction <= DOWN; direction++) {
+            if (canMove(direction, from)) {
+                float moved = movement(direction, from, to);
+                int at = direction * HOURS + hourOf(middleMillis);
+                exposure[direction] = Math.min(exposure[direction] + steps, MOST_EXPOSURE);
+                rate[direction] += (moved - rate[direction] * steps) / exposure[direction];
+                if (rate[direction] > Float.MIN_NORMAL) {
+                    float known = HOUR_PRIOR + exposure[direction] / HOURS;
+                    float ratio = Maths.exp(hourly[at] / LEVELS_PER_LOG);
+                    setRatio(at, (ratio * known + moved / rate[direction]) / (known + steps), rounding);
+                }
+            }
+        }
+    }
+
+    private void setRatio(int at, float ratio, float rounding) {
+        hourly[at] = (byte) Math.floor(Maths.limit(Maths.log(ratio) * LEVELS_PER_LOG, 126) + rounding);
+    }
+
+    /** The exposure between two readings. A two-state sensor that changes fast can hide changes from them. */
+    float exposure(long gapMillis, long middleMillis) {
+        boolean hides = kind.family() == Family.TWO_STATE;
+        return exposureOf(gapMillis, hides ? rateAt(UP, middleMillis) + rateAt(DOWN, middleMillis) : 0);
+    }
+
+    private float exposureOf(long gapMillis, float mixingRate) {
+        float steps = (float) gapMillis / STEP_MILLIS;
+        if (kind.family() != Family.TWO_STATE) {
+            return Maths.sqrt(steps);
+        }
+        return mixingRate * steps < 0.01f ? steps : (1 - Maths.exp(-mixingRate * steps)) / mixingRate;
+    }
+
+    boolean canMove(int direction, double from) {
+        return direction == UP ? from < kind.max() : from > kind.min();
+    }
+
+    private static float movement(int direction, double from, double to) {
+        return (float) Math.max(0, direction == UP ? to - from : from - to);
+    }
+
+    private static int hourOf(long timeMillis) {
+        return Math.floorMod(Math.floorDiv(timeMillis, HOUR_MILLIS), HOURS);
+    }
+
+    /** The overall rate. For two states it is never zero: until seen, a stay is taken to last about an hour. */
+    float rate(int direction) {
+        if (kind.family() != Family.TWO_STATE) {
+            return rate[direction];
+        }
+        return (rate[direction] * exposure[direction] + 0.5f) / (exposure[direction] + 3);
+    }
+
+    /** The logarithm of the rate at a time of day over the overall rate, blending the two nearest hours. */
+    float logRatioAt(int direction, long timeMillis) {
+        int sinceMidnight = (int) Math.floorMod(timeMillis - HOUR_MILLIS / 2, DAY_MILLIS);
+        int hour = sinceMidnight / (int) HOUR_MILLIS;
+        float share = (float) (sinceMidnight - hour * HOUR_MILLIS) / HOUR_MILLIS;
+        int earlier = hourly[direction * HOURS + hour];
+        int later = hourly[direction * HOURS + (hour + 1) % HOURS];
+        return (earlier + share * (later - earlier)) / LEVELS_PER_LOG;
+    }
+
+    float rateAt(int direction, long timeMillis) {
+        return rate(direction) * Maths.exp(logRatioAt(direction, timeMillis));
+    }
+
+    /** How many steps of evidence lie behind a rate. */
+    float evidence(int direction) {
+        return exposure[direction];
+    }
+
+    /** The highest value seen, which stands in for a capacity. */
+    float highest() {
+        return highest;
+    }
+
+    void clear() {
+        Arrays.fill(rate, 0);
+        Arrays.fill(exposure, 0);
+        Arrays.fill(hourly, (byte) 0);
+        highest = 0;
+    }
+
+    void write(ByteBuffer out) {
+        out.putFloat(rate[UP]).putFloat(rate[DOWN]).putFloat(exposure[UP]).putFloat(exposure[DOWN]);
+        out.putFloat(highest).put(hourly);
+    }
+
+    void read(ByteBuffer in) {
+        rate[UP] = in.getFloat();
+        rate[DOWN] = in.getFloat();
+        exposure[UP] = in.getFloat();
+        exposure[DOWN] = in.getFloat();
+        highest = in.getFloat();
+        in.get(hourly);
+    }
+
+    boolean isSound() {
+        return Track.areSizes(rate) && Track.areSizes(exposure) && Float.isFinite(highest);
+    }
+}

@@ -1,0 +1,158 @@
+package org.harbinger.core.forecast;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** What a sensor did lately: its last readings, its time in state, its trend and its swing. */
+final class Track {
+    /** {@link #lastMillis} before the first reading. */
+    static final long NEVER = Long.MIN_VALUE;
+
+    static final int LAGS = 3;
+    private static final float[] MEAN_SECONDS = {1200, 7200, 43_200};
+    private static final float[] SWING_SECONDS = {1800, 14_400};
+    /** The share of a swing that outlives a reading however soon it comes. */
+    private static final float[] SWING_KEPT = {0.8f, 0.97f};
+
+    static final int MEANS = MEAN_SECONDS.length;
+    static final int SWINGS = SWING_SECONDS.length;
+    static final int BYTES = 2 * Long.BYTES + (1 + MEANS) * Float.BYTES + (2 * LAGS + 3 + 3 * SWINGS) * Short.BYTES;
+
+    long lastMillis = NEVER;
+    double value;
+    /** The times between the last readings, newest first, and zero where there was none. */
+    final float[] gapSeconds = new float[LAGS];
+    /** The changes over those gaps. */
+    final float[] steps = new float[LAGS];
+    /** From the first to the last reading that had this value. */
+    float heldSeconds;
+    /** The gap in which the value last changed, then how long each of the two values before it lasted. */
+    final float[] earlierSeconds = new float[3];
+    /** The value less its moving mean, over short to long times. */
+    final float[] aboveMean = new float[MEANS];
+    /** Fading sums, fast and slow, of the movement seen, its exposure, and what the profile expected of it. */
+    final float[] moved = new float[SWINGS];
+
+    final float[] exposed = new float[SWINGS];
+    final float[] expected = new float[SWINGS];
+
+    private final float[][] roughFields = {gapSeconds, steps, earlierSeconds, moved, exposed, expected};
+
+    boolean isEmpty() {
+        return lastMillis == NEVER;
+    }
+
+    /** The time from the last reading. A clock that went back makes a reading old, never fresh. */
+    long ageMillis(long nowMillis) {
+        return Math.abs(nowMillis - lastMillis);
+    }
+
+    void observe(double next, long timeMillis, Profile profile) {
+        if (!isEmpty()) {
+            long gapMillis = Math.max(1000, ageMillis(timeMillis));
+            float gap = gapMillis / 1000f;
+            float step = (float) (next - value);
+            System.arraycopy(gapSeconds, 0, gapSeconds, 1, LAGS - 1);
+            System.arraycopy(steps, 0, steps, 1, LAGS - 1);
+            gapSeconds[0] = gap;
+            steps[0] = step;
+            updateTimeInState(gap, next != value);
+            for (int i = 0; i < MEANS; i++) {
+                // The exact moving mean of a value that went straight from one reading to the next.
+                float spans = gap / MEAN_SECONDS[i];
+                float kept = Maths.exp(-spans);
+                aboveMean[i] = aboveMean[i] * kept + step * (spans < 0.01f ? 1 : (1 - kept) / spans);
+            }
+            updateSwing(step, gapMillis, timeMillis - gapMillis / 2, profile);
+        }
+        value = next;
+        lastMillis = timeMillis;
+    }
+
+    private void updateTimeInState(float gap, boolean changed) {
+        if (changed) {
+            earlierSeconds[2] = earlierSeconds[1];
+            earlierSeconds[1] = heldSeconds + (earlierSeconds[0] + gap) / 2;
+            earlierSeconds[0] = gap;
+            heldSeconds = 0;
+        } else {
+            heldSeconds += gap;
+        }
+    }
+
+    private void updateSwing(float step, long gapMillis, long middleMillis, Profile profile) {
+        float exposure = profile.exposure(gapMillis, middleMillis);
+        float usualRate = 0;
+        for (int direction = Profile.UP; direction <= Profile.DOWN; direction++) {
+            usualRate += profile.canMove(direction, value) ? profile.rateAt(direction, middleMillis) : 0;
+        }
+        for (int i = 0; i < SWINGS; i++) {
+            float kept = SWING_KEPT[i] / (1 + gapSeconds[0] / SWING_SECONDS[i]);
+            moved[i] = moved[i] * kept + Math.abs(step);
+            exposed[i] = exposed[i] * kept + exposure;
+            expected[i] = expected[i] * kept + exposure * usualRate;
+        }
+    }
+
+    void clear() {
+        lastMillis = NEVER;
+        value = 0;
+        heldSeconds = 0;
+        Arrays.fill(aboveMean, 0);
+        for (float[] field : roughFields) {
+            Arrays.fill(field, 0);
+        }
+    }
+
+    void write(ByteBuffer out) {
+        out.putLong(lastMillis).putDouble(value).putFloat(heldSeconds);
+        for (float x : aboveMean) {
+            out.putFloat(x);
+        }
+        for (float[] field : roughFields) {
+            for (float x : field) {
+                out.putShort(Maths.shorten(x));
+            }
+        }
+    }
+
+    /** Reads only {@link #lastMillis} and {@link #value}, which is all that a finished curve needs. */
+    void readLast(ByteBuffer in) {
+        lastMillis = in.getLong();
+        value = in.getDouble();
+    }
+
+    void read(ByteBuffer in) {
+        readLast(in);
+        heldSeconds = in.getFloat();
+        for (int i = 0; i < MEANS; i++) {
+            aboveMean[i] = in.getFloat();
+        }
+        for (float[] field : roughFields) {
+            for (int i = 0; i < field.length; i++) {
+                field[i] = Maths.widen(in.getShort());
+            }
+        }
+    }
+
+    boolean isSound() {
+        return (isEmpty() || (lastMillis >= 0 && lastMillis < 1L << 50))
+                && areSizes(heldSeconds)
+                && areSizes(gapSeconds)
+                && areSizes(earlierSeconds)
+                && areSizes(moved)
+                && areSizes(exposed)
+                && areSizes(expected)
+                && Float.isFinite(steps[0] + steps[1] + steps[2] + aboveMean[0] + aboveMean[1] + aboveMean[2]);
+    }
+
+    /** Whether all are finite and not negative. */
+    static boolean areSizes(float... values) {
+        for (float x : values) {
+            if (!(x >= 0 && Float.isFinite(x))) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
