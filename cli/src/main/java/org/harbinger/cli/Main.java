@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
         footerHeading = "%nExample:%n",
         footer = "  harbinger demo",
         subcommands = {
+            FieldCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -1,0 +1,101 @@
+package org.harbinger.field.gateway;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
+import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.PrivateFiles;
+
+/** A slice of the field on the host's wall clock, with its contact log and its origin in a folder. */
+public final class FieldProcess implements AutoCloseable {
+    private static final Duration FLUSH_PERIOD = Duration.ofMillis(200);
+
+    private final Map<String, FieldGateway> gateways = new LinkedHashMap<>();
+    private final ContactLog log;
+    private final Field field;
+    private final FieldControl control;
+    private final Cancellable flushing;
+    private boolean closed;
+
+    private FieldProcess(World world, Timeline timeline, ContactLog log, Host host) {
+        this.log = log;
+        this.field = new Field(world, timeline, host.clock()::wallMillis, log);
+        this.control = new FieldControl(field, world.city(), gateways);
+        this.flushing = host.loops()
+                .getFirst()
+                .repeat(FLUSH_PERIOD.toNanos(), () -> host.background().execute(this::flush));
+    }
+
+    /** Starts every gateway of the slice, or none. Without an origin, it carries on from the folder's, or starts now. */
+    public static FieldProcess start(World world, GatewaySlice slice, OptionalLong origin, Path folder, Host host)
+            throws IOException {
+        long nowMillis = host.clock().wallMillis();
+        Path originFile = folder.resolve("field-origin");
+        long originMillis = origin.isPresent() ? origin.getAsLong() : savedOrigin(originFile, nowMillis);
+        Path logFile = folder.resolve("contacts").resolve("g" + slice.first() + "-" + nowMillis + ".csv");
+        FieldProcess process =
+                new FieldProcess(world, new Timeline(originMillis), new ContactLog(logFile, world.city()), host);
+        try {
+            for (int gateway = slice.first(); gateway <= slice.last(); gateway++) {
+                process.gateways.put(
+                        world.city().gatewayId(gateway), process.field.open(gateway, host, slice.address(gateway)));
+            }
+            PrivateFiles.write(originFile, originMillis + "\n");
+        } catch (IOException | UncheckedIOException e) {
+            process.close();
+            throw e;
+        }
+        return process;
+    }
+
+    /** By id, in order of number. */
+    public Map<String, FieldGateway> gateways() {
+        return Collections.unmodifiableMap(gateways);
+    }
+
+    public FieldControl control() {
+        return control;
+    }
+
+    /** Stops the gateways first, so that the log is whole. Safe to repeat. */
+    @Override
+    public void close() {
+        gateways.values().forEach(FieldGateway::kill);
+        flushing.cancel();
+        synchronized (this) {
+            closed = true;
+            try {
+                log.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private synchronized void flush() {
+        try {
+            if (!closed) {
+                log.flush();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write the contact log", e);
+        }
+    }
+
+    private static long savedOrigin(Path file, long otherwise) throws IOException {
+        try {
+            return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : otherwise;
+        } catch (NumberFormatException e) {
+            throw new IOException(file + " does not hold a Unix time in milliseconds", e);
+        }
+    }
+}
