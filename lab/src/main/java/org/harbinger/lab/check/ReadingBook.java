@@ -19,7 +19,7 @@ final class ReadingBook {
     }
 
     void add(Contact contact) {
-        if (!Double.isNaN(contact.value())) {
+        if (contact.answered()) {
             Contact[] old = readings[contact.sensor()];
             Contact[] kept = Arrays.copyOfRange(old, Math.max(0, old.length + 1 - MOST_KEPT), old.length + 1);
             kept[kept.length - 1] = contact;

@@ -119,8 +119,8 @@ public final class Roster {
     }
 
     private Write initial(int sensor) {
-        double lat = sensor < sensors.initialCount() ? sensors.lat(sensor) : Double.NaN;
-        return new Write(sensor, lat, sensors.lon(sensor), -1, Long.MIN_VALUE, Long.MIN_VALUE);
+        Write.Action action = sensor < sensors.initialCount() ? Write.Action.PUT : Write.Action.REMOVE;
+        return new Write(action, sensor, sensors.lat(sensor), sensors.lon(sensor), -1, Long.MIN_VALUE, Long.MIN_VALUE);
     }
 
     private Band sortByLatitude(String kind) {

@@ -49,7 +49,7 @@ public final class Judge implements Witness {
 
     @Override
     public void outcome(Outcome outcome) {
-        if (outcome.plannedMillis() >= timeline.originUnixMillis()) {
+        if (isMeasured(outcome.plannedMillis())) {
             queries.add(outcome);
         }
     }
@@ -57,7 +57,9 @@ public final class Judge implements Witness {
     @Override
     public void exchange(Exchange exchange) {
         checker.exchange(exchange);
-        scorer.add(exchange);
+        if (isMeasured(exchange.plannedMillis())) {
+ scorer.add(exchange);
+}
     }
 
     @Override
@@ -73,6 +75,11 @@ public final class Judge implements Witness {
     @Override
     public void readBack(ReadBack readBack) {
         checker.readBack(readBack);
+    }
+
+    private boolean isMeasured(long unixMillis) {
+        long millis = timeline.scenarioMillis(unixMillis);
+        return millis >= 0 && millis < world.scenario().durationMillis();
     }
 
     /** The report on the evidence so far. */

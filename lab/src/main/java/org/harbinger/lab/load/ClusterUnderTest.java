@@ -1,0 +1,60 @@
+package org.harbinger.lab.load;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Query;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.lab.traffic.Request;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Loop;
+
+/**
+ * A cluster as its apps and its operator reach it. Calls do not block, and move on from a server that fails. Every
+ * future completes in the end, on any thread. A write fails if any row is refused; the driver repeats one that fails as
+ * {@code UNAVAILABLE}.
+ */
+public interface ClusterUnderTest {
+    /** One sensor's fitted model. */
+    record Model(String id, byte[] bytes) {}
+
+    /** A sensor as the cluster holds it. */
+    record Held(Sensor sensor, long modelVersion) {}
+
+    /** The loop on which the driver works, and calls its witness. No fault touches it. */
+    Loop loop();
+
+    /** The clock of the field's contact log. No fault moves it. */
+    Clock clock();
+
+    /** Lets time pass until the future completes, and joins it. Never called on the loop. */
+    <T> T await(CompletableFuture<T> future);
+
+    /**
+     * Asks for one page of a request. For a judged request the answer is as the server sent it, and its verified rows
+     * expire on {@link #clock}. For any other, the rows are not looked at.
+     */
+    CompletableFuture<Answer> search(Request request, Query page);
+
+    CompletableFuture<?> putKind(Kind kind);
+
+    CompletableFuture<?> putKindModel(String kind, byte[] model);
+
+    CompletableFuture<?> putGateways(List<Gateway> gateways);
+
+    CompletableFuture<?> putSensors(List<Sensor> sensors);
+
+    CompletableFuture<?> putModels(List<Model> models);
+
+    CompletableFuture<?> remove(String id);
+
+    /** Those of {@code ids} that are registered. */
+    CompletableFuture<List<Held>> lookUp(List<String> ids);
+
+    CompletableFuture<?> splitBusiest(int shards);
+
+    CompletableFuture<ClusterStatus> status();
+}

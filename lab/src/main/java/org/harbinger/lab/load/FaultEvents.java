@@ -1,0 +1,128 @@
+package org.harbinger.lab.load;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToDoubleFunction;
+import org.harbinger.field.scenario.Event;
+import org.harbinger.field.scenario.Event.Action;
+import org.harbinger.field.scenario.Event.Fault;
+import org.harbinger.field.world.World;
+import org.harbinger.index.admin.ClusterStatus.GroupStatus;
+import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.Witness;
+
+/** Begins and ends a scenario's faults on time. One that would outlast the run ends with it, unless it is for good. */
+final class FaultEvents {
+    /** A fault counts as over this long after it ends, which is the time that a restart may take. */
+    private static final long RECOVERY_MILLIS = 15_000;
+
+    private static final long OLD_DISK_MILLIS = 15 * 60_000;
+    /** The busiest server is looked up this long ahead, since a status can take two seconds. */
+    private static final long LOOK_AHEAD_MILLIS = 3000;
+
+    private final World world;
+    private final Schedule schedule;
+    private final Machines machines;
+    private final Witness witness;
+    private final SplittableRandom random;
+    private final TreeSet<String> harmed = new TreeSet<>();
+    private List<GroupStatus> groups = List.of();
+
+    FaultEvents(World world, Schedule schedule, Machines machines, Witness witness) {
+        this.world = world;
+        this.schedule = schedule;
+        this.machines = machines;
+        this.witness = witness;
+        random = new SplittableRandom(world.scenario().seed()).split().split();
+    }
+
+    /** Completes when the last fault has ended. */
+    CompletableFuture<Void> start() {
+        List<CompletableFuture<?>> steps = new ArrayList<>();
+        for (Fault fault : world.scenario().events(Fault.class)) {
+            if (fault.atMillis() >= world.scenario().durationMillis()) {
+                break;
+            }
+            if (fault.action() == Action.OLD_DISK && fault.target() != Event.Target.ANY_GATEWAY) {
+                steps.add(schedule.at(fault.atMillis() - OLD_DISK_MILLIS).thenRun(() -> machines.copyDisks(fault)));
+            }
+            if (fault.target() == Event.Target.BUSIEST_INDEX) {
+                // Without a fresh status the last one serves.
+                schedule.at(fault.atMillis() - LOOK_AHEAD_MILLIS)
+                        .thenCompose(_ -> schedule.cluster().status())
+                        .thenAccept(status -> schedule.cluster().loop().execute(() -> groups = status.groups()));
+            }
+            steps.add(schedule.at(fault.atMillis()).thenCompose(_ -> begin(fault)));
+        }
+        return CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<Void> begin(Fault fault) {
+        Runnable heal = fault.target() == Event.Target.ANY_GATEWAY ? harmGateway(fault) : harmServers(fault);
+        return fault.lastsMillis().isEmpty()
+                ? CompletableFuture.allOf()
+                : schedule.at(endMillis(fault)).thenRun(heal);
+    }
+
+    private Runnable harmGateway(Fault fault) {
+        int gateway = random.nextInt(world.city().gateways());
+        // A gateway has no disk, so a disk fault restarts it, and no wall clock, so a jump leaves it as it is.
+        Action action = fault.action() == Action.WIPE || fault.action() == Action.OLD_DISK ? Action.KILL : fault.action();
+        log(fault, world.city().gatewayId(gateway), endMillis(fault));
+        if (action == Action.CLOCK_JUMP) {
+            return () -> {};
+        }
+        machines.harmGateway(action, gateway);
+        return () -> machines.healGateway(action, gateway);
+    }
+
+    private Runnable harmServers(Fault fault) {
+        List<String> sound = machines.servers().stream()
+                .filter(server -> !harmed.contains(server))
+                .toList();
+        List<String> targets = sound.isEmpty() || fault.target() == Event.Target.ALL_INDEX
+                ? sound
+                : List.of(fault.target() == Event.Target.ANY_INDEX ? sound.get(random.nextInt(sound.size())) : busiest(sound));
+        // The cluster must get over the loss of a server for good as quickly as over a restart.
+        long endMillis = fault.lastsMillis().isEmpty() ? fault.atMillis() : endMillis(fault);
+        log(fault, targets.size() == 1 ? targets.getFirst() : "all", endMillis);
+        harmed.addAll(targets);
+        targets.forEach(server -> machines.harmServer(fault, server));
+        return () -> targets.forEach(server -> {
+            harmed.remove(server);
+            machines.healServer(fault, server);
+        });
+    }
+
+    /** The server that leads the shards with the most queries, and among equals the most sensors. */
+    private String busiest(List<String> servers) {
+        return servers.stream()
+                .max(Comparator.<String>comparingDouble(server -> led(server, GroupStatus::queriesPerSecond))
+                        .thenComparingDouble(server -> led(server, group -> (double) group.sensors())))
+                .orElseThrow();
+    }
+
+    private double led(String server, ToDoubleFunction<GroupStatus> measure) {
+        return groups.stream()
+                .filter(group -> group.leader().equals(server))
+                .mapToDouble(measure)
+                .sum();
+    }
+
+    private long endMillis(Fault fault) {
+        long durationMillis = world.scenario().durationMillis();
+        return Math.min(durationMillis, fault.atMillis() + fault.lastsMillis().orElse(durationMillis));
+    }
+
+    private void log(Fault fault, String target, long endMillis) {
+        witness.fault(new FaultLog.Entry(
+                Event.spelling(fault.action()),
+                target,
+                schedule.cluster().clock().wallMillis(),
+                schedule.timeline().unixMillis(endMillis + RECOVERY_MILLIS)));
+    }
+}
