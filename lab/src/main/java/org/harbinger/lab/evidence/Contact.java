@@ -11,6 +11,12 @@ import org.harbinger.field.gateway.Transmission;
  */
 public record Contact(long timeMillis, int gateway, int sensor, long seq, double value, boolean answered) {
     public static Contact of(Transmission row) {
-        return new Contact(row.unixMillis(), row.gateway(), row.sensor(), row.seq(), row.value(), row.outcome().isAnswered());
+        return new Contact(
+                row.unixMillis(),
+                row.gateway(),
+                row.sensor(),
+                row.seq(),
+                row.value(),
+                row.outcome().isAnswered());
     }
 }

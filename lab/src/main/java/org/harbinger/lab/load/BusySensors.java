@@ -38,7 +38,8 @@ final class BusySensors {
         for (int tries = 0; sensor < 0 && tries < TRIES && traffic.hasNext(); tries++) {
             Query query = traffic.next().query();
             if (query.area() instanceof Area.Circle) {
-                sensor = IntStream.of(roster.scope(query.kind(), query.area(), 0, 0).certainByDistance())
+                sensor = IntStream.of(
+                                roster.scope(query.kind(), query.area(), 0, 0).certainByDistance())
                         .filter(candidate -> !picked.get(candidate))
                         .findFirst()
                         .orElse(-1);

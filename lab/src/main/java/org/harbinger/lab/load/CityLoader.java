@@ -81,8 +81,9 @@ public final class CityLoader {
         int quiet = 0;
         for (int second = 0; second < mostSeconds; second++) {
             ClusterStatus status = cluster.await(Retry.untilDone(cluster, cluster::status));
-            List<List<String>> placement =
-                    status.groups().stream().map(ClusterStatus.GroupStatus::members).toList();
+            List<List<String>> placement = status.groups().stream()
+                    .map(ClusterStatus.GroupStatus::members)
+                    .toList();
             quiet = status.health() == ClusterStatus.Health.HEALTHY && placement.equals(before) ? quiet + 1 : 0;
             if (quiet >= quietSeconds) {
                 return true;

@@ -101,7 +101,11 @@ public final class CityModels {
                 .toArray();
         return all.length <= size
                 ? IntStream.of(all)
-                : new SplittableRandom(kind).ints(0, all.length).distinct().limit(size).map(at -> all[at]);
+                : new SplittableRandom(kind)
+                        .ints(0, all.length)
+                        .distinct()
+                        .limit(size)
+                        .map(at -> all[at]);
     }
 
     private static History history(World world, Timeline timeline, int sensor) {

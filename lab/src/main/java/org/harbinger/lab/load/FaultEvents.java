@@ -71,7 +71,8 @@ final class FaultEvents {
     private Runnable harmGateway(Fault fault) {
         int gateway = random.nextInt(world.city().gateways());
         // A gateway has no disk, so a disk fault restarts it, and no wall clock, so a jump leaves it as it is.
-        Action action = fault.action() == Action.WIPE || fault.action() == Action.OLD_DISK ? Action.KILL : fault.action();
+        Action action =
+                fault.action() == Action.WIPE || fault.action() == Action.OLD_DISK ? Action.KILL : fault.action();
         log(fault, world.city().gatewayId(gateway), endMillis(fault));
         if (action == Action.CLOCK_JUMP) {
             return () -> {};
@@ -86,7 +87,10 @@ final class FaultEvents {
                 .toList();
         List<String> targets = sound.isEmpty() || fault.target() == Event.Target.ALL_INDEX
                 ? sound
-                : List.of(fault.target() == Event.Target.ANY_INDEX ? sound.get(random.nextInt(sound.size())) : busiest(sound));
+                : List.of(
+                        fault.target() == Event.Target.ANY_INDEX
+                                ? sound.get(random.nextInt(sound.size()))
+                                : busiest(sound));
         // The cluster must get over the loss of a server for good as quickly as over a restart.
         long endMillis = fault.lastsMillis().isEmpty() ? fault.atMillis() : endMillis(fault);
         log(fault, targets.size() == 1 ? targets.getFirst() : "all", endMillis);

@@ -45,7 +45,8 @@ final class RegistryEvents {
             switch (event) {
                 case Event.Register register -> {
                     int first = world.city().firstRegisteredBy(registerEvents++);
-                    int[] sensors = IntStream.range(first, first + register.sensors()).toArray();
+                    int[] sensors =
+                            IntStream.range(first, first + register.sensors()).toArray();
                     spread(event, register.overMillis(), sensors, this::register);
                 }
                 case Event.Move move -> spread(event, move.overMillis(), busy.pick(move.sensors()), this::move);

@@ -26,15 +26,16 @@ final class Retry {
             Supplier<? extends CompletableFuture<? extends T>> call,
             long deadlineNanos,
             CompletableFuture<T> result) {
-        call.get().whenComplete((value, failure) -> cluster.loop().execute(() -> {
-            if (failure == null) {
-                result.complete(value);
-            } else if (isPassing(failure) && cluster.clock().monotonicNanos() - deadlineNanos < 0) {
-                cluster.loop().schedule(PAUSE_NANOS, () -> attempt(cluster, call, deadlineNanos, result));
-            } else {
-                result.completeExceptionally(failure);
-            }
-        }));
+        call.get()
+                .whenComplete((value, failure) -> cluster.loop().execute(() -> {
+                    if (failure == null) {
+                        result.complete(value);
+                    } else if (isPassing(failure) && cluster.clock().monotonicNanos() - deadlineNanos < 0) {
+                        cluster.loop().schedule(PAUSE_NANOS, () -> attempt(cluster, call, deadlineNanos, result));
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                }));
     }
 
     private static boolean isPassing(Throwable failure) {

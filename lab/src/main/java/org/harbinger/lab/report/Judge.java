@@ -58,8 +58,8 @@ public final class Judge implements Witness {
     public void exchange(Exchange exchange) {
         checker.exchange(exchange);
         if (isMeasured(exchange.plannedMillis())) {
- scorer.add(exchange);
-}
+            scorer.add(exchange);
+        }
     }
 
     @Override
