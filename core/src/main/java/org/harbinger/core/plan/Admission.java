@@ -1,0 +1,85 @@
+package org.harbinger.core.plan;
+
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Reason;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.ledger.Reads;
+import org.harbinger.core.table.SensorTable;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's last word on a read: its price, with surcharges for what is scarce. Writer thread only. */
+final class Admission {
+    /** The last read in a sensor's bucket costs this much more than the first. */
+    private static final double LAST_READ_SURCHARGE = K.d("scarce", 1);
+
+    private static final double FULL_GATEWAY_SURCHARGE = 10;
+    /** Verification may spend a tenth of a shard's legal budget, and in a small shard that of a few hundred sensors. */
+    private static final double VERIFY_READS_PER_SENSOR_SECOND = 3.0 / 3600;
+
+    private static final double FEWEST_VERIFY_READS_PER_SECOND = 2;
+    private static final double VERIFY_SAVINGS_SECONDS = 120;
+
+    private final SensorTable table;
+    private final Silences silences;
+    private final Valuation valuation;
+    private final Prices prices;
+    private double verifyPaidUntilMillis;
+
+    Admission(SensorTable table, Silences silences, Valuation valuation, Prices prices) {
+        this.table = table;
+        this.silences = silences;
+        this.valuation = valuation;
+        this.prices = prices;
+    }
+
+    /** Returns null if a probe is now on its way, and otherwise why not. */
+    @Nullable
+    Reason request(int slot, float value, Purpose purpose, long nowMillis, Reads reads) {
+        if (reads.inFlight(slot)) {
+            return null;
+        }
+        Reason refusal = reads.refusal(slot);
+        if (refusal != null) {
+            return refusal;
+        }
+        if (silences.chanceOfNews(slot, valuation.ageMillis(slot, nowMillis), nowMillis) == 0) {
+            return table.misses(slot) > 0 ? Reason.NO_REPLY : Reason.NOT_WORTH_A_READ;
+        }
+        refusal = switch (purpose) {
+            case QUERY, AHEAD -> overpriced(slot, value, reads);
+            case VERIFY -> payForVerification(nowMillis);
+            case AUDIT, LEARN, RETRY -> reads.gatewayLoad(slot) > 0.7 ? Reason.GATEWAY_BUSY : null;
+            case SENTINEL -> null;
+        };
+        if (refusal != null) {
+            return refusal;
+        }
+        boolean retry = table.misses(slot) > 0 && purpose != Purpose.VERIFY;
+        return reads.read(slot, retry ? Purpose.RETRY : purpose) ? null : Reason.BUDGET;
+    }
+
+    private @Nullable Reason overpriced(int slot, float value, Reads reads) {
+        double spent = Math.clamp((Ledger.BURST - reads.available(slot)) / (Ledger.BURST - 1), 0, 1);
+        double sensor = LAST_READ_SURCHARGE * spent * spent;
+        double load = reads.gatewayLoad(slot);
+        double gateway = FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8);
+        if (value >= prices.price() * (1 + sensor + gateway)) {
+            return null;
+        }
+        if (value < prices.price()) {
+            return Reason.NOT_WORTH_A_READ;
+        }
+        return gateway > sensor ? Reason.GATEWAY_BUSY : Reason.BUDGET;
+    }
+
+    /** A bucket for the whole shard, kept as the moment up to which its refill has been spent. */
+    private @Nullable Reason payForVerification(long nowMillis) {
+        double perSecond = Math.max(FEWEST_VERIFY_READS_PER_SECOND, VERIFY_READS_PER_SENSOR_SECOND * table.size());
+        double paidUntilMillis = Math.max(verifyPaidUntilMillis, nowMillis - VERIFY_SAVINGS_SECONDS * 1000);
+        if (paidUntilMillis > nowMillis) {
+            return Reason.BUDGET;
+        }
+        verifyPaidUntilMillis = paidUntilMillis + 1000 / perSecond;
+        return null;
+    }
+}

@@ -1,0 +1,125 @@
+package org.harbinger.core.plan;
+
+import java.util.Arrays;
+import org.harbinger.api.Range;
+
+/**
+ * The recent stakes of queries in each sensor: 32 bytes a sensor. One thread writes; others may read, and see figures
+ * that are a moment old.
+ *
+ * <p>A sensor keeps {@link #RANGES} ranges. A further one shares the weakest entry, and takes it over with a chance in
+ * proportion to its weight, so the entries stay a fair sample of what is asked.
+ */
+final class Demand {
+    static final int RANGES = 4;
+    static final double MEMORY_SECONDS = K.d("memory", 7200);
+
+    /** After a sensor's ranges come the parts of their sum from quiet places, from queries that wait, and from both. */
+    private static final int QUIET = RANGES;
+
+    private static final int PATIENT = RANGES + 1;
+    private static final int QUIET_PATIENT = RANGES + 2;
+    private static final int STRIDE = RANGES + 3;
+    private static final int NAMED_RANGES = 256;
+    /** The first few queries must not look like a torrent. */
+    private static final float PRIOR_SECONDS = 20;
+
+    private record Columns(float[] stakes, byte[] ranges) {}
+
+    private final Range[] named = new Range[NAMED_RANGES];
+    private final long[] lastNamed = new long[NAMED_RANGES];
+    private long namings;
+    private volatile Columns columns = new Columns(new float[0], new byte[0]);
+    private volatile float watchedSeconds = PRIOR_SECONDS;
+
+    Demand() {
+        Arrays.fill(named, Range.atLeast(Double.NEGATIVE_INFINITY));
+    }
+
+    void grow(int slots) {
+        if (!covers(slots - 1)) {
+            int room = slots + slots / 16;
+            columns = new Columns(
+                    Arrays.copyOf(columns.stakes, room * STRIDE), Arrays.copyOf(columns.ranges, room * RANGES));
+        }
+    }
+
+    boolean covers(int slot) {
+        return slot * RANGES < columns.ranges.length;
+    }
+
+    /** A range's number. The one unused for longest is given to a new range, whose demand then looks a little older. */
+    byte name(Range range) {
+        int oldest = 0;
+        for (int number = 0; number < NAMED_RANGES; number++) {
+            if (named[number].equals(range)) {
+                oldest = number;
+                break;
+            }
+            oldest = lastNamed[number] < lastNamed[oldest] ? number : oldest;
+        }
+        named[oldest] = range;
+        lastNamed[oldest] = ++namings;
+        return (byte) oldest;
+    }
+
+    /** {@code luck} is uniform from 0 to 1. */
+    void add(int slot, byte range, float stake, boolean quiet, boolean patient, float luck) {
+        Columns c = columns;
+        int at = slot * STRIDE;
+        int entry = 0;
+        for (int other = 0; other < RANGES; other++) {
+            if (c.ranges[slot * RANGES + other] == range) {
+                entry = other;
+                break;
+            }
+            entry = c.stakes[at + other] < c.stakes[at + entry] ? other : entry;
+        }
+        c.stakes[at + entry] += stake;
+        if (luck * c.stakes[at + entry] <= stake) {
+            c.ranges[slot * RANGES + entry] = range;
+        }
+        c.stakes[at + QUIET] += quiet ? stake : 0;
+        c.stakes[at + PATIENT] += patient ? stake : 0;
+        c.stakes[at + QUIET_PATIENT] += quiet && patient ? stake : 0;
+    }
+
+    void watch(float seconds) {
+        watchedSeconds += seconds;
+    }
+
+    void fade(float kept) {
+        float[] stakes = columns.stakes;
+        for (int i = 0; i < stakes.length; i++) {
+            stakes[i] = stakes[i] < 1e-12f ? 0 : stakes[i] * kept;
+        }
+        watchedSeconds = Math.max(PRIOR_SECONDS, watchedSeconds * kept);
+    }
+
+    Range range(int slot, int entry) {
+        return named[columns.ranges[slot * RANGES + entry] & 0xFF];
+    }
+
+    /** The part of a sensor's demand that is for one of its ranges. */
+    float share(int slot, int entry) {
+        float stake = columns.stakes[slot * STRIDE + entry];
+        return stake == 0 ? 0 : stake / sum(slot);
+    }
+
+    /** All stakes in a sensor, each second, with those from quiet places counted {@code boost} times. */
+    float perSecond(int slot, float boost) {
+        return (sum(slot) + (boost - 1) * columns.stakes[slot * STRIDE + QUIET]) / watchedSeconds;
+    }
+
+    /** The part of {@link #perSecond} from queries that will wait for the sensor when it is worth a read. */
+    float patientPerSecond(int slot, float boost) {
+        float[] stakes = columns.stakes;
+        return (stakes[slot * STRIDE + PATIENT] + (boost - 1) * stakes[slot * STRIDE + QUIET_PATIENT]) / watchedSeconds;
+    }
+
+    private float sum(int slot) {
+        float[] stakes = columns.stakes;
+        int at = slot * STRIDE;
+        return stakes[at] + stakes[at + 1] + stakes[at + 2] + stakes[at + 3];
+    }
+}

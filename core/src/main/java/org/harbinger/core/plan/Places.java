@@ -1,0 +1,79 @@
+package org.harbinger.core.plan;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import org.harbinger.api.Area;
+import org.harbinger.api.Query;
+import org.harbinger.core.geo.Cells;
+
+/**
+ * How often each place is asked about. It tells quiet places from busy ones, and a herd from steady demand. Places
+ * are S2 cells, hashed into tables of a fixed size. One thread writes; any thread may ask {@link #isQuiet}.
+ */
+final class Places {
+    private static final int BUCKETS = 1 << 13;
+    private static final int HERD_BUCKETS = 1 << 9;
+    /** Cells about 280 m across. */
+    private static final int PLACE_SHIFT = 2 * (30 - 15);
+
+    /** Like queries that come together get one answer, so only this many of them count, and then so many a second. */
+    private static final float HERD_QUERIES = 10;
+
+    private static final float HERD_QUERIES_PER_SECOND = 4;
+    private static final double QUIET_SHARE = K.d("quietShare", 0.5);
+
+    private final float[] queries = new float[BUCKETS];
+    private final long[] herdClearsAtMillis = new long[HERD_BUCKETS];
+    private volatile float quietBelow;
+
+    /** Returns how much of a sample's weight counts. */
+    float saturate(Query query, float weight, long nowMillis) {
+        // A wide query is like any other within a good part of its radius.
+        int doublings = query.area() instanceof Area.Circle circle
+                ? Math.clamp(Math.getExponent(circle.radiusMeters() / 400), 0, 15)
+                : 0;
+        long key = (cell(query.area()) >>> (PLACE_SHIFT + 2 * doublings)) * 16 + doublings;
+        int bucket = (int) HashCommon.murmurHash3(key) & (HERD_BUCKETS - 1);
+        long busyUntilMillis = Math.max(nowMillis, herdClearsAtMillis[bucket]);
+        float room = HERD_QUERIES - (float) (busyUntilMillis - nowMillis) / 1000 * HERD_QUERIES_PER_SECOND;
+        // A sample may stand for many seconds of steady demand, so one that finds room may overdraw it.
+        float counted = room > 0 ? Math.min(weight, room + HERD_QUERIES) : 0;
+        herdClearsAtMillis[bucket] = busyUntilMillis + (long) (counted / HERD_QUERIES_PER_SECOND * 1000);
+        return counted;
+    }
+
+    void count(Area area, float weight) {
+        queries[bucket(area)] += weight;
+    }
+
+    /** Whether the area's centre is in the less asked half of the places that are asked about. */
+    boolean isQuiet(Area area) {
+        return !(area instanceof Area.Everywhere) && queries[bucket(area)] <= quietBelow;
+    }
+
+    /** Forgets a little, and finds the median place again. */
+    void fade(float kept) {
+        float[] asked = new float[BUCKETS];
+        int places = 0;
+        for (int bucket = 0; bucket < BUCKETS; bucket++) {
+            queries[bucket] = queries[bucket] < 0.5f ? 0 : queries[bucket] * kept;
+            if (queries[bucket] > 0) {
+                asked[places++] = queries[bucket];
+            }
+        }
+        Arrays.sort(asked, 0, places);
+        quietBelow = asked[(int) (places * QUIET_SHARE)];
+    }
+
+    private static int bucket(Area area) {
+        return (int) HashCommon.murmurHash3(cell(area) >>> PLACE_SHIFT) & (BUCKETS - 1);
+    }
+
+    private static long cell(Area area) {
+        return switch (area) {
+            case Area.Circle circle -> Cells.of(circle.lat(), circle.lon());
+            case Area.Box box -> Cells.of((box.south() + box.north()) / 2, (box.west() + box.east()) / 2);
+            case Area.Everywhere _ -> Cells.END;
+        };
+    }
+}

@@ -1,0 +1,164 @@
+package org.harbinger.core.plan;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.random.RandomGenerator;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Query;
+import org.harbinger.api.Reason;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.ledger.Reads;
+import org.harbinger.core.plan.wire.Bulletin;
+import org.harbinger.core.search.Scope;
+import org.harbinger.core.search.Wants;
+import org.harbinger.core.table.SensorTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which sensors of one shard to read. Every replica has one.
+ *
+ * <p>{@link #noteQuery} and {@link #choose} may be called from any thread; the rest belongs to the table's writer.
+ * Times are the forecaster's. Nothing here upholds a promise: {@link Reads} enforces the hard limits, and any message
+ * between planners may be lost. Their bytes travel inside frames and snapshots, which carry the version and checksum.
+ */
+public final class Planner {
+    private static final long STEER_MILLIS = 5_000;
+
+    private final SensorTable table;
+    private final Demand demand = new Demand();
+    private final Prices prices = new Prices();
+    private final Silences silences;
+    private final Sampler sampler;
+    private final Study study;
+    private final Waiting waiting;
+    private final Admission admission;
+    private final Rounds rounds;
+    private long steeredMillis;
+
+    public Planner(Kind kind, SensorTable table, Forecaster forecaster, RandomGenerator random) {
+        this.table = table;
+        Places places = new Places();
+        silences = new Silences(table);
+        Valuation valuation = new Valuation(table, forecaster, demand, silences, prices);
+        sampler = new Sampler(table);
+        study = new Study(kind, table, forecaster, demand, places, prices, random);
+        waiting = new Waiting(valuation, places, prices);
+        admission = new Admission(table, silences, valuation, prices);
+        rounds = new Rounds(table, forecaster, valuation, admission, prices, random);
+    }
+
+    /** Answers should be as good as those from polling every sensor this often. The default is 121 s. */
+    public void setQualityPollSeconds(double seconds) {
+        study.setPollMillis(Math.round(seconds * 1000));
+    }
+
+    /**
+     * Counts a query as demand. Call it once for each query, with the scope of its final answer.
+     *
+     * @param share this shard's part of the query, above 0 and up to 1
+     */
+    public void noteQuery(Query query, Scope scope, float share, long nowMillis) {
+        sampler.offer(query, scope, share, nowMillis);
+    }
+
+    /**
+     * Adds the sensors that a query should wait for, usually none. Pass each to the leader's {@link #request}. If any
+     * is admitted, search and choose again once they have answered or about 350 ms have passed, while time is left.
+     */
+    public void choose(Query query, Scope scope, long nowMillis, long leftMillis, Wants out) {
+        if (leftMillis <= 0) {
+            return;
+        }
+        if (query.confidence() == 1) {
+            waiting.verify(query, scope, nowMillis, out);
+        } else {
+            waiting.choose(query, scope, nowMillis, leftMillis, out);
+        }
+    }
+
+    /** On the leader: admits a wanted read. Returns null if a probe is on its way, and otherwise why none is. */
+    public @Nullable Reason request(int slot, float value, Purpose purpose, long nowMillis, Reads reads) {
+        return admission.request(slot, value, purpose, nowMillis, reads);
+    }
+
+    /** This replica has become the leader. */
+    public void lead(long nowMillis) {
+        rounds.begin(nowMillis);
+        steeredMillis = nowMillis;
+    }
+
+    /** On the leader, about every 200 ms: studies demand, moves the price, and makes the reads that nobody awaits. */
+    public void plan(long nowMillis, Reads reads) {
+        grow(nowMillis);
+        study.offer(sampler.drain());
+        study.turn(true, nowMillis);
+        if (nowMillis - steeredMillis >= STEER_MILLIS) {
+            steeredMillis = nowMillis;
+            prices.steer((double) STEER_MILLIS / 1000);
+        }
+        rounds.turn(nowMillis, reads);
+    }
+
+    /** On every replica: a contact has ended. {@code value} is NaN if it brought no reading. */
+    public void onOutcome(int slot, Purpose purpose, double value, long timeMillis) {
+        grow(timeMillis);
+        silences.noteContact(slot, timeMillis);
+        rounds.hasten(slot);
+    }
+
+    /** On a follower, about once a second: bytes for the leader's {@link #mergeDemand}. Empty if there is no news. */
+    public byte[] drainDemand() {
+        return Bulletin.newBuilder().addAllSamples(sampler.drain()).build().toByteArray();
+    }
+
+    public void mergeDemand(byte[] report) {
+        study.offer(parse(report).getSamplesList());
+    }
+
+    /** On the leader, about once a second: bytes for every follower's {@link #takeAdvice}. */
+    public byte[] advice() {
+        return Bulletin.newBuilder()
+                .addAllSamples(study.takeStudied())
+                .setPrices(prices.list())
+                .build()
+                .toByteArray();
+    }
+
+    public void takeAdvice(byte[] advice, long nowMillis) {
+        Bulletin bulletin = parse(advice);
+        prices.adopt(bulletin.getPrices());
+        grow(nowMillis);
+        study.offer(bulletin.getSamplesList());
+        study.turn(false, nowMillis);
+    }
+
+    /** The prices, for snapshots and splits. Demand is left out, and is learnt again within minutes. */
+    public byte[] exportState() {
+        return Bulletin.newBuilder().setPrices(prices.list()).build().toByteArray();
+    }
+
+    public void importState(byte[] state) {
+        Bulletin bulletin = parse(state);
+        if (bulletin.hasPrices()) {
+            prices.adopt(bulletin.getPrices());
+        }
+    }
+
+    /** The wrong answers that a read must now prevent. Any thread. */
+    public double price() {
+        return prices.price();
+    }
+
+    private void grow(long nowMillis) {
+        demand.grow(table.slots());
+        silences.grow(table.slots(), nowMillis);
+    }
+
+    private static Bulletin parse(byte[] bytes) {
+        try {
+            return Bulletin.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("not a planner's bulletin", e);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package org.harbinger.core.plan;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.harbinger.api.Purpose;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.ledger.Reads;
+import org.harbinger.core.table.SensorTable;
+
+/**
+ * The leader's rounds of its sensors, for the reads that no query is waiting for: ahead of demand, at random as
+ * audits, and to learn. A round takes four seconds, and looks closely only at the sensors that are due, which are
+ * those nearest to being worth a read. Writer thread only.
+ */
+final class Rounds {
+    private static final long ROUND_MILLIS = 4_000;
+    private static final int MOST_ROUNDS_SKIPPED = 12;
+    /** Bounds one turn's work when many sensors fall due together. */
+    private static final int MOST_LOOKS_PER_TURN = 600;
+
+    private static final double AUDIT_SECONDS = K.d("audit", 50) * 3600;
+    /** A reading older than this is replaced within the hour or so, whatever the forecast and the demand. */
+    private static final long OLDEST_MILLIS = (long) (K.d("oldest", 12) * 3_600_000);
+
+    private static final double RENEW_SECONDS = 3600;
+    private static final double FIRST_READ_SECONDS = 900;
+    /** Long-silent sensors that nobody asks about are tried this often. */
+    private static final double SILENT_SECONDS = 4 * 3600;
+
+    private final SensorTable table;
+    private final Forecaster forecaster;
+    private final Valuation valuation;
+    private final Admission admission;
+    private final Prices prices;
+    private final RandomGenerator random;
+    /** How many rounds each sensor sits out. */
+    private byte[] skips = new byte[0];
+
+    private int cursor;
+    private double owedSlots;
+    private long lastTurnMillis;
+
+    Rounds(SensorTable table, Forecaster forecaster, Valuation valuation, Admission admission, Prices prices, RandomGenerator random) {
+        this.table = table;
+        this.forecaster = forecaster;
+        this.valuation = valuation;
+        this.admission = admission;
+        this.prices = prices;
+        this.random = random;
+    }
+
+    /** Spreads the first looks over a few rounds, so that a new leader starts with no burst. */
+    void begin(long nowMillis) {
+        skips = new byte[0];
+        lastTurnMillis = nowMillis;
+    }
+
+    /** Has the next round look at a sensor. */
+    void hasten(int slot) {
+        if (slot < skips.length) {
+            skips[slot] = 0;
+        }
+    }
+
+    void turn(long nowMillis, Reads reads) {
+        int slots = table.slots();
+        if (skips.length < slots) {
+            int known = skips.length;
+            skips = Arrays.copyOf(skips, slots + slots / 16);
+            for (int slot = known; slot < skips.length; slot++) {
+                skips[slot] = (byte) random.nextInt(MOST_ROUNDS_SKIPPED / 2);
+            }
+        }
+        long millis = Math.clamp(nowMillis - lastTurnMillis, 0, ROUND_MILLIS);
+        lastTurnMillis = nowMillis;
+        owedSlots = Math.min(slots, owedSlots + (double) slots * millis / ROUND_MILLIS);
+        for (int looks = 0; owedSlots >= 1 && looks < MOST_LOOKS_PER_TURN; owedSlots--) {
+            cursor = cursor + 1 < slots ? cursor + 1 : 0;
+            if (skips[cursor]-- <= 0) {
+                skips[cursor] = (byte) look(cursor, nowMillis, reads);
+                looks++;
+            }
+        }
+    }
+
+    /** Returns how many rounds the sensor can sit out. */
+    private int look(int slot, long nowMillis, Reads reads) {
+        if (!table.isLive(slot) || table.has(slot, SensorTable.PAUSED)) {
+            return MOST_ROUNDS_SKIPPED;
+        }
+        long ageMillis = valuation.ageMillis(slot, nowMillis);
+        float value = valuation.ahead(slot, ageMillis, nowMillis);
+        double ripeness = value / prices.price();
+        if (ripeness >= 1) {
+            return admission.request(slot, value, Purpose.AHEAD, nowMillis, reads) == null ? 5 : 1;
+        }
+        // Value seldom grows faster than the cube of the age.
+        double ripeInMillis = ageMillis * (1 / Math.cbrt(ripeness + 1e-9) - 1);
+        int skipped = (int) Math.min(MOST_ROUNDS_SKIPPED, ripeInMillis / ROUND_MILLIS);
+        double luckSeconds = (double) ((skipped + 1) * ROUND_MILLIS) / 1000 / (1 - random.nextDouble());
+        if (luckSeconds > AUDIT_SECONDS && table.misses(slot) == 0) {
+            admission.request(slot, 0, Purpose.AUDIT, nowMillis, reads);
+        } else if (luckSeconds > FIRST_READ_SECONDS && luckSeconds > learnSeconds(slot, ageMillis)) {
+            admission.request(slot, 0, Purpose.LEARN, nowMillis, reads);
+        }
+        return skipped;
+    }
+
+    /** The mean time until a sensor is read for its model's sake. */
+    private double learnSeconds(int slot, long ageMillis) {
+        if (Silences.isLasting(table, slot)) {
+            return SILENT_SECONDS;
+        }
+        if (forecaster.lastReadMillis(slot) == Long.MIN_VALUE) {
+            return FIRST_READ_SECONDS;
+        }
+        return ageMillis > OLDEST_MILLIS ? RENEW_SECONDS : Double.POSITIVE_INFINITY;
+    }
+}

@@ -1,0 +1,66 @@
+package org.harbinger.core.plan;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.harbinger.api.Query;
+import org.harbinger.core.plan.wire.Sample;
+import org.harbinger.core.search.Scope;
+import org.harbinger.core.table.SensorTable;
+
+/**
+ * Keeps a weighted sample of the queries that a replica answers, small enough for every replica to study all of it.
+ * Studying a query costs a visit to each sensor in its scope, so large queries are kept less often, and all of them
+ * less often under load.
+ */
+final class Sampler {
+    static final int MOST_QUEUED = 512;
+
+    /** What a search costs before it has found anything, in visits. */
+    private static final int SEARCH_VISITS = 200;
+
+    private static final float MOST_VISITS_PER_QUERY = 300;
+    private static final float VISITS_PER_SECOND = 10_000;
+
+    private final SensorTable table;
+    private final BlockingQueue<Sample> queue = new ArrayBlockingQueue<>(MOST_QUEUED);
+    private final AtomicLong seen = new AtomicLong();
+    private volatile float visitsPerQuery = MOST_VISITS_PER_QUERY;
+    private volatile long secondStartMillis;
+    private volatile long seenAtSecondStart;
+
+    Sampler(SensorTable table) {
+        this.table = table;
+    }
+
+    static int visits(Scope scope) {
+        return SEARCH_VISITS + scope.size();
+    }
+
+    /** Any thread. Threads may race to start a second, which only blurs the sampling rate. */
+    void offer(Query query, Scope scope, float share, long nowMillis) {
+        long ticket = seen.incrementAndGet();
+        long inSecond = ticket - seenAtSecondStart;
+        if (nowMillis - secondStartMillis >= 1000) {
+            visitsPerQuery = Math.min(
+                    MOST_VISITS_PER_QUERY, VISITS_PER_SECOND * (float) (nowMillis - secondStartMillis) / 1000 / inSecond);
+            secondStartMillis = nowMillis;
+            seenAtSecondStart = ticket;
+            inSecond = 1;
+        }
+        // The second term thins a burst that the last second gave no warning of.
+        float chance = Math.min(1, Math.min(visitsPerQuery, 2 * VISITS_PER_SECOND / inSecond) / visits(scope));
+        if (scope.size() > 0 && (HashCommon.murmurHash3(ticket) >>> 40) < (long) (chance * (1 << 24))) {
+            queue.offer(Samples.of(query, scope, table, share / chance));
+        }
+    }
+
+    List<Sample> drain() {
+        List<Sample> samples = new ArrayList<>();
+        queue.drainTo(samples);
+        return samples;
+    }
+}

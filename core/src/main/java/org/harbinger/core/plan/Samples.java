@@ -1,0 +1,77 @@
+package org.harbinger.core.plan;
+
+import java.util.List;
+import org.harbinger.api.Area;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.core.plan.wire.Sample;
+import org.harbinger.core.search.Scope;
+import org.harbinger.core.table.SensorTable;
+
+/** Turns an answered query into a {@link Sample}, and back. */
+final class Samples {
+    private Samples() {}
+
+    /** Also works out how wrong the answer should be, leaving out silent sensors, which no price can help. */
+    static Sample of(Query query, Scope scope, SensorTable table, float weight) {
+        int top = query.mode() == Mode.TOP ? query.limit() : 0;
+        int room = top > 0 ? top : scope.size();
+        float whole = Stakes.whole(query, scope);
+        Stakes stakes = new Stakes(query, scope);
+        float matches = 0;
+        float claims = 0;
+        float missed = 0;
+        float wrong = 0;
+        float unchecked = 0;
+        for (int i = 0; i < scope.size(); i++) {
+            float stake = stakes.next();
+            float p = Stakes.known(scope.probabilities()[i]);
+            boolean claimed = p > 0.5f && room > 0;
+            room -= claimed ? 1 : 0;
+            if (Silences.isLasting(table, scope.slots()[i])) {
+                continue;
+            }
+            matches += stake * p;
+            claims += claimed ? whole : 0;
+            missed += claimed ? 0 : stake * p;
+            wrong += claimed ? whole * (1 - p) : 0;
+            unchecked += (claimed || top == 0) && Stakes.risk(p) > Query.DEFAULT_REJECT_BELOW ? whole : 0;
+        }
+        return Sample.newBuilder()
+                .addAllArea(numbers(query.area()))
+                .setMin(query.range().min())
+                .setMax(query.range().max())
+                .setTop(top)
+                .setMayWait(query.waitMillis() > 0)
+                .setWeight(weight)
+                .setMatches(matches)
+                .setClaims(claims)
+                .setMissed(missed)
+                .setWrong(wrong)
+                .setUnchecked(unchecked)
+                .build();
+    }
+
+    static Query query(Kind kind, Sample sample) {
+        Area area =
+                switch (sample.getAreaCount()) {
+                    case 3 -> new Area.Circle(sample.getArea(0), sample.getArea(1), sample.getArea(2));
+                    case 4 -> new Area.Box(sample.getArea(0), sample.getArea(1), sample.getArea(2), sample.getArea(3));
+                    default -> Area.EVERYWHERE;
+                };
+        Range range = new Range(sample.getMin(), sample.getMax());
+        return sample.getTop() > 0
+                ? Query.of(kind.name(), area, range, Mode.TOP).withLimit(sample.getTop())
+                : Query.of(kind.name(), area, range, Mode.RELIABLE);
+    }
+
+    private static List<Double> numbers(Area area) {
+        return switch (area) {
+            case Area.Circle circle -> List.of(circle.lat(), circle.lon(), circle.radiusMeters());
+            case Area.Box box -> List.of(box.west(), box.south(), box.east(), box.north());
+            case Area.Everywhere _ -> List.of();
+        };
+    }
+}

@@ -1,0 +1,68 @@
+package org.harbinger.core.plan;
+
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.core.search.Scope;
+
+/**
+ * Spreads a query's weight of 1 over its scope. Call {@link #next} once for each sensor, in the scope's order.
+ *
+ * <p>The sensors of a listing or a count have equal stakes. In a nearest-k answer a sensor matters only if fewer than
+ * k nearer ones match, so its stake is that chance over k.
+ */
+final class Stakes {
+    /** For a larger k the few sensors at the end are not worth following exactly. */
+    private static final int MOST_EXACT = 32;
+
+    private final float[] probabilities;
+    private final float whole;
+    private final int wanted;
+    /** The chance that exactly this many of the sensors so far match. */
+    private final float[] found;
+
+    private float expectedMatches;
+    private int index;
+
+    Stakes(Query query, Scope scope) {
+        probabilities = scope.probabilities();
+        whole = whole(query, scope);
+        wanted = query.mode() == Mode.TOP ? query.limit() : Integer.MAX_VALUE;
+        found = new float[wanted <= MOST_EXACT ? wanted : 0];
+        if (found.length > 0) {
+            found[0] = 1;
+        }
+    }
+
+    /** The stake of a sensor that is sure to matter. */
+    static float whole(Query query, Scope scope) {
+        return 1f / Math.max(1, query.mode() == Mode.TOP ? Math.min(query.limit(), scope.size()) : scope.size());
+    }
+
+    /** A sensor with no evidence is a coin toss. */
+    static float known(float probability) {
+        return Float.isNaN(probability) ? 0.5f : probability;
+    }
+
+    /** The chance that the likelier answer about a sensor is wrong. */
+    static float risk(float probability) {
+        return Float.isNaN(probability) ? 0.5f : Math.min(probability, 1 - probability);
+    }
+
+    float next() {
+        if (wanted == Integer.MAX_VALUE) {
+            return whole;
+        }
+        float p = known(probabilities[index++]);
+        if (found.length == 0) {
+            boolean matters = expectedMatches < wanted;
+            expectedMatches += p;
+            return matters ? whole : 0;
+        }
+        float matters = 0;
+        for (int count = wanted - 1; count >= 0; count--) {
+            matters += found[count];
+            found[count] = found[count] * (1 - p) + (count > 0 ? found[count - 1] * p : 0);
+        }
+        return matters * whole;
+    }
+}

@@ -1,0 +1,136 @@
+package org.harbinger.core.plan;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.plan.wire.Sample;
+import org.harbinger.core.search.Scope;
+import org.harbinger.core.search.ShardSearch;
+import org.harbinger.core.table.SensorTable;
+
+/**
+ * Learns demand from sampled queries, by searching for each again. The leader studies every replica's samples and
+ * passes them on, so a follower that takes over already knows the demand. Writer thread only.
+ */
+final class Study {
+    /** About a millisecond of work. */
+    private static final int VISITS_PER_TURN = 40_000;
+
+    private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
+    private static final long FADE_MILLIS = 60_000;
+    /** A longer break in study is time that this replica was cut off, not time without demand. */
+    private static final long LONGEST_TURN_MILLIS = 3_000;
+
+    private final Kind kind;
+    private final SensorTable table;
+    private final Forecaster forecaster;
+    private final ShardSearch search;
+    private final Demand demand;
+    private final Places places;
+    private final Prices prices;
+    private final RandomGenerator random;
+    private final Scope scope = new Scope();
+    private final ArrayDeque<Sample> waiting = new ArrayDeque<>();
+    private List<Sample> studied = new ArrayList<>();
+    private long pollMillis = 121_000;
+    private long lastTurnMillis;
+    private long unfadedMillis;
+
+    Study(Kind kind, SensorTable table, Forecaster forecaster, Demand demand, Places places, Prices prices, RandomGenerator random) {
+        this.kind = kind;
+        this.table = table;
+        this.forecaster = forecaster;
+        this.search = new ShardSearch(table, forecaster);
+        this.demand = demand;
+        this.places = places;
+        this.prices = prices;
+        this.random = random;
+    }
+
+    void setPollMillis(long pollMillis) {
+        this.pollMillis = pollMillis;
+    }
+
+    void offer(Collection<Sample> samples) {
+        samples.stream().limit(MOST_WAITING - waiting.size()).forEach(waiting::add);
+    }
+
+    /** What a leader has studied since the last call. */
+    List<Sample> takeStudied() {
+        List<Sample> taken = studied;
+        studied = new ArrayList<>();
+        return taken;
+    }
+
+    void turn(boolean leading, long nowMillis) {
+        passTime(nowMillis);
+        for (int visits = 0; visits < VISITS_PER_TURN && !waiting.isEmpty(); ) {
+            Sample sample = waiting.remove();
+            Query query = Samples.query(kind, sample);
+            if (leading) {
+                float weight = places.saturate(query, sample.getWeight(), nowMillis);
+                sample = sample.toBuilder().setWeight(weight).build();
+            }
+            if (sample.getWeight() > 0) {
+                study(sample, query, leading, nowMillis);
+                visits += Sampler.visits(scope);
+                if (leading && studied.size() < MOST_WAITING) {
+                    studied.add(sample);
+                }
+            }
+        }
+    }
+
+    private void passTime(long nowMillis) {
+        long millis = Math.clamp(nowMillis - lastTurnMillis, 0, LONGEST_TURN_MILLIS);
+        lastTurnMillis = nowMillis;
+        demand.watch((float) millis / 1000);
+        unfadedMillis += millis;
+        if (unfadedMillis >= FADE_MILLIS) {
+            float kept = (float) StrictMath.exp((double) -unfadedMillis / 1000 / Demand.MEMORY_SECONDS);
+            demand.fade(kept);
+            places.fade(kept);
+            unfadedMillis = 0;
+        }
+    }
+
+    private void study(Sample sample, Query query, boolean leading, long nowMillis) {
+        if (query.mode() == Mode.TOP) {
+            search.scope(query, nowMillis, scope);
+        } else {
+            search.find(query.area(), table.change(), scope);
+        }
+        boolean quiet = places.isQuiet(query.area());
+        places.count(query.area(), sample.getWeight());
+        boolean patient = sample.getMayWait() && Waiting.isWorthwhile(query, scope, quiet, prices);
+        byte range = demand.name(query.range());
+        float luck = random.nextFloat();
+        Stakes stakes = new Stakes(query, scope);
+        // One sensor, drawn at random, stands for all in the poller's errors.
+        int drawn = random.nextInt(Math.max(1, scope.size()));
+        double pollerRisk = 0;
+        for (int i = 0; i < scope.size(); i++) {
+            int slot = scope.slots()[i];
+            float stake = stakes.next();
+            demand.add(slot, range, stake * sample.getWeight(), quiet, patient, luck);
+            if (leading && i == drawn && stake > 0 && !Silences.isLasting(table, slot)) {
+                pollerRisk = pollerRisk(slot, query, nowMillis) * stake * scope.size();
+            }
+        }
+        if (leading) {
+            prices.note(sample, pollerRisk, quiet);
+        }
+    }
+
+    /** A poller's last value is half a period old on average. */
+    private double pollerRisk(int slot, Query query, long nowMillis) {
+        float crossing = forecaster.crossing(slot, query.range(), nowMillis, pollMillis / 2);
+        return Float.isNaN(crossing) ? 0 : crossing;
+    }
+}
