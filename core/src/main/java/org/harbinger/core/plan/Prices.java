@@ -70,9 +70,14 @@ final class Prices {
             traced -= 3600;
             System.out.printf(
                     "T price %.4f boost %.1f missed %.2f/%.2f false %.2f/%.2f unchecked %.2f quiet share %.3f%n",
-                    price, quietBoost, 100 * hour.missed / hour.matches, 100 * hour.pollerMissed / hour.matches,
-                    100 * hour.wrong / hour.claims, 100 * hour.pollerWrong / hour.claims,
-                    100 * hour.unchecked / hour.queries, quiet.queries / everywhere.queries / 5);
+                    price,
+                    quietBoost,
+                    100 * hour.missed / hour.matches,
+                    100 * hour.pollerMissed / hour.matches,
+                    100 * hour.wrong / hour.claims,
+                    100 * hour.pollerWrong / hour.claims,
+                    100 * hour.unchecked / hour.queries,
+                    quiet.queries / everywhere.queries / 5);
             hour.fade(0);
         }
     }

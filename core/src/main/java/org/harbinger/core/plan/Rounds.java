@@ -40,7 +40,13 @@ final class Rounds {
     private double owedSlots;
     private long lastTurnMillis;
 
-    Rounds(SensorTable table, Forecaster forecaster, Valuation valuation, Admission admission, Prices prices, RandomGenerator random) {
+    Rounds(
+            SensorTable table,
+            Forecaster forecaster,
+            Valuation valuation,
+            Admission admission,
+            Prices prices,
+            RandomGenerator random) {
         this.table = table;
         this.forecaster = forecaster;
         this.valuation = valuation;

@@ -46,7 +46,8 @@ final class Sampler {
         long inSecond = ticket - seenAtSecondStart;
         if (nowMillis - secondStartMillis >= 1000) {
             visitsPerQuery = Math.min(
-                    MOST_VISITS_PER_QUERY, VISITS_PER_SECOND * (float) (nowMillis - secondStartMillis) / 1000 / inSecond);
+                    MOST_VISITS_PER_QUERY,
+                    VISITS_PER_SECOND * (float) (nowMillis - secondStartMillis) / 1000 / inSecond);
             secondStartMillis = nowMillis;
             seenAtSecondStart = ticket;
             inSecond = 1;

@@ -55,12 +55,11 @@ final class Samples {
     }
 
     static Query query(Kind kind, Sample sample) {
-        Area area =
-                switch (sample.getAreaCount()) {
-                    case 3 -> new Area.Circle(sample.getArea(0), sample.getArea(1), sample.getArea(2));
-                    case 4 -> new Area.Box(sample.getArea(0), sample.getArea(1), sample.getArea(2), sample.getArea(3));
-                    default -> Area.EVERYWHERE;
-                };
+        Area area = switch (sample.getAreaCount()) {
+            case 3 -> new Area.Circle(sample.getArea(0), sample.getArea(1), sample.getArea(2));
+            case 4 -> new Area.Box(sample.getArea(0), sample.getArea(1), sample.getArea(2), sample.getArea(3));
+            default -> Area.EVERYWHERE;
+        };
         Range range = new Range(sample.getMin(), sample.getMax());
         return sample.getTop() > 0
                 ? Query.of(kind.name(), area, range, Mode.TOP).withLimit(sample.getTop())

@@ -42,7 +42,14 @@ final class Study {
     private long lastTurnMillis;
     private long unfadedMillis;
 
-    Study(Kind kind, SensorTable table, Forecaster forecaster, Demand demand, Places places, Prices prices, RandomGenerator random) {
+    Study(
+            Kind kind,
+            SensorTable table,
+            Forecaster forecaster,
+            Demand demand,
+            Places places,
+            Prices prices,
+            RandomGenerator random) {
         this.kind = kind;
         this.table = table;
         this.forecaster = forecaster;

@@ -47,7 +47,8 @@ final class Valuation {
             return 0;
         }
         float perSecond = demand.covers(slot) ? demand.perSecond(slot, prices.quietBoost()) : 0;
-        return discount(slot, news * (atStake + (perSecond == 0 ? 0 : perSecond * riskSeconds(slot, ageMillis, nowMillis))));
+        return discount(
+                slot, news * (atStake + (perSecond == 0 ? 0 : perSecond * riskSeconds(slot, ageMillis, nowMillis))));
     }
 
     /**
