@@ -57,12 +57,12 @@ final class Silences {
         int misses = table.misses(slot);
         float sinceSeconds = secondsSinceContact(slot, nowMillis);
         if (misses == 0) {
-            return Math.min(ageMillis, sinceSeconds * 1000) < REST_MILLIS ? 0 : 1;
+            return Math.min((float) ageMillis, sinceSeconds * 1000) < REST_MILLIS ? 0 : 1;
         }
         if (misses == 1) {
             return 0.7f;
         }
-        double pauseSeconds = Math.min(PAUSE, 15 << 2 * Math.min(misses - LASTING_MISSES, 4));
+        double pauseSeconds = Math.min(PAUSE, 15 << (2 * Math.min(misses - LASTING_MISSES, 4)));
         float outageSeconds = SHORTEST_OUTAGE_SECONDS + (float) ageMillis / 1000;
         return sinceSeconds < pauseSeconds ? 0 : 1 / (1 + outageSeconds / sinceSeconds);
     }
