@@ -30,7 +30,7 @@ final class Demand {
     private final long[] lastNamed = new long[NAMED_RANGES];
     private long namings;
     private volatile Columns columns = new Columns(new float[0], new byte[0]);
-    private volatile float watchedSeconds = PRIOR_SECONDS;
+    private float watchedSeconds = PRIOR_SECONDS;
 
     Demand() {
         Arrays.fill(named, Range.atLeast(Double.NEGATIVE_INFINITY));
