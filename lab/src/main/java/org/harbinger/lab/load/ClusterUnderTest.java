@@ -30,6 +30,11 @@ public interface ClusterUnderTest {
     /** The clock of the field's contact log. No fault moves it. */
     Clock clock();
 
+    /** For how long the driver repeats a call before it gives the run up. */
+    default long patienceNanos() {
+        return 300_000_000_000L;
+    }
+
     /** Lets time pass until the future completes, and joins it. Never called on the loop. */
     <T> T await(CompletableFuture<T> future);
 
