@@ -6,6 +6,8 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Sensor;
+import org.harbinger.field.world.History;
+import org.harbinger.field.world.Timeline;
 
 /** All that a {@link Policy} can see and do. A sensor is named by its index in {@link #sensors}. */
 public interface World {
@@ -15,6 +17,11 @@ public interface World {
 
     /** The city's gateways, each with the part of its capacity that falls to this kind. */
     List<Gateway> gateways();
+
+    /** Fills {@code out} with what a poll saw before the warm-up, in the scenario time of {@link #timeline}. */
+    void history(int sensor, History out);
+
+    Timeline timeline();
 
     /** Unix time on the virtual clock. */
     long nowMillis();

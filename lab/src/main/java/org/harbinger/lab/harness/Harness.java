@@ -1,0 +1,30 @@
+package org.harbinger.lab.harness;
+
+import java.util.List;
+import java.util.function.Function;
+import org.harbinger.field.scenario.Scenario;
+
+/**
+ * Runs a scenario's traffic, herds, surges and storms against a policy, after an hour's warm-up. Faults and changes to
+ * the registry are left to the full replay. Any number of runs may go on at once.
+ *
+ * @param sampleShare the share of clients whose answers are scored
+ */
+public record Harness(org.harbinger.field.world.World field, double sampleShare) {
+    public Scenario scenario() {
+        return field.scenario();
+    }
+
+    /** Runs one kind on the calling thread. */
+    public Result run(String kind, Policy.Factory factory) {
+        return new Run(field, kind, sampleShare).play(factory);
+    }
+
+    /** Runs several kinds in parallel, and pools their results. */
+    public Result run(List<String> kinds, Function<String, Policy.Factory> factories) {
+        return kinds.parallelStream()
+                .map(kind -> run(kind, factories.apply(kind)))
+                .reduce(Result::plus)
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,246 @@
+package org.harbinger.lab.harness;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Label;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.field.scenario.Scenario;
+import org.harbinger.field.world.City;
+import org.harbinger.field.world.History;
+import org.harbinger.field.world.Timeline;
+import org.harbinger.lab.evidence.CitySensors;
+import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.evidence.Exchange;
+import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.RecentContacts;
+import org.harbinger.lab.evidence.Roster;
+import org.harbinger.lab.report.ContactBook;
+import org.harbinger.lab.score.FieldTruth;
+import org.harbinger.lab.score.Scorer;
+import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.Traffic;
+import org.jspecify.annotations.Nullable;
+
+/** One run of one kind: the virtual clock, the radio and the books behind a policy's {@link World}. */
+final class Run implements World {
+    private record Task(long atMillis, long order, Runnable action) implements Comparable<Task> {
+        @Override
+        public int compareTo(Task other) {
+            return atMillis != other.atMillis
+                    ? Long.compare(atMillis, other.atMillis)
+                    : Long.compare(order, other.order);
+        }
+    }
+
+    private final org.harbinger.field.world.World field;
+    private final Kind kind;
+    private final double sampleShare;
+    private final Timeline timeline;
+    /** The city's number for each of our sensors, which are in cell order as in a shard. */
+    private final int[] inCity;
+
+    private final List<Sensor> sensors;
+    private final byte[][] ids;
+    private final RandomGenerator random;
+    private final RecentContacts recent;
+    private final ContactBook contacts;
+    private final Scorer scorer;
+    private final PriorityQueue<Task> tasks = new PriorityQueue<>();
+    private final Map<Purpose, Long> byPurpose = new EnumMap<>(Purpose.class);
+    private @Nullable Policy policy;
+    private long nowMillis;
+    private long scheduled;
+    private int mostInAnyHour;
+    private long mayWait;
+    private long waited;
+    private long waitedMillis;
+
+    Run(org.harbinger.field.world.World field, String kindName, double sampleShare) {
+        this.field = field;
+        this.sampleShare = sampleShare;
+        City city = field.city();
+        kind = Kind.BUILT_IN.stream()
+                .filter(known -> known.name().equals(kindName))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the harness does not know the kind " + kindName));
+        timeline = Timeline.virtual(field.scenario());
+        inCity = IntStream.range(0, city.initialSensors())
+                .filter(sensor -> city.kindName(sensor).equals(kindName))
+                .boxed()
+                .sorted(Comparator.comparingLong(sensor -> Cells.of(city.lat(sensor), city.lon(sensor))))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        sensors = Arrays.stream(inCity).mapToObj(this::registration).toList();
+        ids = sensors.stream().map(s -> s.id().getBytes(StandardCharsets.UTF_8)).toArray(byte[][]::new);
+        random = new SplittableRandom(field.scenario().seed());
+        recent = new RecentContacts(city.sensors());
+        contacts = new ContactBook(field, timeline);
+        Roster roster = new Roster(new CitySensors(city));
+        scorer = new Scorer(
+                roster, new FieldTruth(field.truth(), timeline), recent, new FaultLog(), timeline.originUnixMillis());
+        nowMillis = timeline.unixMillis(-Scenario.WARM_UP_MILLIS);
+    }
+
+    private Sensor registration(int sensor) {
+        City city = field.city();
+        return new Sensor(
+                city.id(sensor),
+                kind.name(),
+                city.gatewayId(city.gateway(sensor)),
+                city.lat(sensor),
+                city.lon(sensor),
+                "",
+                field.truth().capacity(sensor),
+                Sensor.MAX_READS_PER_HOUR,
+                false);
+    }
+
+    Result play(Policy.Factory factory) {
+        Scenario scenario = field.scenario();
+        policy = factory.create(this);
+        Traffic traffic = Traffic.of(scenario, field.city(), Scenario.WARM_UP_MILLIS, sampleShare);
+        while (traffic.hasNext()) {
+            Request request = traffic.next();
+            if (request.query().kind().equals(kind.name())) {
+                advanceTo(timeline.unixMillis(Math.floorDiv(request.atNanos(), 1_000_000)));
+                policy.ask(request.query(), new Answering(request));
+            }
+        }
+        advanceTo(timeline.unixMillis(scenario.durationMillis() + 5_000));
+        double sensorHours = (double) inCity.length * scenario.durationMillis() / RecentContacts.HOUR_MILLIS;
+        double meanWaitMillis = (double) waitedMillis / Math.max(1, waited);
+        var cost = new Result.Cost(
+                sensorHours, contacts.totals(mostInAnyHour), byPurpose, mayWait, waited, meanWaitMillis);
+        return new Result(scorer.score(), Map.of(kind.name(), cost));
+    }
+
+    private void advanceTo(long millis) {
+        for (Task task = tasks.peek(); task != null && task.atMillis <= millis; task = tasks.peek()) {
+            tasks.remove();
+            nowMillis = task.atMillis;
+            task.action.run();
+        }
+        nowMillis = millis;
+    }
+
+    @Override
+    public void read(int sensor, Purpose purpose) {
+        int number = inCity[sensor];
+        long scenarioMillis = timeline.scenarioMillis(nowMillis);
+        var fate = field.radio().contact(number, scenarioMillis);
+        boolean answered = fate.outcome().isAnswered();
+        Contact contact = new Contact(nowMillis, field.city().gateway(number), number, 0, fate.value(), answered);
+        mostInAnyHour = Math.max(mostInAnyHour, recent.add(contact));
+        contacts.add(contact);
+        if (scenarioMillis >= 0) {
+            byPurpose.merge(purpose, 1L, Long::sum);
+        }
+        double value = kind.accepts(fate.value()) ? fate.value() : Double.NaN;
+        after(fate.delayMillis(), () -> Objects.requireNonNull(policy).onOutcome(sensor, value));
+    }
+
+    @Override
+    public Kind kind() {
+        return kind;
+    }
+
+    @Override
+    public List<Sensor> sensors() {
+        return sensors;
+    }
+
+    @Override
+    public List<Gateway> gateways() {
+        City city = field.city();
+        int[] all = new int[city.gateways()];
+        int[] ours = new int[city.gateways()];
+        IntStream.range(0, city.initialSensors()).forEach(sensor -> all[city.gateway(sensor)]++);
+        Arrays.stream(inCity).forEach(sensor -> ours[city.gateway(sensor)]++);
+        double capacity = field.scenario().radio().gatewayReadsPerSecond();
+        return IntStream.range(0, all.length)
+                .filter(gateway -> ours[gateway] > 0)
+                .mapToObj(gateway -> new Gateway(
+                        city.gatewayId(gateway), "virtual:1", capacity * ours[gateway] / all[gateway], false))
+                .toList();
+    }
+
+    @Override
+    public void history(int sensor, History out) {
+        field.truth().history(inCity[sensor], out);
+    }
+
+    @Override
+    public Timeline timeline() {
+        return timeline;
+    }
+
+    @Override
+    public long nowMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void after(long delayMillis, Runnable task) {
+        tasks.add(new Task(nowMillis + delayMillis, scheduled++, task));
+    }
+
+    @Override
+    public double truth(int sensor) {
+        return field.truth().value(inCity[sensor], timeline.scenarioMillis(nowMillis));
+    }
+
+    private final class Answering implements Reply {
+        private final Request request;
+        private final long askedMillis = nowMillis;
+        private final Rows rows = new Rows(0);
+
+        Answering(Request request) {
+            this.request = request;
+        }
+
+        @Override
+        public boolean isScored() {
+            return request.isJudged() && request.atNanos() >= 0;
+        }
+
+        @Override
+        public void add(int sensor, Label label, float probability) {
+            int row = rows.add(ids[sensor], label, probability);
+            // A policy labels as it sends, so a verified row is fresh.
+            rows.setVerifiedUntilNanos(row, Long.MAX_VALUE);
+        }
+
+        @Override
+        public void send() {
+            if (request.atNanos() >= 0 && request.query().waitMillis() > 0) {
+                mayWait++;
+                waited += nowMillis > askedMillis ? 1 : 0;
+                waitedMillis += nowMillis - askedMillis;
+            }
+            if (isScored()) {
+                Answer answer = new Answer(rows.counts(), 0, rows, true, List.of(), null, nowMillis);
+                scorer.add(Exchange.of(request, askedMillis, answer, nowMillis));
+            }
+        }
+    }
+}
