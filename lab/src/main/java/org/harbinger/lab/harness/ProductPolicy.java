@@ -19,6 +19,7 @@ import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.search.Vouch;
 import org.harbinger.core.search.Wants;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.lab.load.CityModels;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,18 +43,27 @@ public final class ProductPolicy implements Policy, Reads {
     private final Wants wants = new Wants();
     private long lastSeq;
 
-    public ProductPolicy(World world, Models models, double gatewayReadsPerSecond) {
+    /** Makes policies that start with the models that an operator would upload. */
+    public static Policy.Factory factory(Harness harness, CityModels models) {
+        return world -> new ProductPolicy(world, harness, models);
+    }
+
+    private ProductPolicy(World world, Harness harness, CityModels models) {
         this.world = world;
         table = new SensorTable(world.sensors().size());
         forecaster = new Forecaster(world.kind(), table);
-        forecaster.uploadKindModel(models.ofKind());
+        forecaster.uploadKindModel(
+                models.kindModel(harness.scenario().kinds().indexOf(world.kind().name())));
         world.sensors().forEach(sensor -> {
             int slot = table.add(sensor, 1);
             forecaster.add(slot);
-            forecaster.uploadModel(slot, models.ofSensors().get(slot));
+            forecaster.uploadModel(
+                    slot,
+                    models.fit(harness.field().city().sensorOf(sensor.id())).bytes());
         });
         table.publish();
-        world.gateways().forEach(_ -> meters.add(new GatewayMeter(gatewayReadsPerSecond, world.nowMillis())));
+        double capacity = harness.scenario().radio().gatewayReadsPerSecond();
+        world.gateways().forEach(_ -> meters.add(new GatewayMeter(capacity, world.nowMillis())));
         search = new ShardSearch(table, forecaster);
         planner = new Planner(world.kind(), table, forecaster, world.random());
         planner.lead(world.nowMillis());

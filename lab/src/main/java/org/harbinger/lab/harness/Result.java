@@ -30,7 +30,9 @@ public record Result(Score score, Map<String, Cost> costs) {
 
     /** Contacts for each sensor-hour, over all the kinds here. */
     public double perSensorHour() {
-        return costs.values().stream().mapToDouble(cost -> (double) cost.contacts().total()).sum()
+        return costs.values().stream()
+                        .mapToDouble(cost -> (double) cost.contacts().total())
+                        .sum()
                 / costs.values().stream().mapToDouble(Cost::sensorHours).sum();
     }
 
@@ -38,7 +40,8 @@ public record Result(Score score, Map<String, Cost> costs) {
     public Result plus(Result other) {
         Score pooled = new Score(
                 union(score.kinds(), other.score.kinds()),
-                Stream.concat(score.slices().stream(), other.score.slices().stream()).toList(),
+                Stream.concat(score.slices().stream(), other.score.slices().stream())
+                        .toList(),
                 score.answered().plus(other.score.answered()),
                 score.verified().plus(other.score.verified()));
         return new Result(pooled, union(costs, other.costs));

@@ -29,6 +29,7 @@ import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
+import org.harbinger.lab.load.CityModels;
 import org.harbinger.lab.report.ContactBook;
 import org.harbinger.lab.score.FieldTruth;
 import org.harbinger.lab.score.Scorer;
@@ -74,10 +75,7 @@ final class Run implements World {
         this.field = field;
         this.sampleShare = sampleShare;
         City city = field.city();
-        kind = Kind.BUILT_IN.stream()
-                .filter(known -> known.name().equals(kindName))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("the harness does not know the kind " + kindName));
+        kind = CityModels.kindsOf(field).get(field.scenario().kinds().indexOf(kindName));
         timeline = Timeline.virtual(field.scenario());
         inCity = IntStream.range(0, city.initialSensors())
                 .filter(sensor -> city.kindName(sensor).equals(kindName))

@@ -129,7 +129,8 @@ public record Gates(Map<String, List<String>> failures) {
         return pools;
     }
 
-    private static Errors counterpart(Slice slice, Score score) {
+    /** The errors of another run on the same slice. */
+    public static Errors counterpart(Slice slice, Score score) {
         return score.slices().stream()
                 .filter(other -> other.kind().equals(slice.kind())
                         && other.part() == slice.part()
