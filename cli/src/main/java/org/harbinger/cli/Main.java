@@ -31,6 +31,10 @@ import picocli.CommandLine.ScopeType;
         footer = "  harbinger demo",
         subcommands = {
             FieldCommand.class,
+            InitCommand.class,
+            IndexCommand.class,
+            SearchCommand.class,
+            StatusCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

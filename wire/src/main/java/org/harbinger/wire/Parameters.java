@@ -61,6 +61,13 @@ public final class Parameters {
         return (int) number;
     }
 
+    /** False if it is absent. */
+    public boolean flag(String name) {
+        String text = has(name) ? text(name) : "false";
+        Refusal.require(text.equals("true") || text.equals("false"), name, "must be true or false");
+        return text.equals("true");
+    }
+
     /** Accepts plain decimals only: Java's own parser also takes "NaN", "0x1p3" and "5d". */
     static double parseNumber(String name, String text) {
         double number = Double.NaN;

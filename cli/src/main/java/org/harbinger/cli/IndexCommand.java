@@ -1,0 +1,139 @@
+package org.harbinger.cli;
+
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.Founding;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.NodeConfig;
+import org.harbinger.index.map.Settings;
+import org.harbinger.runtime.Credentials;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.HostPort;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.Role;
+import org.harbinger.server.ApiServer;
+import org.harbinger.server.ClusterFolder;
+import org.harbinger.server.Secrets;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one index server until the process ends. It is always safe to kill. */
+@Command(
+        name = "index",
+        description = "Runs one index server.",
+        footer = {
+            "  harbinger index --name s1 --data data/s1 --address 127.0.0.1:7401 \\",
+            "    --http 127.0.0.1:8080 --seed s2=127.0.0.1:7402 --seed s3=127.0.0.1:7403 --create"
+        })
+public class IndexCommand implements Callable<Integer> {
+    @Option(names = "--name", required = true, description = "This server's lasting name, unique in the cluster.")
+    @Nullable
+    String name;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "This server's data folder.")
+    @Nullable
+    Path data;
+
+    @Option(names = "--credentials", paramLabel = "DIR", description = "The folder that `init` created.")
+    Path credentials = Path.of("credentials");
+
+    @Option(names = "--address", paramLabel = "HOST:PORT", description = "Where other servers reach this one.")
+    String address = "127.0.0.1:7400";
+
+    @Option(names = "--http", paramLabel = "HOST:PORT", description = "Where to listen for apps.")
+    String http = "127.0.0.1:8080";
+
+    @Option(
+            names = "--seed",
+            paramLabel = "NAME=HOST:PORT",
+            split = ",",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description = "Another server of the cluster; this one may be listed too. Repeat it.")
+    Map<String, String> seeds = new LinkedHashMap<>();
+
+    @Option(names = "--zone", description = "What this server may fail together with. Replicas are kept apart.")
+    @Nullable
+    String zone;
+
+    @Option(names = "--url", description = "Where apps reach this server, if that is not --http; shown by `status`.")
+    @Nullable
+    String url;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Event loops; one for each core by default.")
+    int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--tls-cert", paramLabel = "PEM", description = "Serve HTTPS with this certificate chain.")
+    @Nullable
+    Path tlsCertificates;
+
+    @Option(names = "--tls-key", paramLabel = "PEM", description = "The certificate's private key, in PKCS #8.")
+    @Nullable
+    Path tlsKey;
+
+    @Option(
+            names = "--create",
+            description = "Create a cluster of this server and its seeds, unless one of them already belongs to one."
+                    + " Give it to one server only.")
+    boolean create;
+
+    @Option(names = "--shard-sensors", paramLabel = "N", description = "With --create: the usual size of a shard.")
+    int shardSensors = Settings.DEFAULT.shardSensors();
+
+    @Option(
+            names = "--directory-partitions",
+            paramLabel = "N",
+            description = "With --create: the groups that hold the id directory, for good.")
+    int directoryPartitions = Founding.withDefaults("").directoryPartitions();
+
+    @Override
+    public final Integer call() throws IOException, InterruptedException {
+        Refusal.require(threads >= 1, "--threads", "must be at least 1");
+        seeds.values().forEach(HostPort::parse);
+        HostPort httpAddress = HostPort.parse(http);
+        SslContext tls = tls();
+        Founding founding = create ? founding() : null;
+        String scheme = tls == null ? "http://" : "https://";
+        NodeConfig config = new NodeConfig(
+                Objects.requireNonNull(name),
+                HostPort.parse(address).toString(),
+                Objects.requireNonNullElse(zone, ""),
+                Objects.requireNonNullElse(url, scheme + httpAddress),
+                seeds);
+
+        RealHost real =
+                RealHost.start(threads, Credentials.load(credentials, Role.SERVER), Objects.requireNonNull(data));
+        Host host = host(real);
+        IndexNode node = IndexNode.start(host, config);
+        int port = new ApiServer(real, host.clock(), node).listen(httpAddress, tls);
+        LoggerFactory.getLogger(IndexCommand.class)
+                .info("{} is listening, and waiting for its cluster (seeds: {})", name, seeds.keySet());
+        (founding == null ? node.ready() : node.createCluster(founding)).join();
+        System.out.println("ready " + scheme + httpAddress.host() + ":" + port);
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    /** The host that the index runs on. A test bench overrides this to inject faults; it must keep the loops. */
+    protected Host host(Host real) {
+        return real;
+    }
+
+    private Founding founding() throws IOException {
+        String tokenHash = Secrets.hash(ClusterFolder.token(credentials));
+        return new Founding(tokenHash, Settings.DEFAULT.withShardSensors(shardSensors), directoryPartitions);
+    }
+
+    private @Nullable SslContext tls() throws IOException {
+        Refusal.require((tlsCertificates == null) == (tlsKey == null), "--tls-cert", "and --tls-key go together");
+        return tlsCertificates == null || tlsKey == null ? null : ApiServer.tls(tlsCertificates, tlsKey);
+    }
+}

@@ -1,0 +1,29 @@
+package org.harbinger.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.harbinger.server.ClusterFolder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "init",
+        description = "Creates a new cluster's certificates and its operator's token.",
+        footer = "  harbinger init --dir credentials")
+final class InitCommand implements Callable<Integer> {
+    @Option(names = "--dir", paramLabel = "DIR", description = "Where to put them. Nothing is ever replaced.")
+    Path folder = Path.of("credentials");
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterFolder.create(folder);
+        System.out.printf("""
+                Created the cluster's credentials in %s.
+                  Each index server needs ca.pem and server.pem; each gateway, ca.pem and gateway.pem.
+                  Start one of the servers with --create; it also needs operator.token.
+                  For the operator's commands: export HARBINGER_TOKEN=$(cat %s)
+                """, folder, ClusterFolder.tokenFile(folder));
+        return 0;
+    }
+}

@@ -1,0 +1,143 @@
+package org.harbinger.cli;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.harbinger.api.WireNames;
+import org.harbinger.client.HarbingerClient;
+import org.harbinger.wire.SearchUrl;
+import org.harbinger.wire.Url;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** Its options are the search's parameters, and go through the server's own parser. */
+@Command(
+        name = "search",
+        description = "Finds sensors whose reading is in a range. An app's key is read from HARBINGER_API_KEY.",
+        modelTransformer = SearchCommand.SearchOptions.class,
+        footer = "  harbinger search --kind bike-dock --lat 51.5 --lon -0.12 --radius 2km --gte 5")
+final class SearchCommand implements Callable<Integer> {
+    private static final List<List<String>> PARAMETERS = List.of(
+            List.of("kind", "KIND", "parking-bay, bike-dock, air-monitor, river-gauge, or one that was added."),
+            List.of("lat", "DEGREES", "The centre of a circle."),
+            List.of("lon", "DEGREES", "The centre of a circle."),
+            List.of("radius", "DISTANCE", "Such as 500m or 2km."),
+            List.of("bbox", "W,S,E,N", "A box instead of a circle. With neither, everywhere."),
+            List.of("gte", "VALUE", "At least."),
+            List.of("gt", "VALUE", "Above."),
+            List.of("lte", "VALUE", "At most."),
+            List.of("lt", "VALUE", "Below."),
+            List.of("mode", "MODE", "reliable (every sensor; the default), top (the nearest matches) or count."),
+            List.of("limit", "N", "How many matches top finds."),
+            List.of("wait_ms", "MS", "How long to wait for sensors, from 0 to 4000."),
+            List.of("confidence", "P", "Accept a forecast at this probability; 1 asks for verified matches."),
+            List.of("reject_below", "P", "Leave out sensors under this probability."));
+
+    static final class SearchOptions implements CommandLine.IModelTransformer {
+        @Override
+        public CommandSpec transform(CommandSpec spec) {
+            for (List<String> parameter : PARAMETERS) {
+                spec.addOption(CommandLine.Model.OptionSpec.builder(optionFor(parameter.get(0)))
+                        .type(String.class)
+                        .paramLabel(parameter.get(1))
+                        .description(parameter.get(2))
+                        .build());
+            }
+            return spec;
+        }
+    }
+
+    @Spec
+    @Nullable
+    CommandSpec spec;
+
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Override
+    public Integer call() {
+        Query query = query();
+        List<Answer> pages = new ArrayList<>();
+        try (HarbingerClient client = cluster.connect()) {
+            client.newSession().forEachPage(query, pages::add).join();
+        }
+        Rows candidates = new Rows(0);
+        for (Answer page : pages) {
+            Rows rows = page.demoteExpired(query, System.nanoTime()).rows();
+            IntStream.range(0, rows.size())
+                    .filter(row -> rows.label(row) != Label.REJECTED)
+                    .forEach(row -> candidates.add(rows, row));
+        }
+        if (candidates.size() > 0) {
+            print(candidates, pages.getFirst().sentAtMillis());
+        }
+        Counts counts = pages.getFirst().counts();
+        System.out.printf(
+                Locale.ROOT,
+                "%d %s: %d verified, %d predicted, %d unchecked, %d rejected; about %.1f match%n",
+                counts.inScope(),
+                query.mode() == Mode.TOP ? "listed" : "in scope",
+                counts.verifiedMatch(),
+                counts.predictedMatch(),
+                counts.unchecked(),
+                counts.rejected(),
+                pages.getFirst().expectedMatches());
+        if (pages.stream().allMatch(Answer::complete)) {
+            return 0;
+        }
+        System.err.println("This answer is incomplete: part of the index is unavailable. See `harbinger status`.");
+        return 1;
+    }
+
+    private Query query() {
+        StringJoiner given = new StringJoiner("&");
+        for (List<String> parameter : PARAMETERS) {
+            String value = Objects.requireNonNull(spec)
+                    .findOption(optionFor(parameter.get(0)))
+                    .getValue();
+            if (value != null) {
+                given.add(parameter.get(0) + "=" + Url.encode(value));
+            }
+        }
+        return SearchUrl.parse(new Url(SearchUrl.PATH, given.toString()).parameters());
+    }
+
+    private static String optionFor(String parameter) {
+        return "--" + parameter.replace('_', '-');
+    }
+
+    private static void print(Rows rows, long nowMillis) {
+        Table table = new Table("id", "distance_m", "label", "probability", "last value", "age_s");
+        IntStream.range(0, rows.size())
+                .boxed()
+                .sorted(Comparator.comparingDouble(rows::distanceMeters))
+                .forEach(row -> table.add(
+                        rows.id(row),
+                        Double.isNaN(rows.distanceMeters(row)) ? "" : Math.round(rows.distanceMeters(row)),
+                        WireNames.of(rows.label(row))
+                                + (rows.label(row) == Label.UNCHECKED
+                                        ? " (" + WireNames.of(rows.reason(row)) + ")"
+                                        : ""),
+                        Float.isNaN(rows.probability(row))
+                                ? ""
+                                : String.format(Locale.ROOT, "%.2f", rows.probability(row)),
+                        rows.hasReading(row) ? (float) rows.value(row) : "",
+                        rows.hasReading(row) ? Math.max(0, nowMillis - rows.takenAtMillis(row)) / 1000 : ""));
+        table.print();
+    }
+}

@@ -1,0 +1,56 @@
+package org.harbinger.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+        name = "status",
+        description = "Says what is wrong with a cluster, and what to do. Exits with 1 unless it is healthy.",
+        footer = "  HARBINGER_TOKEN=$(cat credentials/operator.token) harbinger status --url http://127.0.0.1:8080")
+final class StatusCommand implements Callable<Integer> {
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--groups", description = "List every replicated group too.")
+    boolean groups;
+
+    @Option(names = "--json", description = "Print everything as JSON.")
+    boolean json;
+
+    @Override
+    public Integer call() {
+        JsonNode status = cluster.asOperator(operator -> operator.status().join());
+        if (json) {
+            System.out.println(status.toPrettyString());
+        } else {
+            print(status);
+        }
+        return status.path("health").asString().equals("healthy") ? 0 : 1;
+    }
+
+    private void print(JsonNode status) {
+        System.out.printf(
+                "%s: %d sensors, %d servers, %d groups%n%n",
+                status.path("health").asString(),
+                status.path("sensors").asLong(),
+                status.path("servers").size(),
+                status.path("groups").size());
+        Table.of(status.path("servers"), "name", "state", "url", "zone", "replicas", "leaders", "sensors")
+                .print();
+        if (groups) {
+            System.out.println();
+            Table.of(status.path("groups"), "id", "holds", "leader", "members", "copies", "sensors", "queries_per_s")
+                    .print();
+        }
+        for (JsonNode problem : status.path("problems")) {
+            System.out.printf(
+                    "%n[%s] %s%n  What to do: %s%n",
+                    problem.path("severity").asString(),
+                    problem.path("what").asString(),
+                    problem.path("action").asString());
+        }
+    }
+}

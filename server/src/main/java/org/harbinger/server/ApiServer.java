@@ -1,0 +1,79 @@
+package org.harbinger.server;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.map.Server;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.HostPort;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.SteadyClock;
+import org.harbinger.server.http.HttpFront;
+import org.harbinger.server.http.Route;
+import org.harbinger.server.routes.AccessRoutes;
+import org.harbinger.server.routes.CatalogRoutes;
+import org.harbinger.server.routes.ClusterRoutes;
+import org.harbinger.server.routes.SearchRoute;
+import org.harbinger.server.routes.SensorRoutes;
+import org.harbinger.server.routes.StaticFiles;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP API of one index server: its routes, who may call them, and its metrics. */
+public final class ApiServer implements AutoCloseable {
+    private final List<Route> routes = new ArrayList<>();
+    private final HttpFront front;
+
+    /** {@code clock} gives {@code sent_at}. The node must run on {@code host}'s loops. */
+    public ApiServer(RealHost host, Clock clock, IndexNode node) {
+        Metrics metrics = new Metrics();
+        routes.add(new SearchRoute(node, new SteadyClock(clock)).route());
+        routes.addAll(new SensorRoutes(node.registry()).routes());
+        routes.addAll(new CatalogRoutes(node).routes());
+        routes.addAll(new AccessRoutes(node.admin()).routes());
+        routes.addAll(new ClusterRoutes(node).routes());
+        routes.add(metrics.route());
+        routes.add(StaticFiles.route());
+        front = new HttpFront(host, routes, new Gatekeeper(node::topology), metrics);
+
+        metrics.gauge("http.connections", "Open connections from clients", front::connections);
+        metrics.gauge("loop.lag.seconds", "How far behind the slowest event loop is", () -> front.lagNanos() / 1e9);
+        metrics.gauge("ready", "1 once this server can serve", () -> ClusterRoutes.isReady(node) ? 1 : 0);
+        metrics.gauge(
+                "map.version",
+                "The version of this server's map",
+                () -> node.topology().version());
+        metrics.gauge(
+                "servers.down",
+                "Servers that the map counts as dead",
+                () -> node.topology().servers().stream().filter(Server::down).count());
+    }
+
+    /** Starts to serve, over TLS unless {@code tls} is null, and returns the port. */
+    public int listen(HostPort address, @Nullable SslContext tls) throws IOException {
+        return front.listen(address, tls);
+    }
+
+    /** Reads a PEM certificate chain, and its PKCS #8 key, for HTTPS. */
+    public static SslContext tls(Path certificates, Path key) throws IOException {
+        try {
+            return SslContextBuilder.forServer(certificates.toFile(), key.toFile())
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+        } catch (IllegalArgumentException e) {
+            throw new IOException("cannot set up HTTPS: " + e.getMessage(), e);
+        }
+    }
+
+    List<Route> routes() {
+        return routes;
+    }
+
+    @Override
+    public void close() {
+        front.close();
+    }
+}

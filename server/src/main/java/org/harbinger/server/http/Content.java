@@ -1,0 +1,37 @@
+package org.harbinger.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.util.OptionalLong;
+
+/** A response's body, made a piece at a time on the connection's loop, as the reader takes it. */
+public interface Content {
+    /** Making, compressing and writing this much holds a loop for well under a millisecond. */
+    int PIECE_BYTES = 96 << 10;
+
+    ByteBuf nextPiece(ByteBufAllocator allocator);
+
+    /** Whether the piece just made was the last. */
+    boolean isDone();
+
+    /** The moment, by {@link System#nanoTime}, after which the last piece must not reach the reader. */
+    default OptionalLong expiresNanos() {
+        return OptionalLong.empty();
+    }
+
+    static Content of(byte[] bytes) {
+        ByteBuf rest = Unpooled.wrappedBuffer(bytes);
+        return new Content() {
+            @Override
+            public ByteBuf nextPiece(ByteBufAllocator allocator) {
+                return rest.readRetainedSlice(Math.min(PIECE_BYTES, rest.readableBytes()));
+            }
+
+            @Override
+            public boolean isDone() {
+                return !rest.isReadable();
+            }
+        };
+    }
+}

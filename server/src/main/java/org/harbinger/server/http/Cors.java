@@ -1,0 +1,30 @@
+package org.harbinger.server.http;
+
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/** Lets pages from any origin call what apps may call. That is safe because no route trusts a cookie. */
+final class Cors {
+    private Cors() {}
+
+    static Reply allowAnyOrigin(Reply reply) {
+        return reply.with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                .with(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, HttpHeaderNames.RETRY_AFTER);
+    }
+
+    /** Answers a method that the path has no route for: a browser's preflight, or a mistake. */
+    static Reply replyToOtherMethod(HttpMethod method, Router.Match match) {
+        Route get = match.routeFor(HttpMethod.GET);
+        if (method.equals(HttpMethod.OPTIONS) && get != null && get.access() == Route.Access.APP) {
+            return allowAnyOrigin(
+                            new Reply(HttpResponseStatus.NO_CONTENT, new DefaultHttpHeaders(), Content.of(new byte[0])))
+                    .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET")
+                    .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "x-api-key")
+                    .with(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "86400");
+        }
+        return Reply.problem(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path takes " + match.methods(), null)
+                .with(HttpHeaderNames.ALLOW, match.methods());
+    }
+}

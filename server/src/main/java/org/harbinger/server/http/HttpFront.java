@@ -1,0 +1,215 @@
+package org.harbinger.server.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.compression.StandardCompressionOptions;
+import io.netty.handler.codec.http.HttpContentCompressor;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.harbinger.api.Refusal;
+import org.harbinger.runtime.HostPort;
+import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.Transport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An HTTP/1.1 server on a host's own event loops, with the bounds that its connections share. */
+public final class HttpFront implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpFront.class);
+    private static final int MAX_CONNECTIONS = 50_000;
+    private static final int MAX_HEAD_BYTES = 8 << 10;
+    private static final int MAX_BLOCKING_REQUESTS = 1024;
+    private static final long MAX_BODY_BYTES_HELD = 256 << 20;
+    private static final int MIN_COMPRESSED_BYTES = 1024;
+    /** Left to itself the kernel would take a whole page, and hide a slow reader. */
+    private static final int SEND_BUFFER_BYTES = 192 << 10;
+
+    /** Lets a request in, or throws a {@link Refusal}. Called on every loop. */
+    public interface Guard {
+        void check(Route.Access access, HttpHeaders headers);
+    }
+
+    /** Told of each reply once it is sent. Called on every loop. */
+    public interface Observer {
+        /** {@code route} is null if the request matched none. */
+        void served(@Nullable Route route, int status, long tookNanos);
+    }
+
+    private final RealHost host;
+    private final Router router;
+    private final Guard guard;
+    private final Observer observer;
+    private final Map<Loop, Lane> lanes = new HashMap<>();
+    private final EventLoopGroup acceptor = Transport.newEventLoops("http-accept", 1);
+    private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
+    private final Semaphore blockingSlots = new Semaphore(MAX_BLOCKING_REQUESTS);
+    private final AtomicLong bodyBytesHeld = new AtomicLong();
+
+    public HttpFront(RealHost host, List<Route> routes, Guard guard, Observer observer) {
+        this.host = host;
+        this.router = new Router(routes);
+        this.guard = guard;
+        this.observer = observer;
+        host.loops().forEach(loop -> lanes.put(loop, new Lane(loop)));
+    }
+
+    /** Starts to serve, over TLS unless {@code tls} is null, and returns the port. */
+    public int listen(HostPort address, @Nullable SslContext tls) throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(acceptor, host.eventLoops())
+                .channel(Transport.serverChannel())
+                .option(ChannelOption.SO_BACKLOG, 4096)
+                .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel, tls);
+                    }
+                })
+                .bind(address.resolve())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            String why = Objects.requireNonNullElse(bound.cause().getMessage(), "its host is unknown");
+            throw new IOException("cannot serve HTTP on " + address + ": " + why, bound.cause());
+        }
+        channels.add(bound.channel());
+        return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    }
+
+    private void accept(Channel channel, @Nullable SslContext tls) {
+        if (channels.size() > MAX_CONNECTIONS) {
+            channel.close();
+            return;
+        }
+        channels.add(channel);
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        HttpDecoderConfig limits = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_HEAD_BYTES)
+                .setMaxHeaderSize(MAX_HEAD_BYTES)
+                .setMaxChunkSize(Content.PIECE_BYTES);
+        Lane lane = Objects.requireNonNull(lanes.get(host.loopOf(channel.eventLoop())));
+        channel.pipeline()
+                .addLast(new HttpServerCodec(limits))
+                .addLast(new HttpContentCompressor(MIN_COMPRESSED_BYTES, StandardCompressionOptions.gzip(1, 15, 8)))
+                .addLast(new Connection(this, lane));
+    }
+
+    /** Runs a request's handler if there is room. The future completes on the lane's loop. */
+    CompletableFuture<Reply> serve(Route route, Request request, Lane lane) {
+        try {
+            return switch (route.handler()) {
+                case Route.OnLoop handler when route.access() == Route.Access.ANYONE -> handler.handle(request);
+                case Route.OnLoop handler -> serveOnLoop(handler, request, lane.admission());
+                case Route.Blocking handler -> serveBlocking(handler, request, route.access());
+            };
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static CompletableFuture<Reply> serveOnLoop(Route.OnLoop handler, Request request, Admission admission) {
+        if (!admission.tryEnter()) {
+            throw overloaded();
+        }
+        return CompletableFuture.completedFuture(request)
+                .thenCompose(handler::handle)
+                .whenComplete((_, _) -> admission.leave());
+    }
+
+    private CompletableFuture<Reply> serveBlocking(Route.Blocking handler, Request request, Route.Access access) {
+        // Half of the slots are kept for the operator.
+        boolean crowded =
+                access != Route.Access.OPERATOR && blockingSlots.availablePermits() < MAX_BLOCKING_REQUESTS / 2;
+        if (crowded || !blockingSlots.tryAcquire()) {
+            throw overloaded();
+        }
+        return CompletableFuture.supplyAsync(() -> asReply(handler.handle(request)), workers)
+                .whenCompleteAsync((_, _) -> blockingSlots.release(), request.loop());
+    }
+
+    private static Reply asReply(Object result) {
+        return result instanceof Reply reply ? reply : Reply.json(HttpResponseStatus.OK, result);
+    }
+
+    void reserveBodyBytes(long bytes) {
+        if (bodyBytesHeld.addAndGet(bytes) > MAX_BODY_BYTES_HELD) {
+            releaseBodyBytes(bytes);
+            throw overloaded();
+        }
+    }
+
+    void releaseBodyBytes(long bytes) {
+        bodyBytesHeld.addAndGet(-bytes);
+    }
+
+    private static Refusal overloaded() {
+        return new Refusal(Refusal.Code.OVER_QUOTA, "this server is overloaded; try another, or again in a second");
+    }
+
+    /** Clients drop connections and fail handshakes all day. Anything else is worth a line. */
+    static void logBroken(Throwable cause) {
+        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+            LOG.error("A connection failed", cause);
+        }
+    }
+
+    Router router() {
+        return router;
+    }
+
+    Guard guard() {
+        return guard;
+    }
+
+    Observer observer() {
+        return observer;
+    }
+
+    public int connections() {
+        return Math.max(0, channels.size() - 1);
+    }
+
+    /** How far behind the slowest loop is. */
+    public long lagNanos() {
+        return lanes.values().stream()
+                .mapToLong(lane -> lane.admission().lagNanos())
+                .max()
+                .orElse(0);
+    }
+
+    /** Stops listening and drops every connection. Not for a loop to call. */
+    @Override
+    public void close() {
+        channels.close().awaitUninterruptibly();
+        acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        workers.shutdown();
+    }
+}

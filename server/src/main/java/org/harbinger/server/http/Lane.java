@@ -1,0 +1,39 @@
+package org.harbinger.server.http;
+
+import java.util.LinkedHashSet;
+import org.harbinger.runtime.Loop;
+
+/** What the connections of one event loop share. Not thread-safe. */
+final class Lane {
+    /** Each holds up to a page of rows, about 1 MB. */
+    private static final int MAX_BLOCKED_TRANSFERS = 128;
+
+    private final Loop loop;
+    private final Admission admission = new Admission(System.nanoTime());
+    private final LinkedHashSet<Transfer> blocked = new LinkedHashSet<>();
+
+    Lane(Loop loop) {
+        this.loop = loop;
+        loop.repeat(Admission.TICK_NANOS, () -> admission.tick(System.nanoTime()));
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    Admission admission() {
+        return admission;
+    }
+
+    /** Notes that a reader's socket is full. If too many are, the one that has been full for longest is cut. */
+    void blocked(Transfer transfer) {
+        blocked.add(transfer);
+        if (blocked.size() > MAX_BLOCKED_TRANSFERS) {
+            blocked.removeFirst().cut();
+        }
+    }
+
+    void unblocked(Transfer transfer) {
+        blocked.remove(transfer);
+    }
+}

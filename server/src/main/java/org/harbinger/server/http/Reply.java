@@ -1,0 +1,67 @@
+package org.harbinger.server.http;
+
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.harbinger.api.Refusal;
+import org.harbinger.wire.Json;
+import org.harbinger.wire.Problem;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A response that is ready to be sent, once. */
+public record Reply(HttpResponseStatus status, HttpHeaders headers, Content content) {
+    private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
+
+    public static Reply of(HttpResponseStatus status, String mediaType, Content content) {
+        return new Reply(status, new DefaultHttpHeaders(), content)
+                .with(HttpHeaderNames.CONTENT_TYPE, mediaType)
+                .with(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .with("x-content-type-options", "nosniff");
+    }
+
+    public static Reply of(String mediaType, byte[] body) {
+        return of(HttpResponseStatus.OK, mediaType, Content.of(body));
+    }
+
+    public static Reply json(HttpResponseStatus status, Object value) {
+        return json(status, "application/json", value);
+    }
+
+    private static Reply json(HttpResponseStatus status, String mediaType, Object value) {
+        return of(status, mediaType, Content.of(Json.lines(List.of(value))));
+    }
+
+    static Reply problem(HttpResponseStatus status, String detail, @Nullable String parameter) {
+        Problem problem = new Problem("about:blank", status.reasonPhrase(), status.code(), detail, parameter);
+        Reply reply = json(status, Problem.MEDIA_TYPE, problem);
+        return switch (status.code()) {
+            case 401 -> reply.with(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            case 429, 503 -> reply.with(HttpHeaderNames.RETRY_AFTER, "1");
+            default -> reply;
+        };
+    }
+
+    /** A refusal goes to the user as it is. Anything else is a bug, whose details stay in the log. */
+    static Reply failure(Throwable failure) {
+        if (failure instanceof CompletionException && failure.getCause() != null) {
+            return failure(failure.getCause());
+        }
+        if (failure instanceof Refusal refusal) {
+            HttpResponseStatus status = HttpResponseStatus.valueOf(Problem.statusOf(refusal.code()));
+            return problem(status, String.valueOf(refusal.getMessage()), refusal.parameter());
+        }
+        LOG.error("A request failed", failure);
+        return problem(HttpResponseStatus.INTERNAL_SERVER_ERROR, "the server failed; its log says why", null);
+    }
+
+    public Reply with(CharSequence header, CharSequence value) {
+        headers.set(header, value);
+        return this;
+    }
+}

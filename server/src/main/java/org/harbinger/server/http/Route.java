@@ -1,0 +1,61 @@
+package org.harbinger.server.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One method on one path.
+ *
+ * @param path with at most one <code>{placeholder}</code> segment, or ending in {@code /*} to match all that is left
+ * @param parameters the query parameters that it takes; any other is refused
+ */
+public record Route(
+        HttpMethod method, String path, Access access, List<String> parameters, int maxBodyBytes, Handler handler) {
+    private static final int SMALL_BODY_BYTES = 64 << 10;
+
+    /** Who may call a route. */
+    public enum Access {
+        /** No key, token or quota. */
+        ANYONE,
+        /** Apps within their quota, from any web origin, and the operator. */
+        APP,
+        OPERATOR
+    }
+
+    /** What serves a route. It may throw, or fail with, a {@link Refusal}. */
+    public sealed interface Handler {}
+
+    /** Runs on the connection's loop, so it must not block. Its future completes on that loop. */
+    public non-sealed interface OnLoop extends Handler {
+        CompletableFuture<Reply> handle(Request request);
+    }
+
+    /** Runs on a virtual thread. Whatever it returns, unless that is a {@link Reply}, is sent as JSON. */
+    public non-sealed interface Blocking extends Handler {
+        Object handle(Request request);
+    }
+
+    /** {@code methodAndPath} is like <code>GET /v1/sensors/{id}</code>. */
+    public static Route of(String methodAndPath, Access access, Blocking handler) {
+        return create(methodAndPath, access, handler);
+    }
+
+    public static Route onLoop(String methodAndPath, Access access, OnLoop handler) {
+        return create(methodAndPath, access, handler);
+    }
+
+    private static Route create(String methodAndPath, Access access, Handler handler) {
+        String[] words = methodAndPath.split(" ", 2);
+        int maxBodyBytes = words[0].equals("GET") ? 0 : SMALL_BODY_BYTES;
+        return new Route(HttpMethod.valueOf(words[0]), words[1], access, List.of(), maxBodyBytes, handler);
+    }
+
+    public Route taking(String... names) {
+        return new Route(method, path, access, List.of(names), maxBodyBytes, handler);
+    }
+
+    public Route withBodyUpTo(int bytes) {
+        return new Route(method, path, access, parameters, bytes, handler);
+    }
+}

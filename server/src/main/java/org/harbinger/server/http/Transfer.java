@@ -1,0 +1,125 @@
+package org.harbinger.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.concurrent.TimeUnit;
+import org.harbinger.runtime.Cancellable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one reply, on its connection's loop.
+ *
+ * <p>A piece is made only when the socket has taken the one before, and after the loop's other work. So a slow reader
+ * holds one piece and no thread, a huge answer delays a small one by one piece, and the last piece is fresh when it
+ * leaves. If the reader is slow and that piece expires, the connection is reset, which also drops what the kernel holds.
+ */
+final class Transfer {
+    /** A reader that has kept the socket full for this long in all is slow. */
+    private static final long SLOW_NANOS = 250_000_000;
+
+    private final ChannelHandlerContext context;
+    private final Lane lane;
+    private final Content content;
+    private final Runnable whenSent;
+    private long blockedNanos;
+    private @Nullable Cancellable expiry;
+
+    /** {@code whenSent} runs once the socket has taken everything; never, if the connection breaks. */
+    Transfer(ChannelHandlerContext context, Lane lane, Content content, Runnable whenSent) {
+        this.context = context;
+        this.lane = lane;
+        this.content = content;
+        this.whenSent = whenSent;
+    }
+
+    /** A reply of several pieces to a client that cannot take {@code chunks} is ended by closing the connection. */
+    void start(HttpResponseStatus status, HttpHeaders headers, boolean chunks) {
+        ByteBuf piece = content.nextPiece(context.alloc());
+        if (content.isDone()) {
+            headers.setInt(HttpHeaderNames.CONTENT_LENGTH, piece.readableBytes());
+            write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, piece, headers, EmptyHttpHeaders.INSTANCE));
+        } else {
+            HttpResponse head =
+                    new DefaultHttpResponse(chunks ? HttpVersion.HTTP_1_1 : HttpVersion.HTTP_1_0, status, headers);
+            HttpUtil.setTransferEncodingChunked(head, chunks);
+            context.write(head);
+            write(new DefaultHttpContent(piece));
+        }
+    }
+
+    private void writeNext() {
+        ByteBuf piece = content.nextPiece(context.alloc());
+        write(content.isDone() ? new DefaultLastHttpContent(piece) : new DefaultHttpContent(piece));
+    }
+
+    private void write(HttpContent message) {
+        ChannelFuture written = context.writeAndFlush(message);
+        boolean taken = written.isDone();
+        if (content.isDone() && (!taken || isSlow())) {
+            content.expiresNanos().ifPresent(at -> expiry = lane.loop().schedule(at - System.nanoTime(), this::cut));
+        }
+        if (taken) {
+            carryOn(written.isSuccess());
+            return;
+        }
+        long fullSinceNanos = System.nanoTime();
+        lane.blocked(this);
+        written.addListener(done -> {
+            lane.unblocked(this);
+            blockedNanos += System.nanoTime() - fullSinceNanos;
+            if (!isSlow()) {
+                readerCaughtUp();
+            }
+            carryOn(done.isSuccess());
+        });
+    }
+
+    private void carryOn(boolean written) {
+        if (!written) {
+            cut();
+        } else if (content.isDone()) {
+            whenSent.run();
+        } else {
+            // Unlike a plain task, a scheduled one lets the loop read its sockets first.
+            context.executor()
+                    .schedule(this::writeNext, 0, TimeUnit.NANOSECONDS)
+                    .addListener(done -> {
+                        if (!done.isSuccess()) {
+                            cut();
+                        }
+                    });
+        }
+    }
+
+    private boolean isSlow() {
+        return blockedNanos > SLOW_NANOS;
+    }
+
+    /** Calls off the cut: the reader is known to have the whole reply, or soon will. */
+    void readerCaughtUp() {
+        if (expiry != null) {
+            expiry.cancel();
+        }
+    }
+
+    void cut() {
+        if (context.channel().isOpen()) {
+            context.channel().config().setOption(ChannelOption.SO_LINGER, 0);
+            context.pipeline().firstContext().close(); // Past TLS, whose goodbye would wait for the reader.
+        }
+    }
+}

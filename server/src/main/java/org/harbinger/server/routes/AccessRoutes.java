@@ -1,0 +1,86 @@
+package org.harbinger.server.routes;
+
+import static org.harbinger.server.http.Route.Access.OPERATOR;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.harbinger.index.admin.Admin;
+import org.harbinger.index.map.ApiKey;
+import org.harbinger.server.Secrets;
+import org.harbinger.server.http.Request;
+import org.harbinger.server.http.Route;
+import org.harbinger.wire.Fields;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Apps' keys and the operator's token. Only hashes are stored, and no secret is logged. */
+public final class AccessRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(AccessRoutes.class);
+
+    /** {@code secret} is shown once, when it is made. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record KeyView(
+            String name, double queriesPerSecond, @Nullable String secret) {}
+
+    private final Admin admin;
+
+    public AccessRoutes(Admin admin) {
+        this.admin = admin;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.of(
+                        "GET /v1/keys",
+                        OPERATOR,
+                        _ -> Map.of("keys", keys().map(key -> view(key, null)).toList())),
+                Route.of("PUT /v1/keys/{name}", OPERATOR, this::putKey),
+                Route.of("DELETE /v1/keys/{name}", OPERATOR, this::revokeKey),
+                Route.of("PUT /v1/operator-token", OPERATOR, this::replaceToken));
+    }
+
+    /** Creates a key, or changes its quota. An existing key keeps its secret unless a new one is asked for. */
+    private KeyView putKey(Request request) {
+        Fields fields = request.fields().allowOnly(List.of("queries_per_s", "new_secret"));
+        String name = request.pathValue();
+        boolean keepSecret = !fields.flag("new_secret", false);
+        Optional<String> keptHash = keys().filter(
+                        key -> keepSecret && key.name().equals(name))
+                .map(ApiKey::secretHash)
+                .findAny();
+        String secret = Secrets.newApiKey();
+        ApiKey key = new ApiKey(name, keptHash.orElse(Secrets.hash(secret)), fields.number("queries_per_s"));
+        admin.putKey(key).join();
+        LOG.info("Key '{}' now allows {} queries a second", name, key.queriesPerSecond());
+        return view(key, keptHash.isPresent() ? null : secret);
+    }
+
+    private Removal revokeKey(Request request) {
+        boolean existed = admin.deleteKey(request.pathValue()).join();
+        if (existed) {
+            LOG.info("Key '{}' was revoked", request.pathValue());
+        }
+        return new Removal(existed);
+    }
+
+    /** The caller chooses the token, so that a lost reply cannot lock the operator out. */
+    private Map<String, Integer> replaceToken(Request request) {
+        String token = request.fields().allowOnly(List.of("token")).text("token");
+        admin.setOperatorTokenHash(Secrets.hash(Secrets.requireUsable("token", token)))
+                .join();
+        LOG.info("The operator's token was replaced");
+        return Map.of("saved", 1);
+    }
+
+    private Stream<ApiKey> keys() {
+        return admin.currentTopology().join().keys().stream();
+    }
+
+    private static KeyView view(ApiKey key, @Nullable String secret) {
+        return new KeyView(key.name(), key.queriesPerSecond(), secret);
+    }
+}

@@ -1,0 +1,120 @@
+package org.harbinger.server.routes;
+
+import static org.harbinger.server.http.Route.Access.APP;
+import static org.harbinger.server.http.Route.Access.OPERATOR;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.admin.Admin;
+import org.harbinger.index.directory.Registry;
+import org.harbinger.index.map.Topology;
+import org.harbinger.server.http.Request;
+import org.harbinger.server.http.Route;
+import org.harbinger.wire.Bodies;
+import org.harbinger.wire.BulkReport;
+import org.harbinger.wire.Fields;
+import org.harbinger.wire.Model;
+import org.jspecify.annotations.Nullable;
+
+/** Kinds and gateways. Reads see every write that was acknowledged before them, on any server. */
+public final class CatalogRoutes {
+    private static final int MAX_BODY_BYTES = 8 << 20;
+
+    private final Admin admin;
+    private final Registry registry;
+
+    public CatalogRoutes(IndexNode node) {
+        this.admin = node.admin();
+        this.registry = node.registry();
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.of("GET /v1/kinds", APP, _ -> Map.of("kinds", map().kinds())),
+                Route.of("GET /v1/kinds/{kind}", APP, this::kind),
+                Route.of("PUT /v1/kinds/{kind}", OPERATOR, this::putKind),
+                Route.of("GET /v1/kinds/{kind}/model", OPERATOR, this::kindModel),
+                Route.of("PUT /v1/kinds/{kind}/model", OPERATOR, this::putKindModel)
+                        .withBodyUpTo(MAX_BODY_BYTES),
+                Route.of("GET /v1/gateways", APP, _ -> Map.of("gateways", map().gateways())),
+                Route.of("POST /v1/gateways", OPERATOR, this::putGateways).withBodyUpTo(MAX_BODY_BYTES),
+                Route.of("GET /v1/gateways/{id}", APP, this::gateway),
+                Route.of(
+                        "PUT /v1/gateways/{id}",
+                        OPERATOR,
+                        request -> save(Bodies.gateway(request.fields(), request.pathValue()))),
+                Route.of("PATCH /v1/gateways/{id}", OPERATOR, this::changeGateway),
+                Route.of(
+                        "DELETE /v1/gateways/{id}",
+                        OPERATOR,
+                        request -> new Removal(
+                                admin.deleteGateway(request.pathValue()).join())));
+    }
+
+    private Kind kind(Request request) {
+        return found("kind", map().kind(request.pathValue()));
+    }
+
+    private Kind putKind(Request request) {
+        Kind kind = Bodies.kind(request.fields(), request.pathValue());
+        admin.putKind(kind).join();
+        return kind;
+    }
+
+    private Model kindModel(Request request) {
+        String kind = kind(request).name();
+        return Model.of(kind, registry.kindModel(kind).join().toByteArray());
+    }
+
+    private Map<String, Integer> putKindModel(Request request) {
+        Model model = Bodies.model(request.fields(), kind(request).name());
+        registry.putKindModel(model.id(), ByteString.copyFrom(model.model())).join();
+        return Map.of("saved", 1);
+    }
+
+    private Gateway gateway(Request request) {
+        return found("gateway", map().gateway(request.pathValue()));
+    }
+
+    private Gateway changeGateway(Request request) {
+        Fields fields = request.fields().allowOnly(List.of("paused", "reads_per_s"));
+        Gateway old = gateway(request);
+        return save(new Gateway(
+                old.id(),
+                old.address(),
+                fields.number("reads_per_s", old.readsPerSecond()),
+                fields.flag("paused", old.paused())));
+    }
+
+    private Gateway save(Gateway gateway) {
+        admin.putGateways(List.of(gateway)).join();
+        return gateway;
+    }
+
+    private Map<String, Integer> putGateways(Request request) {
+        JsonLines<Gateway> lines = JsonLines.parse(request.body(), fields -> Bodies.gateway(fields, null));
+        if (!lines.refused().isEmpty()) {
+            BulkReport.RefusedLine bad = lines.refused().getFirst();
+            throw new Refusal(Refusal.Code.INVALID, bad.parameter(), "line " + bad.line() + ": " + bad.detail());
+        }
+        admin.putGateways(lines.rows().stream().map(JsonLines.Row::value).toList())
+                .join();
+        return Map.of("saved", lines.rows().size());
+    }
+
+    private Topology map() {
+        return admin.currentTopology().join();
+    }
+
+    private static <T> T found(String what, @Nullable T value) {
+        if (value == null) {
+            throw new Refusal(Refusal.Code.NOT_FOUND, "there is no such " + what);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,113 @@
+package org.harbinger.server.routes;
+
+import static org.harbinger.server.http.Route.Access.ANYONE;
+import static org.harbinger.server.http.Route.Access.OPERATOR;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.admin.Admin;
+import org.harbinger.index.map.Settings;
+import org.harbinger.server.http.Reply;
+import org.harbinger.server.http.Request;
+import org.harbinger.server.http.Route;
+import org.harbinger.wire.Fields;
+import org.harbinger.wire.Json;
+
+/** Health, status, settings, and the operator's controls over servers and shards. */
+public final class ClusterRoutes {
+    private static final byte[] OK = "ok\n".getBytes(StandardCharsets.US_ASCII);
+
+    private final IndexNode node;
+    private final Admin admin;
+
+    public ClusterRoutes(IndexNode node) {
+        this.node = node;
+        this.admin = node.admin();
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.onLoop("GET /healthz", ANYONE, _ -> ok()),
+                Route.onLoop("GET /readyz", ANYONE, _ -> readiness()),
+                Route.of("GET /v1/status", OPERATOR, _ -> admin.status().join()),
+                Route.of(
+                        "GET /v1/settings",
+                        OPERATOR,
+                        _ -> admin.currentTopology().join().settings()),
+                Route.of("PATCH /v1/settings", OPERATOR, this::changeSettings),
+                Route.of("PATCH /v1/servers/{name}", OPERATOR, this::drain),
+                Route.of("DELETE /v1/servers/{name}", OPERATOR, this::removeServer),
+                Route.of("POST /v1/splits", OPERATOR, this::split),
+                Route.of("POST /v1/recoveries", OPERATOR, this::forceRecovery),
+                Route.of("POST /v1/restores", OPERATOR, this::beginRestore));
+    }
+
+    public static boolean isReady(IndexNode node) {
+        return node.ready().state() == Future.State.SUCCESS;
+    }
+
+    private static CompletableFuture<Reply> ok() {
+        return CompletableFuture.completedFuture(Reply.of("text/plain", OK));
+    }
+
+    private CompletableFuture<Reply> readiness() {
+        if (!isReady(node)) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has not heard from its cluster yet");
+        }
+        return ok();
+    }
+
+    private Settings changeSettings(Request request) {
+        Fields fields = request.fields()
+                .allowOnly(List.copyOf(Json.MAPPER.valueToTree(Settings.DEFAULT).propertyNames()));
+        UnaryOperator<Settings> change = old -> new Settings(
+                fields.integer("shard_sensors", old.shardSensors()),
+                fields.number("shard_queries_per_s", old.shardQueriesPerSecond()),
+                fields.number("quality_poll_s", old.qualityPollSeconds()),
+                fields.number("anonymous_queries_per_s", old.anonymousQueriesPerSecond()),
+                fields.integer("dead_after_s", old.deadAfterSeconds()));
+        Objects.requireNonNull(change.apply(Settings.DEFAULT)); // Refuses bad values here, not on one of the loops.
+        return admin.changeSettings(change).join();
+    }
+
+    private Map<String, Boolean> drain(Request request) {
+        Fields fields = request.fields().allowOnly(List.of("draining"));
+        Refusal.require(fields.has("draining"), "draining", "is required");
+        boolean draining = fields.flag("draining", false);
+        admin.drain(request.pathValue(), draining).join();
+        return Map.of("draining", draining);
+    }
+
+    private Removal removeServer(Request request) {
+        boolean exists = admin.currentTopology().join().server(request.pathValue()) != null;
+        if (exists) {
+            admin.removeServer(request.pathValue()).join();
+        }
+        return new Removal(exists);
+    }
+
+    private Map<String, Integer> split(Request request) {
+        int count = request.fields().allowOnly(List.of("count")).integer("count", 1);
+        Refusal.require(count >= 1 && count <= 1000, "count", "must be from 1 to 1000");
+        return Map.of("split", admin.splitBusiest(count).join());
+    }
+
+    private Map<String, List<String>> forceRecovery(Request request) {
+        List<String> lost = request.fields().allowOnly(List.of("lost_servers")).texts("lost_servers");
+        return Map.of("done", admin.forceRecovery(lost).join());
+    }
+
+    private Map<String, Integer> beginRestore(Request request) {
+        long highestSeq = request.fields().allowOnly(List.of("highest_seq")).wholeNumber("highest_seq");
+        Refusal.require(highestSeq >= 0 && highestSeq < 1L << 52, "highest_seq", "must be from 0 to 2^52");
+        admin.beginRestore(highestSeq).join();
+        return Map.of("saved", 1);
+    }
+}

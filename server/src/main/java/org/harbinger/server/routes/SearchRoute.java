@@ -1,0 +1,80 @@
+package org.harbinger.server.routes;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Query;
+import org.harbinger.api.WireNames;
+import org.harbinger.index.IndexNode;
+import org.harbinger.runtime.Clock;
+import org.harbinger.server.http.Content;
+import org.harbinger.server.http.Reply;
+import org.harbinger.server.http.Request;
+import org.harbinger.server.http.Route;
+import org.harbinger.wire.AnswerEncoder;
+import org.harbinger.wire.Bytes;
+import org.harbinger.wire.Format;
+import org.harbinger.wire.SearchUrl;
+
+/** The search: from the socket to the index and back on one event loop, with no object made for a row. */
+public final class SearchRoute {
+    /** Each loop encodes one piece at a time, and copies it into a pooled buffer at once. */
+    private static final ThreadLocal<Bytes> SCRATCH = ThreadLocal.withInitial(Bytes::new);
+
+    private final IndexNode node;
+    private final Clock clock;
+
+    public SearchRoute(IndexNode node, Clock clock) {
+        this.node = node;
+        this.clock = clock;
+    }
+
+    public Route route() {
+        return Route.onLoop("GET " + SearchUrl.PATH, Route.Access.APP, this::search)
+                .taking(SearchUrl.PARAMETERS.toArray(String[]::new));
+    }
+
+    private CompletableFuture<Reply> search(Request request) {
+        Query query = SearchUrl.parse(request.parameters());
+        String named = request.parameters().optional("format");
+        Format format = named == null
+                ? Format.accepted(request.headers().get(HttpHeaderNames.ACCEPT, ""))
+                : WireNames.parse(Format.class, "format", named);
+        return node.search(query, request.loop()).thenApply(answer -> {
+            AnswerEncoder encoder = new AnswerEncoder(format, query, answer, request.arrivedNanos());
+            return Reply.of(HttpResponseStatus.OK, format.mediaType(), new AnswerContent(encoder));
+        });
+    }
+
+    private final class AnswerContent implements Content {
+        private final AnswerEncoder encoder;
+        private boolean done;
+
+        AnswerContent(AnswerEncoder encoder) {
+            this.encoder = encoder;
+        }
+
+        @Override
+        public ByteBuf nextPiece(ByteBufAllocator allocator) {
+            Bytes piece = SCRATCH.get();
+            done = !encoder.nextPiece(piece, PIECE_BYTES);
+            if (done) {
+                encoder.appendTail(piece, clock::monotonicNanos, clock::wallMillis);
+            }
+            return allocator.directBuffer(piece.size()).writeBytes(piece.array(), 0, piece.size());
+        }
+
+        @Override
+        public boolean isDone() {
+            return done;
+        }
+
+        @Override
+        public OptionalLong expiresNanos() {
+            return encoder.expiresNanos();
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package org.harbinger.server.routes;
+
+import static org.harbinger.server.http.Route.Access.APP;
+import static org.harbinger.server.http.Route.Access.OPERATOR;
+
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.harbinger.api.Names;
+import org.harbinger.api.Reading;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.harbinger.api.WireNames;
+import org.harbinger.index.directory.Registry;
+import org.harbinger.server.http.Request;
+import org.harbinger.server.http.Route;
+import org.harbinger.wire.Bodies;
+import org.harbinger.wire.BulkReport;
+import org.harbinger.wire.Fields;
+import org.harbinger.wire.Model;
+import org.harbinger.wire.Parameters;
+import org.harbinger.wire.SensorState;
+import org.harbinger.wire.Written;
+import org.jspecify.annotations.Nullable;
+
+/** Sensors and their models. */
+public final class SensorRoutes {
+    private static final int DEFAULT_PAGE = 1000;
+    private static final int MAX_LOOKUP_BYTES = 2 << 20;
+
+    private final Registry registry;
+
+    public SensorRoutes(Registry registry) {
+        this.registry = registry;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.of("GET /v1/sensors", OPERATOR, this::list).taking("cursor", "limit", "models", "min_misses"),
+                Route.of("POST /v1/sensors", OPERATOR, this::putAll)
+                        .taking("dry_run")
+                        .withBodyUpTo(JsonLines.MAX_BYTES),
+                Route.of("POST /v1/sensor-lookups", OPERATOR, this::lookUp)
+                        .taking("models")
+                        .withBodyUpTo(MAX_LOOKUP_BYTES),
+                Route.of("GET /v1/sensors/{id}", APP, request -> stateOf(registered(request), false)),
+                Route.of("PUT /v1/sensors/{id}", OPERATOR, this::put),
+                Route.of("PATCH /v1/sensors/{id}", OPERATOR, this::change),
+                Route.of(
+                        "DELETE /v1/sensors/{id}",
+                        OPERATOR,
+                        request -> new Removal(registry.delete(idIn(request)).join())),
+                Route.of("GET /v1/sensors/{id}/model", APP, this::model),
+                Route.of("PUT /v1/sensors/{id}/model", OPERATOR, this::putModel),
+                Route.of("POST /v1/models", OPERATOR, this::putModels).withBodyUpTo(JsonLines.MAX_BYTES));
+    }
+
+    private Written put(Request request) {
+        Sensor sensor = Bodies.sensor(request.fields(), idIn(request));
+        return written(sensor.id(), registry.put(sensor).join());
+    }
+
+    private Written change(Request request) {
+        Fields fields = request.fields().allowOnly(List.of("paused", "reads_per_hour"));
+        UnaryOperator<Sensor> change = old -> new Sensor(
+                old.id(),
+                old.kind(),
+                old.gateway(),
+                old.lat(),
+                old.lon(),
+                old.name(),
+                old.capacity(),
+                fields.integer("reads_per_hour", old.readsPerHour()),
+                fields.flag("paused", old.paused()));
+        return written(
+                idIn(request),
+                registry.put(change.apply(registered(request).sensor())).join());
+    }
+
+    private BulkReport putAll(Request request) {
+        boolean dryRun = request.parameters().flag("dry_run");
+        return JsonLines.parse(request.body(), fields -> Bodies.sensor(fields, null))
+                .writeTo(dryRun ? registry::checkAll : registry::putAll);
+    }
+
+    private SensorState.Page list(Request request) {
+        Parameters given = request.parameters();
+        int limit = given.integer("limit", DEFAULT_PAGE);
+        Refusal.require(limit >= 1 && limit <= Registry.MAX_BATCH, "limit", "must be from 1 to 10000");
+        int minMisses = given.integer("min_misses", 0);
+        boolean models = given.flag("models");
+        Registry.Page page =
+                registry.list(given.optional("cursor"), limit, models).join();
+        List<SensorState> sensors = page.sensors().stream()
+                .filter(sensor -> sensor.misses() >= minMisses)
+                .map(sensor -> stateOf(sensor, models))
+                .toList();
+        return new SensorState.Page(sensors, page.next());
+    }
+
+    private SensorState.Page lookUp(Request request) {
+        List<String> ids = request.fields().allowOnly(List.of("ids")).texts("ids");
+        Refusal.require(ids.size() <= Registry.MAX_BATCH, "ids", "must hold at most 10000 ids");
+        ids.forEach(id -> Names.requireId("ids", id));
+        boolean models = request.parameters().flag("models");
+        List<Registry.Registered> found = registry.getAll(ids, models).join();
+        return new SensorState.Page(
+                found.stream().map(sensor -> stateOf(sensor, models)).toList(), null);
+    }
+
+    private Model model(Request request) {
+        Registry.Registered found = registered(request);
+        return new Model(found.sensor().id(), found.model().toByteArray(), found.modelVersion());
+    }
+
+    private Written putModel(Request request) {
+        Registry.ModelUpload upload = uploadOf(request.fields(), idIn(request));
+        return written(upload.id(), registry.putModel(upload).join());
+    }
+
+    private BulkReport putModels(Request request) {
+        return JsonLines.parse(request.body(), fields -> uploadOf(fields, null)).writeTo(registry::putModels);
+    }
+
+    private Registry.Registered registered(Request request) {
+        return registry.get(idIn(request)).join();
+    }
+
+    private static String idIn(Request request) {
+        Names.requireId("id", request.pathValue());
+        return request.pathValue();
+    }
+
+    private static Registry.ModelUpload uploadOf(Fields fields, @Nullable String pathId) {
+        Model model = Bodies.model(fields, pathId);
+        Names.requireId("id", model.id());
+        return new Registry.ModelUpload(model.id(), ByteString.copyFrom(model.model()));
+    }
+
+    private static Written written(String id, Registry.Saved saved) {
+        return new Written(id, WireNames.of(saved.change()), saved.version());
+    }
+
+    private static SensorState stateOf(Registry.Registered found, boolean withModel) {
+        Reading reading = found.reading();
+        return new SensorState(
+                found.sensor(),
+                found.version(),
+                reading == null
+                        ? null
+                        : new SensorState.LastReading(
+                                reading.value(), reading.seq(), Instant.ofEpochMilli(reading.takenAtMillis())),
+                found.readsLeft(),
+                found.misses(),
+                found.modelVersion(),
+                withModel ? found.model().toByteArray() : null);
+    }
+}
