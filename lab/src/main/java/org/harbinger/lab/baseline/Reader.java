@@ -1,0 +1,154 @@
+package org.harbinger.lab.baseline;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Range;
+import org.harbinger.api.Sensor;
+import org.harbinger.field.world.History;
+import org.harbinger.lab.harness.World;
+
+/**
+ * Reads sensors for a baseline and remembers what they said. It allows a sensor's whole legal budget, by an exact log of
+ * its last 30 contacts, and a gateway's whole capacity. A sensor has one read in flight at most, shared by all who want it.
+ */
+final class Reader {
+    /** The steady gap between contacts that stays within the budget. */
+    static final long PACE_MILLIS = History.POLL_PERIOD_MILLIS;
+
+    private static final int BUDGET = Sensor.MAX_READS_PER_HOUR;
+    private static final int GUARDED_HOUR_SECONDS = 3_605;
+    private static final int MISSES_OF_A_SILENT_SENSOR = 3;
+    private static final long LONGEST_BACK_OFF_MILLIS = 900_000;
+
+    private final World world;
+    private final long startMillis;
+    private final double[] values;
+    private final long[] readAtMillis;
+    private final long[] triedAtMillis;
+    private final int[] misses;
+    private final boolean[] inFlight;
+    private final int[] contacts;
+    private final int[] freeAtSeconds;
+    private final int[] gateways;
+    private final double[] gatewayGapMillis;
+    private final double[] gatewayIdleAtMillis;
+
+    Reader(World world, double[] lastValues) {
+        int sensors = lastValues.length;
+        this.world = world;
+        startMillis = world.nowMillis();
+        values = lastValues;
+        readAtMillis = new long[sensors];
+        Arrays.fill(readAtMillis, startMillis);
+        triedAtMillis = readAtMillis.clone();
+        misses = new int[sensors];
+        inFlight = new boolean[sensors];
+        contacts = new int[sensors];
+        freeAtSeconds = new int[sensors * BUDGET];
+        List<Gateway> all = world.gateways();
+        Map<String, Integer> numbers = new HashMap<>();
+        all.forEach(gateway -> numbers.put(gateway.id(), numbers.size()));
+        gateways = world.sensors().stream().map(Sensor::gateway).mapToInt(numbers::get).toArray();
+        gatewayGapMillis = all.stream().mapToDouble(gateway -> 1000 / gateway.readsPerSecond()).toArray();
+        gatewayIdleAtMillis = new double[all.size()];
+    }
+
+    World world() {
+        return world;
+    }
+
+    int sensors() {
+        return values.length;
+    }
+
+    int gateway(int sensor) {
+        return gateways[sensor];
+    }
+
+    /** A gateway takes a second's worth of reads at once, and then one for each that it has sent. */
+    boolean hasRoom(int gateway) {
+        return gatewayIdleAtMillis[gateway] + gatewayGapMillis[gateway] - Math.max(1000, gatewayGapMillis[gateway])
+                <= (double) world.nowMillis();
+    }
+
+    /** Starts a read, unless one is in flight, the budget is spent or the gateway is full. */
+    boolean read(int sensor, Purpose purpose) {
+        long nowMillis = world.nowMillis();
+        int nowSecond = (int) ((nowMillis - startMillis) / 1000);
+        int gateway = gateways[sensor];
+        int oldest = sensor * BUDGET + contacts[sensor] % BUDGET;
+        if (inFlight[sensor] || !hasRoom(gateway) || nowSecond < freeAtSeconds[oldest]) {
+            return false;
+        }
+        freeAtSeconds[oldest] = nowSecond + GUARDED_HOUR_SECONDS;
+        gatewayIdleAtMillis[gateway] = Math.max(gatewayIdleAtMillis[gateway], (double) nowMillis) + gatewayGapMillis[gateway];
+        contacts[sensor]++;
+        inFlight[sensor] = true;
+        triedAtMillis[sensor] = nowMillis;
+        world.read(sensor, purpose);
+        return true;
+    }
+
+    /** Like {@link #read}, but leaves a silent sensor alone for twice as long after each further miss. */
+    boolean readUnlessBackingOff(int sensor, Purpose purpose) {
+        int doublings = Math.min(8, misses[sensor] - MISSES_OF_A_SILENT_SENSOR);
+        boolean backingOff =
+                doublings >= 0 && sinceTriedMillis(sensor) < Math.min(LONGEST_BACK_OFF_MILLIS, PACE_MILLIS << doublings);
+        return !backingOff && read(sensor, purpose);
+    }
+
+    /** Like {@link #readUnlessBackingOff}, but no sooner than 121 s after the last attempt. */
+    void readPaced(int sensor, Purpose purpose) {
+        if (sinceTriedMillis(sensor) >= PACE_MILLIS) {
+            readUnlessBackingOff(sensor, purpose);
+        }
+    }
+
+    void onOutcome(int sensor, double value) {
+        inFlight[sensor] = false;
+        if (!Double.isNaN(value)) {
+            values[sensor] = value;
+            misses[sensor] = 0;
+        } else {
+            misses[sensor]++;
+        }
+        if (misses[sensor] == 0 || isSilent(sensor)) {
+            readAtMillis[sensor] = triedAtMillis[sensor];
+        }
+    }
+
+    boolean isInFlight(int sensor) {
+        return inFlight[sensor];
+    }
+
+    /** Whether the sensor has missed too many reads in a row for that to be the radio's doing. */
+    boolean isSilent(int sensor) {
+        return misses[sensor] >= MISSES_OF_A_SILENT_SENSOR;
+    }
+
+    /** When the last value was read, or a silent sensor was last found silent. */
+    long readAtMillis(int sensor) {
+        return readAtMillis[sensor];
+    }
+
+    long triedAtMillis(int sensor) {
+        return triedAtMillis[sensor];
+    }
+
+    /** 1 or 0 by the last value, however old; NaN if there has been none. */
+    float lastMatch(int sensor, Range range) {
+        double value = values[sensor];
+        if (Double.isNaN(value)) {
+            return Float.NaN;
+        }
+        return range.contains(value) ? 1 : 0;
+    }
+
+    private long sinceTriedMillis(int sensor) {
+        return world.nowMillis() - triedAtMillis[sensor];
+    }
+}

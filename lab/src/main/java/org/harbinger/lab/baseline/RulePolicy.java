@@ -1,0 +1,100 @@
+package org.harbinger.lab.baseline;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.lab.harness.Policy;
+import org.harbinger.lab.harness.Reply;
+
+/**
+ * Answers queries by a {@link Rule}. A query that may wait does so while any sensor that it needs is being read, by
+ * whichever query. A {@code top} query walks outward again as replies come in, since they move its k-th match.
+ */
+final class RulePolicy implements Policy {
+    private static final long LOOK_AGAIN_MILLIS = 140;
+
+    private final Rule rule;
+    private final Reader reader;
+    private final Nearby nearby;
+    private final IntArrayList needed = new IntArrayList();
+
+    RulePolicy(Rule rule) {
+        this.rule = rule;
+        this.reader = rule.reader;
+        this.nearby = new Nearby(reader.world().sensors());
+    }
+
+    @Override
+    public void ask(Query query, Reply reply) {
+        if (rule.heedsQueries() || reply.isScored()) {
+            Rule.Need need = need(query);
+            rule.noteDemand(need);
+            rule.readFor(need);
+            answerOrWait(query, reply, rule.nowMillis() + query.waitMillis());
+        } else {
+            reply.send();
+        }
+    }
+
+    @Override
+    public void onOutcome(int sensor, double value) {
+        reader.onOutcome(sensor, value);
+        rule.onOutcome(sensor, value);
+    }
+
+    /** Expects {@link #needed} to hold this query's sensors. */
+    private void answerOrWait(Query query, Reply reply, long deadlineMillis) {
+        boolean top = query.mode() == Mode.TOP;
+        long leftMillis = deadlineMillis - rule.nowMillis();
+        // The wait of a listing changes no read, so it matters only if the answer is scored.
+        if (leftMillis > 0 && rule.readsForQueries() && (top || reply.isScored()) && isAnyInFlight()) {
+            reader.world().after(Math.min(leftMillis, LOOK_AGAIN_MILLIS), () -> {
+                Rule.Need need = need(query);
+                if (top && rule.nowMillis() < deadlineMillis) {
+                    rule.readFor(need);
+                }
+                answerOrWait(query, reply, deadlineMillis);
+            });
+            return;
+        }
+        for (int i = 0; reply.isScored() && i < needed.size(); i++) {
+            float probability = rule.probability(needed.getInt(i), query.range());
+            if (probability > 0.5f) {
+                reply.add(needed.getInt(i), Label.PREDICTED_MATCH, probability);
+            } else if (!top) {
+                reply.add(needed.getInt(i), Float.isNaN(probability) ? Label.UNCHECKED : Label.REJECTED, probability);
+            }
+        }
+        reply.send();
+    }
+
+    private Rule.Need need(Query query) {
+        if (query.mode() != Mode.TOP) {
+            nearby.scope(query.area(), needed);
+            return new Rule.Need(query, needed, 1f / Math.max(1, needed.size()));
+        }
+        needed.clear();
+        nearby.walk(query.area(), new IntPredicate() {
+            private int matches;
+
+            @Override
+            public boolean test(int sensor) {
+                needed.add(sensor);
+                matches += rule.probability(sensor, query.range()) > 0.5f ? 1 : 0;
+                return matches < query.limit();
+            }
+        });
+        return new Rule.Need(query, needed, 1f / query.limit());
+    }
+
+    private boolean isAnyInFlight() {
+        for (int i = 0; i < needed.size(); i++) {
+            if (reader.isInFlight(needed.getInt(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
