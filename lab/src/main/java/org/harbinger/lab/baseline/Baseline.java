@@ -34,9 +34,12 @@ public enum Baseline {
 
     /** Finds a baseline by its name on the command line. */
     public static Baseline named(String name) {
-        Optional<Baseline> found = Arrays.stream(values()).filter(baseline -> baseline.label().equals(name)).findAny();
-        return found.orElseThrow(() -> new IllegalArgumentException("there is no policy '" + name + "'; the baselines are "
-                + Arrays.stream(values()).map(Baseline::label).collect(Collectors.joining(", "))));
+        Optional<Baseline> found = Arrays.stream(values())
+                .filter(baseline -> baseline.label().equals(name))
+                .findAny();
+        return found.orElseThrow(
+                () -> new IllegalArgumentException("there is no policy '" + name + "'; the baselines are "
+                        + Arrays.stream(values()).map(Baseline::label).collect(Collectors.joining(", "))));
     }
 
     public String label() {
@@ -57,15 +60,16 @@ public enum Baseline {
         return world -> {
             Past past = new Past(field, world.sensors());
             Reader reader = new Reader(world, past.lastValues());
-            return new RulePolicy(switch (this) {
-                case POLL, POLL_TUNED -> new PollRule(reader, setting);
-                case CACHE -> new CacheRule(reader, setting);
-                case DEMAND_POLL -> new DemandPollRule(reader, past, setting);
-                case DEMAND_CACHE -> new DemandCacheRule(reader, past, setting);
-                case RANK -> new RankRule(reader, past, setting);
-                case NAIVE -> new NaiveRule(reader);
-                case ORACLE -> new OracleRule(reader, setting);
-            });
+            return new RulePolicy(
+                    switch (this) {
+                        case POLL, POLL_TUNED -> new PollRule(reader, setting);
+                        case CACHE -> new CacheRule(reader, setting);
+                        case DEMAND_POLL -> new DemandPollRule(reader, past, setting);
+                        case DEMAND_CACHE -> new DemandCacheRule(reader, past, setting);
+                        case RANK -> new RankRule(reader, past, setting);
+                        case NAIVE -> new NaiveRule(reader);
+                        case ORACLE -> new OracleRule(reader, setting);
+                    });
         };
     }
 

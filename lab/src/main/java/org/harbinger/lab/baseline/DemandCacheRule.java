@@ -28,7 +28,8 @@ final class DemandCacheRule extends Rule {
 
     @Override
     void noteDemand(Need need) {
-        (need.waits() ? waiting : notWaiting).add(need, past.crossingsPerSecond(need.query().range()));
+        (need.waits() ? waiting : notWaiting)
+                .add(need, past.crossingsPerSecond(need.query().range()));
     }
 
     @Override

@@ -45,7 +45,8 @@ final class OracleRule extends Rule {
 
     /** The truth as of the last two seconds, since hot sensors are asked about many times a second. */
     private double glance(int sensor, long nowMillis) {
-        if (nowMillis - seenAtMillis[sensor] >= GLANCE_MILLIS || seenAtMillis[sensor] < reader.triedAtMillis(sensor) + GLANCE_MILLIS) {
+        if (nowMillis - seenAtMillis[sensor] >= GLANCE_MILLIS
+                || seenAtMillis[sensor] < reader.triedAtMillis(sensor) + GLANCE_MILLIS) {
             seen[sensor] = reader.world().truth(sensor);
             seenAtMillis[sensor] = nowMillis;
         }

@@ -26,7 +26,9 @@ final class Past {
 
     Past(World field, List<Sensor> sensors) {
         this.field = field;
-        this.numbers = sensors.stream().mapToInt(sensor -> field.city().sensorOf(sensor.id())).toArray();
+        this.numbers = sensors.stream()
+                .mapToInt(sensor -> field.city().sensorOf(sensor.id()))
+                .toArray();
     }
 
     /** Each sensor's value when the history ends, or NaN. */

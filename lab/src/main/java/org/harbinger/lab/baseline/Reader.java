@@ -52,8 +52,13 @@ final class Reader {
         List<Gateway> all = world.gateways();
         Map<String, Integer> numbers = new HashMap<>();
         all.forEach(gateway -> numbers.put(gateway.id(), numbers.size()));
-        gateways = world.sensors().stream().map(Sensor::gateway).mapToInt(numbers::get).toArray();
-        gatewayGapMillis = all.stream().mapToDouble(gateway -> 1000 / gateway.readsPerSecond()).toArray();
+        gateways = world.sensors().stream()
+                .map(Sensor::gateway)
+                .mapToInt(numbers::get)
+                .toArray();
+        gatewayGapMillis = all.stream()
+                .mapToDouble(gateway -> 1000 / gateway.readsPerSecond())
+                .toArray();
         gatewayIdleAtMillis = new double[all.size()];
     }
 
@@ -85,7 +90,8 @@ final class Reader {
             return false;
         }
         freeAtSeconds[oldest] = nowSecond + GUARDED_HOUR_SECONDS;
-        gatewayIdleAtMillis[gateway] = Math.max(gatewayIdleAtMillis[gateway], (double) nowMillis) + gatewayGapMillis[gateway];
+        gatewayIdleAtMillis[gateway] =
+                Math.max(gatewayIdleAtMillis[gateway], (double) nowMillis) + gatewayGapMillis[gateway];
         contacts[sensor]++;
         inFlight[sensor] = true;
         triedAtMillis[sensor] = nowMillis;
@@ -96,8 +102,8 @@ final class Reader {
     /** Like {@link #read}, but leaves a silent sensor alone for twice as long after each further miss. */
     boolean readUnlessBackingOff(int sensor, Purpose purpose) {
         int doublings = Math.min(8, misses[sensor] - MISSES_OF_A_SILENT_SENSOR);
-        boolean backingOff =
-                doublings >= 0 && sinceTriedMillis(sensor) < Math.min(LONGEST_BACK_OFF_MILLIS, PACE_MILLIS << doublings);
+        boolean backingOff = doublings >= 0
+                && sinceTriedMillis(sensor) < Math.min(LONGEST_BACK_OFF_MILLIS, PACE_MILLIS << doublings);
         return !backingOff && read(sensor, purpose);
     }
 
