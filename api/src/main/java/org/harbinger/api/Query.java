@@ -50,6 +50,10 @@ public record Query(
                 null);
     }
 
+    public Query withArea(Area area) {
+        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor);
+    }
+
     public Query withWaitMillis(int waitMillis) {
         return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor);
     }

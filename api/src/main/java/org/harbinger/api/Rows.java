@@ -58,6 +58,16 @@ public final class Rows {
         return copy;
     }
 
+    public void addAll(Rows source) {
+        if (size + source.size > ids.length) {
+            ids = Arrays.copyOf(ids, size + source.size);
+            cells = Arrays.copyOf(cells, ids.length * STRIDE);
+        }
+        System.arraycopy(source.ids, 0, ids, size, source.size);
+        System.arraycopy(source.cells, 0, cells, size * STRIDE, source.size * STRIDE);
+        size += source.size;
+    }
+
     /** {@code distanceMeters} is NaN when the area has no centre. */
     public void setPlace(int row, double lat, double lon, double distanceMeters) {
         cells[row * STRIDE + LAT] = Double.doubleToRawLongBits(lat);

@@ -30,6 +30,10 @@ final class CellIndex {
         return slots.length;
     }
 
+    int[] slots() {
+        return slots.clone();
+    }
+
     /** Visits every slot that may be inside {@code shape}, in cell order. */
     void visit(Shape shape, Visitor visitor) {
         if (levels.length > 0) {

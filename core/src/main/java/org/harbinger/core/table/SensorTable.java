@@ -245,6 +245,12 @@ public final class SensorTable {
         }
     }
 
+    /** Every slot, dead ones too. Writer thread only. */
+    public int[] slotsInCellOrder() {
+        CellIndex index = view.index;
+        return (index.size() == slots ? index : index.extendedTo(slots, this)).slots();
+    }
+
     /** The newest published change. */
     public int change() {
         return view.change;

@@ -1,0 +1,24 @@
+package org.harbinger.index.audit;
+
+import java.util.List;
+import org.harbinger.api.Purpose;
+
+/**
+ * One charge against a sensor's budget.
+ *
+ * @param value NaN unless the sensor answered
+ */
+public record Contact(long seq, long atMillis, String gateway, Purpose purpose, Result result, double value) {
+    /** What came of a charge. */
+    public enum Result {
+        READING,
+        /** The gateway had only an older value. */
+        STALE_READING,
+        NO_REPLY,
+        /** Its outcome was lost, so it may not have been transmitted. It is paid for all the same. */
+        UNKNOWN
+    }
+
+    /** A sensor's contacts, oldest first. {@code complete} is false if some server did not answer. */
+    public record History(List<Contact> contacts, boolean complete) {}
+}

@@ -1,0 +1,54 @@
+package org.harbinger.index.probe;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.harbinger.protocol.wire.Report;
+import org.harbinger.protocol.wire.Request;
+import org.harbinger.runtime.Endpoint;
+import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.Network;
+import org.harbinger.runtime.Peer;
+import org.harbinger.runtime.Role;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A server's one way to the gateways. It hands each report to the prober that asked, on that prober's loop. */
+public final class GatewayPort {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayPort.class);
+
+    private final Map<Long, Consumer<Report>> listeners = new ConcurrentHashMap<>();
+    private final Endpoint endpoint;
+
+    public GatewayPort(Network network) {
+        endpoint = network.dial(this::receive);
+    }
+
+    void listen(long sender, Loop loop, Consumer<Report> listener) {
+        listeners.put(sender, report -> loop.execute(() -> listener.accept(report)));
+    }
+
+    void leave(long sender) {
+        listeners.remove(sender);
+    }
+
+    void send(String address, Request request) {
+        endpoint.send(address, request.toByteArray());
+    }
+
+    private void receive(Peer from, byte[] frame) {
+        if (from.role() != Role.GATEWAY) {
+            return;
+        }
+        try {
+            Report report = Report.parseFrom(frame);
+            Consumer<Report> listener = listeners.get(report.getSender());
+            if (listener != null) {
+                listener.accept(report);
+            }
+        } catch (InvalidProtocolBufferException e) {
+            LOG.warn("Ignored a malformed report from a gateway: {}", e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,375 @@
+package org.harbinger.index.probe;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Reason;
+import org.harbinger.cluster.Group;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.ledger.Reads;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.search.wire.AskReads;
+import org.harbinger.index.search.wire.ReadsReply;
+import org.harbinger.index.search.wire.RefusedRead;
+import org.harbinger.index.search.wire.WantedRead;
+import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.wire.Charge;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Ending;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.protocol.wire.Outcome;
+import org.harbinger.protocol.wire.Probe;
+import org.harbinger.protocol.wire.Report;
+import org.harbinger.protocol.wire.Result;
+import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's leader at work. It runs the planner, and takes each read through its steps: commit a charge, send the
+ * probe once, commit the outcome. Only the group's loop may use it.
+ *
+ * <p>A charge whose outcome never comes, or that another leader made, is closed once its gateway shows that the probe
+ * can no longer be transmitted. Until then the sensor is not read.
+ */
+public final class Prober implements Reads {
+    private static final long PLAN_PERIOD_NANOS = 200_000_000;
+    private static final long SETTLE_PERIOD_MILLIS = 1_000;
+    /** How long our own probe may take to be answered. */
+    private static final long OUTCOME_PATIENCE_MILLIS = 10_000;
+    /** A reading answers every query for five seconds, so another sooner would be wasted. */
+    private static final long REST_MILLIS = 5_500;
+    /** By then a map that lacks a gateway is not merely stale: the operator has declared the gateway gone. */
+    private static final long GATEWAY_GONE_MILLIS = 300_000;
+    /** Bounds the charges that wait for the log, as when this leader has been cut off. */
+    private static final int MOST_UNCOMMITTED = 2_000;
+
+    private static final Purpose[] PURPOSES = Purpose.values();
+
+    /** An open charge being watched since a moment and a request. {@code sent} if its probe is this prober's. */
+    private record Watched(long seq, long sinceMillis, long nonce, boolean sent) {}
+
+    private final Group group;
+    private final Clock clock;
+    private final GatewayPort port;
+    private final Supplier<Topology> topology;
+    private final Reign reign;
+    private final Waiters waiters;
+    private final Cancellable planning;
+    private final Map<String, GatewayLink> links = new LinkedHashMap<>();
+    private final List<@Nullable GatewayLink> linksByNumber = new ArrayList<>();
+    private final Set<String> uncommitted = new HashSet<>();
+    private final Map<String, Watched> watched = new HashMap<>();
+    private Contacts.Builder nextEntry = Contacts.newBuilder();
+    private ShardState state;
+    private SensorTable table;
+    private long mapVersion = -1;
+    private long settledMillis;
+    /** Read once for each task: the planner asks about thousands of sensors in one. */
+    private long nowMillis;
+
+    private long tickMillis;
+    private boolean flushQueued;
+    private boolean stopped;
+
+    public Prober(
+            Group group, ShardState state, long reignId, Clock clock, GatewayPort port, Supplier<Topology> topology) {
+        this.group = group;
+        this.state = state;
+        this.table = state.contents().table();
+        this.clock = clock;
+        this.port = port;
+        this.topology = topology;
+        this.reign = new Reign(reignId, group, clock);
+        this.waiters = new Waiters(group.loop());
+        this.planning = group.loop().repeat(PLAN_PERIOD_NANOS, this::plan);
+        this.settledMillis = monotonicMillis() - SETTLE_PERIOD_MILLIS;
+        port.listen(reignId, group.loop(), this::hear);
+        state.contents().planner().lead(clock.wallMillis());
+        group.loop().execute(this::plan);
+    }
+
+    /** Carries on with a rebuilt state, whose slots and gateway numbers are new. */
+    public void adopt(ShardState rebuilt) {
+        state = rebuilt;
+        table = rebuilt.contents().table();
+        linksByNumber.clear();
+        rebuilt.contents().planner().lead(clock.wallMillis());
+    }
+
+    public void stop() {
+        stopped = true;
+        planning.cancel();
+        port.leave(reign.id());
+    }
+
+    public boolean isReigning() {
+        return reign.isOpen() && state.time().getReign() == reign.id();
+    }
+
+    /** Shard time; 0 unless {@link #isReigning}. */
+    public long tickMillis() {
+        return reign.tickMillis();
+    }
+
+    /** The log has closed this sensor's charge. */
+    public void closed(String id) {
+        watched.remove(id);
+        waiters.release(id);
+    }
+
+    /** Offers a query's wants to the planner, and waits for those that are being read. */
+    public CompletableFuture<ReadsReply> request(AskReads ask) {
+        ReadsReply.Builder reply = ReadsReply.newBuilder();
+        Set<String> awaited = new LinkedHashSet<>();
+        for (WantedRead read : beginTask() ? ask.getReadsList() : List.<WantedRead>of()) {
+            int slot = table.slotOf(read.getId());
+            if (slot == SensorTable.NO_SLOT) {
+                continue;
+            }
+            Reason reason = inFlight(slot) ? Reason.NO_REPLY : null;
+            if (!inFlight(slot) && !isResting(slot)) {
+                Purpose purpose = PURPOSES[read.getPurpose()];
+                reason = state.contents().planner().request(slot, read.getValue(), purpose, clock.wallMillis(), this);
+            }
+            Watched open = watched.get(read.getId());
+            if (uncommitted.contains(read.getId()) || (open != null && open.sent)) {
+                awaited.add(read.getId());
+            } else {
+                reason = Objects.requireNonNullElse(reason, Reason.NOT_WORTH_A_READ);
+                reply.addRefused(RefusedRead.newBuilder().setId(read.getId()).setReason(reason.ordinal()));
+            }
+        }
+        ReadsReply result = reply.setAnyRead(!awaited.isEmpty()).build();
+        return awaited.isEmpty()
+                ? CompletableFuture.completedFuture(result)
+                : waiters.await(awaited, ask.getWaitMs()).thenApply(_ -> result);
+    }
+
+    @Override
+    public @Nullable Reason refusal(int slot) {
+        if (!state.owns(slot) || uncommitted.size() >= MOST_UNCOMMITTED) {
+            return Reason.SHARD_UNAVAILABLE;
+        }
+        if (table.has(slot, SensorTable.PAUSED)
+                || !Ledger.allows(table.fullAtMillis(slot), tickMillis)
+                || isResting(slot)) {
+            return Reason.BUDGET;
+        }
+        return linkOf(slot).canTake(nowMillis) ? null : Reason.GATEWAY_BUSY;
+    }
+
+    @Override
+    public boolean inFlight(int slot) {
+        return table.has(slot, SensorTable.CHARGED) || (!uncommitted.isEmpty() && uncommitted.contains(table.id(slot)));
+    }
+
+    @Override
+    public double available(int slot) {
+        return Ledger.available(table.fullAtMillis(slot), tickMillis, table.readsPerHour(slot));
+    }
+
+    @Override
+    public double gatewayLoad(int slot) {
+        return linkOf(slot).meter().load(nowMillis);
+    }
+
+    @Override
+    public boolean read(int slot, Purpose purpose) {
+        if (inFlight(slot) || refusal(slot) != null) {
+            return false;
+        }
+        GatewayLink link = linkOf(slot);
+        link.meter().take(nowMillis);
+        String id = table.id(slot);
+        uncommitted.add(id);
+        nextEntry.addCharges(Charge.newBuilder()
+                .setId(id)
+                .setCharge(OpenCharge.newBuilder()
+                        .setGateway(link.id())
+                        .setBootId(link.bootId())
+                        .setDeadlineMs(link.deadlineMillis(nowMillis))
+                        .setPurpose(purpose.ordinal())
+                        .setChargedAtMs(clock.wallMillis())));
+        queueFlush();
+        return true;
+    }
+
+    private boolean isResting(int slot) {
+        long sentTickMillis = table.sentTickMillis(slot);
+        return sentTickMillis > 0 && tickMillis - sentTickMillis < REST_MILLIS;
+    }
+
+    /** Reads the clocks and the map. False if this prober may not act. */
+    private boolean beginTask() {
+        if (stopped || !reign.establish(state.time(), this::plan)) {
+            return false;
+        }
+        nowMillis = monotonicMillis();
+        tickMillis = reign.tickMillis();
+        Topology map = topology.get();
+        if (map.version() != mapVersion) {
+            mapVersion = map.version();
+            links.values().forEach(link -> link.configure(map.gateway(link.id()), nowMillis));
+        }
+        return true;
+    }
+
+    private void plan() {
+        if (!beginTask()) {
+            return;
+        }
+        if (nowMillis - settledMillis >= SETTLE_PERIOD_MILLIS) {
+            settledMillis = nowMillis;
+            settle();
+        }
+        state.contents()
+                .planner()
+                .setQualityPollSeconds(topology.get().settings().qualityPollSeconds());
+        state.contents().planner().plan(clock.wallMillis(), this);
+    }
+
+    private void settle() {
+        watched.keySet().retainAll(state.openCharges().keySet());
+        state.openCharges().forEach((id, charge) -> {
+            int slot = table.slotOf(id);
+            if (!state.owns(slot) || uncommitted.contains(id)) {
+                return;
+            }
+            GatewayLink link = link(charge.getGateway());
+            Watched open = watched.get(id);
+            if (open == null || open.seq != table.lastSeq(slot)) {
+                open = new Watched(table.lastSeq(slot), nowMillis, link.lastNonce(), false);
+                watched.put(id, open);
+            }
+            // Waiting out the deadline also covers an old process that lives on at the gateway's former address.
+            if (nowMillis - open.sinceMillis < (open.sent ? OUTCOME_PATIENCE_MILLIS : GatewayLink.PROBE_LIFE_MILLIS)) {
+                return;
+            }
+            if (link.hasSettled(charge, open.nonce) || link.unregisteredMillis(nowMillis) > GATEWAY_GONE_MILLIS) {
+                close(id, open.seq, Ending.ENDING_UNKNOWN, 0);
+            } else {
+                link.ask(nowMillis);
+            }
+        });
+        if (state.needsTick()) {
+            queueFlush();
+        }
+    }
+
+    private void hear(Report report) {
+        GatewayLink link = links.get(report.getGateway());
+        if (link == null || !beginTask()) {
+            return;
+        }
+        link.hear(report, nowMillis);
+        for (Outcome outcome : report.getOutcomesList()) {
+            OpenCharge charge = state.openCharges().get(outcome.getSensor());
+            // Another boot cannot know what this one did with a repeated frame.
+            if (charge != null && charge.getBootId() == report.getBootId()) {
+                close(outcome.getSensor(), outcome.getSeq(), endingOf(outcome.getResult()), outcome.getValue());
+            }
+        }
+    }
+
+    /** An expired probe is still paid for: it may be the late copy of one that was transmitted. */
+    private static Ending endingOf(Result result) {
+        return switch (result) {
+            case RESULT_READING -> Ending.ENDING_READING;
+            case RESULT_STALE_READING -> Ending.ENDING_STALE_READING;
+            case RESULT_NO_REPLY, RESULT_UNKNOWN_SENSOR -> Ending.ENDING_NO_REPLY;
+            case RESULT_BUSY -> Ending.ENDING_NOT_SENT;
+            case RESULT_EXPIRED, RESULT_UNSPECIFIED, UNRECOGNIZED -> Ending.ENDING_UNKNOWN;
+        };
+    }
+
+    private void close(String id, long seq, Ending ending, double value) {
+        nextEntry.addCloses(
+                Close.newBuilder().setId(id).setSeq(seq).setEnding(ending).setValue(value));
+        queueFlush();
+    }
+
+    /** Everything decided in one turn of the loop shares an entry. */
+    private void queueFlush() {
+        if (!flushQueued) {
+            flushQueued = true;
+            group.loop().execute(this::flush);
+        }
+    }
+
+    private void flush() {
+        flushQueued = false;
+        Contacts.Builder entry = nextEntry;
+        nextEntry = Contacts.newBuilder();
+        List<Charge> charges = entry.getChargesList();
+        if (!beginTask()) {
+            transmit(charges, List.of());
+            return;
+        }
+        reign.commit(entry, table.change())
+                .whenComplete((seqs, failure) -> transmit(charges, failure == null ? seqs : List.of()));
+    }
+
+    /** Sends each probe whose charge is committed, once. One that is not sent is settled like any other. */
+    private void transmit(List<Charge> charges, List<Long> seqs) {
+        boolean acting = beginTask();
+        Map<String, List<Probe>> byGateway = new LinkedHashMap<>();
+        for (int i = 0; i < charges.size(); i++) {
+            String id = charges.get(i).getId();
+            OpenCharge charge = charges.get(i).getCharge();
+            uncommitted.remove(id);
+            long seq = i < seqs.size() ? seqs.get(i) : 0;
+            if (seq == 0 || !acting) {
+                waiters.release(id);
+                continue;
+            }
+            watched.put(
+                    id, new Watched(seq, nowMillis, link(charge.getGateway()).lastNonce(), true));
+            byGateway
+                    .computeIfAbsent(charge.getGateway(), _ -> new ArrayList<>())
+                    .add(Probe.newBuilder()
+                            .setSensor(id)
+                            .setSeq(seq)
+                            .setBootId(charge.getBootId())
+                            .setDeadlineMs(charge.getDeadlineMs())
+                            .build());
+        }
+        byGateway.forEach((gateway, probes) -> link(gateway).send(probes, nowMillis));
+    }
+
+    private GatewayLink linkOf(int slot) {
+        int number = table.gateway(slot);
+        while (linksByNumber.size() <= number) {
+            linksByNumber.add(null);
+        }
+        GatewayLink link = linksByNumber.get(number);
+        if (link == null) {
+            link = link(table.gatewayId(slot));
+            linksByNumber.set(number, link);
+        }
+        return link;
+    }
+
+    private GatewayLink link(String gateway) {
+        return links.computeIfAbsent(gateway, id -> {
+            GatewayLink link = new GatewayLink(id, reign.id(), port, nowMillis);
+            link.configure(topology.get().gateway(id), nowMillis);
+            return link;
+        });
+    }
+
+    private long monotonicMillis() {
+        return Math.floorDiv(clock.monotonicNanos(), 1_000_000);
+    }
+}

@@ -1,0 +1,80 @@
+package org.harbinger.index.probe;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.cluster.Group;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.shard.wire.Applied;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.ShardTime;
+import org.harbinger.runtime.Clock;
+
+/**
+ * One spell of leadership: its shard time, and its entries in the log.
+ *
+ * <p>Shard time goes on from the last tick in the log at the rate of this process's monotonic clock, starting when the
+ * reign's first entry is applied. It therefore never runs ahead of true time, and stands still between leaders. Each
+ * entry names its reign, so one whose tick was read under an earlier reign changes nothing.
+ */
+final class Reign {
+    private final long id;
+    private final Group group;
+    private final Clock clock;
+    private boolean opening;
+    private boolean open;
+    private long startTickMillis;
+    private long startNanos;
+
+    Reign(long id, Group group, Clock clock) {
+        this.id = id;
+        this.group = group;
+        this.clock = clock;
+    }
+
+    long id() {
+        return id;
+    }
+
+    /** Starts the clock once the log shows this reign, and proposes the entry that opens it until then. */
+    boolean establish(ShardTime time, Runnable onProgress) {
+        if (time.getReign() != id) {
+            open = false;
+            if (!opening) {
+                opening = true;
+                propose(Contacts.newBuilder().setOpensReign(true)).whenComplete((_, failure) -> {
+                    opening = false;
+                    if (failure == null) {
+                        onProgress.run();
+                    }
+                });
+            }
+        } else if (!open) {
+            open = true;
+            startTickMillis = time.getTickMs();
+            startNanos = clock.monotonicNanos();
+        }
+        return open;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    long tickMillis() {
+        return open ? startTickMillis + (clock.monotonicNanos() - startNanos) / 1_000_000 : 0;
+    }
+
+    /** Commits an entry with a tick read now, and gives the number of each of its charges. */
+    CompletableFuture<List<Long>> commit(Contacts.Builder entry, int seenChange) {
+        return propose(entry.setTickMs(tickMillis()).setSeenChange(seenChange));
+    }
+
+    private CompletableFuture<List<Long>> propose(Contacts.Builder entry) {
+        return group.propose(Command.newBuilder()
+                        .setContacts(entry.setReign(id))
+                        .build()
+                        .toByteString())
+                .thenApply(result -> Futures.parse(Applied.parser(), result).getSeqsList());
+    }
+}

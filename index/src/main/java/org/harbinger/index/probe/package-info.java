@@ -1,0 +1,2 @@
+/** How the leader of a shard contacts sensors. */
+package org.harbinger.index.probe;

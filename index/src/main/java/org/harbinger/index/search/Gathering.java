@@ -1,0 +1,160 @@
+package org.harbinger.index.search;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.harbinger.api.Label;
+import org.harbinger.api.Query;
+import org.harbinger.api.Reason;
+import org.harbinger.api.Rows;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.map.ShardRange;
+import org.harbinger.index.search.wire.PagePosition;
+import org.harbinger.index.search.wire.ReadsReply;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query's dealings with its shards: rounds of parts, with waits for sensors between them. Each round asks every
+ * shard again, so the last one is labelled all at once and as late as possible. Confined to the query's loop.
+ */
+final class Gathering {
+    /** How long one set of reads is waited for before asking again, so that one lost reply stalls nothing. */
+    private static final int WAVE_MILLIS = 350;
+    /** A busy gateway soon has room again. */
+    private static final int BUSY_PAUSE_MILLIS = 100;
+    /** A wait with less left than this could not bring a reading. */
+    private static final int LEAST_WAIT_MILLIS = 20;
+
+    private static final Reason[] REASONS = Reason.values();
+
+    /** Fetches one round of parts. */
+    interface Round {
+        CompletableFuture<List<Part>> fetch();
+    }
+
+    private final Coordinator coordinator;
+    private final Loop loop;
+    private final long deadlineNanos;
+    private final Set<Long> counted = new HashSet<>();
+    private final Map<String, Reason> refused = new HashMap<>();
+    private boolean waitIsOver;
+
+    Gathering(Coordinator coordinator, Query query, Loop loop) {
+        this.coordinator = coordinator;
+        this.loop = loop;
+        this.deadlineNanos = coordinator.clock().monotonicNanos() + query.waitMillis() * 1_000_000L;
+        this.waitIsOver = query.waitMillis() == 0;
+    }
+
+    /** Fetches rounds until no shard wants a sensor read or the wait is over, and returns the last. */
+    CompletableFuture<List<Part>> settle(Round round) {
+        return round.fetch().thenCompose(parts -> {
+            List<CompletableFuture<Boolean>> reads = new ArrayList<>(0);
+            for (Part part : parts) {
+                if (part.wantsReads()) {
+                    reads.add(askLeader(part));
+                }
+            }
+            if (reads.isEmpty()) {
+                parts.forEach(this::explain);
+                return CompletableFuture.completedFuture(parts);
+            }
+            parts.stream()
+                    .filter(part -> part.standing() == Part.Standing.CURRENT && !part.wantsReads())
+                    .forEach(part -> counted.add(part.fromCell()));
+            return Futures.each(reads, Function.identity()).thenCompose(anyRead -> {
+                if (anyRead.contains(true)) {
+                    return settle(round);
+                }
+                if (refused.containsValue(Reason.GATEWAY_BUSY) && waitLeftMillis() > 2 * BUSY_PAUSE_MILLIS) {
+                    return Futures.after(loop, BUSY_PAUSE_MILLIS * 1_000_000L).thenCompose(_ -> settle(round));
+                }
+                waitIsOver = true;
+                return settle(round);
+            });
+        });
+    }
+
+    /** One range's parts, with the wait that is left. {@code share} counts toward demand unless it has already. */
+    CompletableFuture<List<Part>> fetch(
+            Query query, ShardRange range, int rowLimit, int asOfChange, @Nullable PagePosition after, float share) {
+        PartRequest request = new PartRequest(
+                query,
+                range.group(),
+                range.fromCell(),
+                range.toCell(),
+                rowLimit,
+                asOfChange,
+                after,
+                waitLeftMillis(),
+                !counted.isEmpty() && counted.contains(range.fromCell()) ? 0 : share);
+        return coordinator.fetcher().fetch(request, range.members(), loop);
+    }
+
+    /** The newest parts of several ranges, which share the query's weight. */
+    CompletableFuture<List<Part>> fetchAll(Query query, List<ShardRange> ranges, int rowLimit, float weight) {
+        List<CompletableFuture<List<Part>>> pieces = new ArrayList<>(ranges.size());
+        for (ShardRange range : ranges) {
+            pieces.add(fetch(query, range, rowLimit, PartRequest.NOW, null, weight / ranges.size()));
+        }
+        return PartFetcher.concat(pieces);
+    }
+
+    private int waitLeftMillis() {
+        if (waitIsOver) {
+            return 0;
+        }
+        int leftMillis = (int) ((deadlineNanos - coordinator.clock().monotonicNanos()) / 1_000_000);
+        return leftMillis < LEAST_WAIT_MILLIS ? 0 : leftMillis;
+    }
+
+    /** Completes with whether anything was read. A leader that cannot be reached reads nothing. */
+    private CompletableFuture<Boolean> askLeader(Part part) {
+        int leftMillis = waitLeftMillis();
+        if (leftMillis == 0) {
+            return CompletableFuture.completedFuture(false);
+        }
+        int waveMillis = Math.min(WAVE_MILLIS, leftMillis - LEAST_WAIT_MILLIS / 2);
+        ByteString ask = part.wants().toBuilder().setWaitMs(waveMillis).build().toByteString();
+        return coordinator
+                .rpc()
+                .call(part.leader(), Coordinator.READS_SERVICE, ask, Duration.ofMillis(leftMillis))
+                .handleAsync(
+                        (bytes, failure) -> {
+                            if (failure != null) {
+                                part.wants()
+                                        .getReadsList()
+                                        .forEach(read -> refused.put(read.getId(), Reason.SHARD_UNAVAILABLE));
+                                return false;
+                            }
+                            ReadsReply reply = Futures.parse(ReadsReply.parser(), bytes);
+                            part.wants().getReadsList().forEach(read -> refused.remove(read.getId()));
+                            reply.getRefusedList()
+                                    .forEach(read -> refused.put(read.getId(), REASONS[read.getReason()]));
+                            return reply.getAnyRead();
+                        },
+                        loop);
+    }
+
+    /** Gives the leader's reason to each unchecked sensor that it would not read. */
+    private void explain(Part part) {
+        if (refused.isEmpty() || part.standing() != Part.Standing.CURRENT) {
+            return;
+        }
+        Rows rows = part.rows();
+        for (int row = 0; row < rows.size(); row++) {
+            Reason reason = rows.label(row) == Label.UNCHECKED ? refused.get(rows.id(row)) : null;
+            if (reason != null && rows.reason(row) != Reason.NO_REPLY) {
+                rows.setReason(row, reason);
+            }
+        }
+    }
+}

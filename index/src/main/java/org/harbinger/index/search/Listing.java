@@ -1,0 +1,214 @@
+package org.harbinger.index.search;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Rows;
+import org.harbinger.index.map.ShardRange;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.search.wire.Cursor;
+import org.harbinger.index.search.wire.PagePosition;
+import org.harbinger.index.search.wire.Pin;
+import org.harbinger.index.search.wire.Totals;
+import org.harbinger.index.shard.Movers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a reliable query: every sensor in scope, exactly once, over as many pages as it takes.
+ *
+ * <p>The first page reads every shard in scope and <em>pins</em> the change that each showed. Later pages list the
+ * sensors as of those changes, with their current labels, so a sensor that moves or is registered meanwhile is neither
+ * repeated nor skipped. The cursor carries the pins, so any server can go on.
+ */
+final class Listing {
+    /** With more shards than this in cell order, it is cheaper to count first and fetch rows only from the first few. */
+    private static final int MOST_SHARDS_AT_ONCE = 3;
+
+    private static final int MOST_ROUNDS = 5;
+    private static final int MOST_MOVERS_IN_CURSOR = 200;
+
+    private final Coordinator coordinator;
+    private final Query query;
+    private final Topology topology;
+    private final Gathering gathering;
+    private final boolean inCellOrder;
+    private final Set<String> movesSeen = new HashSet<>();
+
+    Listing(Coordinator coordinator, Query query, Topology topology, Gathering gathering) {
+        this.coordinator = coordinator;
+        this.query = query;
+        this.topology = topology;
+        this.gathering = gathering;
+        this.inCellOrder = !(query.area() instanceof Area.Circle);
+    }
+
+    CompletableFuture<Answer> answer() {
+        return query.cursor() == null
+                ? firstPage(Coordinator.rangesOf(query, topology), 1)
+                : laterPage(Cursors.decode(query.cursor(), query), List.of());
+    }
+
+    private CompletableFuture<Answer> firstPage(List<ShardRange> ranges, int round) {
+        boolean countFirst = inCellOrder && ranges.size() > MOST_SHARDS_AT_ONCE;
+        long startedNanos = coordinator.clock().monotonicNanos();
+        int rowLimit = countFirst ? 0 : query.limit();
+        return gathering
+                .settle(() -> gathering.fetchAll(query, ranges, rowLimit, round == 1 ? 1 : 0))
+                .thenCompose(all -> {
+                    Parts parts = new Parts(all);
+                    boolean tooSlow = all.size() > 1
+                            && coordinator.clock().monotonicNanos() - startedNanos > Movers.LIFE_NANOS * 0.9;
+                    boolean inDoubt = movesSeen.addAll(parts.movesInDoubt(query.area())) || tooSlow;
+                    if (inDoubt && round < MOST_ROUNDS) {
+                        return firstPage(ranges, round + 1);
+                    }
+                    Set<String> movers = parts.movers();
+                    List<Area.Box> missing = parts.missing(query.area());
+                    boolean complete = parts.complete() && !inDoubt;
+                    if (parts.counts().inScope() > rowLimit) {
+                        Cursor start = pin(parts, complete, movers);
+                        return countFirst
+                                ? laterPage(start, missing)
+                                : CompletableFuture.completedFuture(page(start, parts, null, missing));
+                    }
+                    Rows rows = withoutRepeats(parts.rows(), movers, new TreeSet<>());
+                    Counts counts = movers.isEmpty() ? parts.counts() : rows.counts();
+                    return CompletableFuture.completedFuture(
+                            coordinator.answer(counts, parts.expectedMatches(), rows, complete, missing, null));
+                });
+    }
+
+    private static Cursor pin(Parts parts, boolean complete, Set<String> movers) {
+        if (movers.size() > MOST_MOVERS_IN_CURSOR) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    "too many sensors in this area are moving to list it in pages; try again shortly");
+        }
+        Cursor.Builder cursor = Cursor.newBuilder()
+                .setTotals(PartCodec.totals(parts.counts(), parts.expectedMatches()))
+                .setIncomplete(!complete)
+                .addAllUnlistedMovers(movers);
+        for (Part part : parts.all()) {
+            if (part.counts().inScope() > 0) {
+                cursor.addPins(Pin.newBuilder()
+                        .setFromCell(part.fromCell())
+                        .setCells(part.toCell() - part.fromCell())
+                        .setChange(part.change())
+                        .setSensors(part.counts().inScope()));
+            }
+        }
+        return cursor.build();
+    }
+
+    private CompletableFuture<Answer> laterPage(Cursor cursor, List<Area.Box> missingSoFar) {
+        List<Pin> pins = cursor.getPinsList();
+        int needed = inCellOrder ? pinsForOnePage(cursor) : pins.size();
+        Pin firstUnasked = needed < pins.size() ? pins.get(needed) : null;
+        PagePosition after = cursor.hasAfter() ? cursor.getAfter() : null;
+        Gathering.Round round = () -> {
+            List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
+            for (Pin pin : pins.subList(0, needed)) {
+                for (ShardRange range : rangesOf(pin)) {
+                    pieces.add(gathering.fetch(query, range, query.limit(), pin.getChange(), after, 0));
+                }
+            }
+            return PartFetcher.concat(pieces);
+        };
+        return gathering
+                .settle(round)
+                .thenApplyAsync(
+                        all -> {
+                            if (all.stream().anyMatch(part -> part.standing() == Part.Standing.EXPIRED)) {
+                                throw new Refusal(
+                                        Refusal.Code.EXPIRED,
+                                        "cursor",
+                                        "cursor has expired: start again from the first page");
+                            }
+                            Parts parts = new Parts(all);
+                            List<Area.Box> missing = Stream.concat(
+                                            missingSoFar.stream(), parts.missing(query.area()).stream())
+                                    .toList();
+                            return page(cursor, parts, firstUnasked, missing);
+                        },
+                        coordinator.background());
+    }
+
+    /** In cell order, a page comes from the first few pins. Part of the very first may have been listed already. */
+    private int pinsForOnePage(Cursor cursor) {
+        int needed = 0;
+        long sensors = 0;
+        while (needed < cursor.getPinsCount() && sensors < query.limit()) {
+            Pin pin = cursor.getPins(needed++);
+            sensors += cursor.hasAfter() && cursor.getAfter().getKey() >= pin.getFromCell() ? 0 : pin.getSensors();
+        }
+        return needed;
+    }
+
+    /** The shards that now hold a pin's cells, each cut to them. */
+    private List<ShardRange> rangesOf(Pin pin) {
+        List<ShardRange> ranges = new ArrayList<>();
+        long end = pin.getFromCell() + pin.getCells();
+        for (long cell = pin.getFromCell(); cell < end; cell = ranges.getLast().toCell()) {
+            ShardRange shard = topology.shardAt(query.kind(), cell);
+            ranges.add(
+                    new ShardRange(shard.group(), shard.kind(), cell, Math.min(end, shard.toCell()), shard.members()));
+        }
+        return ranges;
+    }
+
+    private Answer page(Cursor cursor, Parts parts, @Nullable Pin firstUnasked, List<Area.Box> missing) {
+        Page page = Page.first(parts.rows(), query.limit());
+        Set<String> unlisted = new TreeSet<>(cursor.getUnlistedMoversList());
+        Set<String> listed = new TreeSet<>(cursor.getListedMoversList());
+        Rows rows = withoutRepeats(page.rows(), unlisted, listed);
+        unlisted.removeAll(listed);
+        boolean complete = parts.complete() && !cursor.getIncomplete();
+
+        PagePosition after = page.left() + parts.rowsLeft() > 0
+                ? page.last()
+                : firstUnasked == null
+                        ? null
+                        : PagePosition.newBuilder()
+                                .setKey(firstUnasked.getFromCell())
+                                .build();
+        String next = null;
+        if (after != null) {
+            Cursor.Builder onward = Cursor.newBuilder()
+                    .setTotals(cursor.getTotals())
+                    .setIncomplete(!complete)
+                    .setAfter(after)
+                    .addAllUnlistedMovers(unlisted)
+                    .addAllListedMovers(listed);
+            cursor.getPinsList().stream()
+                    .filter(pin -> !inCellOrder || pin.getFromCell() + pin.getCells() > after.getKey())
+                    .forEach(onward::addPins);
+            next = Cursors.encode(onward, query);
+        }
+        Totals totals = cursor.getTotals();
+        return coordinator.answer(PartCodec.counts(totals), totals.getExpectedMatches(), rows, complete, missing, next);
+    }
+
+    /** Keeps the first row of each of {@code movers} that is not in {@code listed} yet, and adds it there. */
+    private static Rows withoutRepeats(Rows rows, Set<String> movers, Set<String> listed) {
+        if (movers.isEmpty() && listed.isEmpty()) {
+            return rows;
+        }
+        Rows kept = new Rows(rows.size());
+        for (int row = 0; row < rows.size(); row++) {
+            String id = rows.id(row);
+            if (movers.contains(id) ? listed.add(id) : !listed.contains(id)) {
+                kept.add(rows, row);
+            }
+        }
+        return kept;
+    }
+}

@@ -1,0 +1,152 @@
+package org.harbinger.index.search;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.harbinger.api.Area;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.ReadPoint;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.core.search.Vouch;
+import org.harbinger.index.shard.Contents;
+import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** Serves parts from this server's replicas, each after confirming that it is current. Thread-safe. */
+final class LocalParts {
+    /** How long a replica may take to confirm. An election takes longer, and the answer does not wait for one. */
+    static final long PATIENCE_MILLIS = 200;
+
+    private static final long RETRY_NANOS = 20_000_000;
+    private static final long TOTALS_LIFE_NANOS = 500_000_000;
+    private static final int MOST_SHARED_TOTALS = 4_096;
+    /** Work on more sensors than this leaves the event loops, so that a huge answer never delays a small one. */
+    private static final int LARGE_SCOPE = 8_000;
+
+    private static final double SMALL_AREA_METERS = 3_000;
+
+    private record TotalsKey(Query query, long group, long fromCell, long toCell) {}
+
+    private final Replicas replicas;
+    private final Clock clock;
+    private final Executor background;
+    private final Shared<TotalsKey, Part> totals;
+
+    LocalParts(Replicas replicas, Clock clock, Executor background) {
+        this.replicas = replicas;
+        this.clock = clock;
+        this.background = background;
+        this.totals = new Shared<>(clock, TOTALS_LIFE_NANOS, MOST_SHARED_TOTALS);
+    }
+
+    /** Whether this server has a sound replica of the group. */
+    boolean has(long groupId) {
+        Group group = replicas.local(groupId);
+        return group != null && group.isSound();
+    }
+
+    /** Completes on {@code loop}, where it must be called. */
+    CompletableFuture<Part> read(PartRequest request, Loop loop) {
+        Query query = request.query();
+        if (!Coordinator.isSharedCount(query)) {
+            return new Read(request, loop).start();
+        }
+        return totals.get(
+                new TotalsKey(query, request.group(), request.fromCell(), request.toCell()),
+                loop,
+                () -> new Read(request, loop).start());
+    }
+
+    /** One request, from its confirmation to its part. Confined to its loop. */
+    private final class Read {
+        private final PartRequest request;
+        private final Loop loop;
+        private final CompletableFuture<Part> result = new CompletableFuture<>();
+        private @Nullable CompletableFuture<ReadPoint> confirming;
+        private @Nullable Cancellable timer;
+        private boolean decided;
+
+        Read(PartRequest request, Loop loop) {
+            this.request = request;
+            this.loop = loop;
+        }
+
+        CompletableFuture<Part> start() {
+            timer = loop.schedule(patienceMillis(request) * 1_000_000, this::giveUp);
+            confirm();
+            return result;
+        }
+
+        private void confirm() {
+            Group group = replicas.local(request.group());
+            if (decided || group == null) {
+                answer(null);
+                return;
+            }
+            confirming = group.confirmRead();
+            confirming.whenCompleteAsync(
+                    (point, failure) -> {
+                        if (failure == null) {
+                            answer(point);
+                        } else if (!decided) {
+                            loop.schedule(RETRY_NANOS, this::confirm);
+                        }
+                    },
+                    loop);
+        }
+
+        /** On a busy loop the confirmation may be in, but queued behind this. */
+        private void giveUp() {
+            boolean confirmed = confirming != null && confirming.state() == java.util.concurrent.Future.State.SUCCESS;
+            if (!confirmed) {
+                answer(null);
+            }
+        }
+
+        private void answer(@Nullable ReadPoint point) {
+            if (decided) {
+                return;
+            }
+            decided = true;
+            if (timer != null) {
+                timer.cancel();
+            }
+            Group group = replicas.local(request.group());
+            ShardMachine machine =
+                    group != null && group.isSound() && group.machine() instanceof ShardMachine shard ? shard : null;
+            Contents contents = machine == null ? null : machine.contents();
+            if (group == null || machine == null || contents == null) {
+                result.complete(Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell()));
+                return;
+            }
+            machine.countQuery();
+            Vouch vouch = point == null ? null : ShardMachine.vouch(point);
+            String leader = Objects.requireNonNullElse(group.leader(), "");
+            if (isLarge(request.query(), contents)) {
+                background.execute(() -> {
+                    Part part = PartMaker.make(request, contents, vouch, leader, clock);
+                    loop.execute(() -> result.complete(part));
+                });
+            } else {
+                // Its own task, so that a bug halts the process and is not swallowed by a future.
+                loop.execute(() -> result.complete(PartMaker.make(request, contents, vouch, leader, clock)));
+            }
+        }
+    }
+
+    /** A query that may wait for sensors may as well wait for its shard. */
+    static long patienceMillis(PartRequest request) {
+        return Math.max(PATIENCE_MILLIS, request.waitLeftMillis());
+    }
+
+    private static boolean isLarge(Query query, Contents contents) {
+        boolean small = query.area() instanceof Area.Circle circle
+                && (circle.radiusMeters() <= SMALL_AREA_METERS || (query.mode() == Mode.TOP && query.limit() <= 100));
+        return !small && contents.table().slots() > LARGE_SCOPE;
+    }
+}

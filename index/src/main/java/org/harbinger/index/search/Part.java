@@ -1,0 +1,65 @@
+package org.harbinger.index.search;
+
+import java.util.List;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Rows;
+import org.harbinger.index.search.wire.AskReads;
+import org.harbinger.index.shard.wire.Mover;
+import org.harbinger.index.shard.wire.Successor;
+
+/**
+ * One shard's share of an answer, for exactly the cells from {@code fromCell} up to {@code toCell}.
+ *
+ * @param change the table change that it shows
+ * @param counts the whole scope in this range, rows left out included; nothing for a later page
+ * @param rowsLeft the rows after the page position that did not fit
+ * @param successors who has the rest of the range that was asked for
+ * @param wants the reads that the query should wait for; if there are any, its demand has not been counted
+ * @param leader whom to ask for them, or empty
+ */
+record Part(
+        Standing standing,
+        long fromCell,
+        long toCell,
+        int change,
+        Counts counts,
+        double expectedMatches,
+        Rows rows,
+        int rowsLeft,
+        List<Mover> movers,
+        List<Successor> successors,
+        AskReads wants,
+        String leader) {
+
+    /** How far a part can be trusted. The order is part of the wire format. */
+    enum Standing {
+        /** It holds everything committed before the query began. */
+        CURRENT,
+        /** From a sound replica that could not confirm that: all unchecked, and without readings. */
+        UNCONFIRMED,
+        /** No replica answered. */
+        MISSING,
+        /** The shard no longer remembers the change that a cursor asked for. */
+        EXPIRED
+    }
+
+    static Part without(Standing standing, long fromCell, long toCell) {
+        return new Part(
+                standing,
+                fromCell,
+                toCell,
+                0,
+                Counts.NONE,
+                0,
+                new Rows(0),
+                0,
+                List.of(),
+                List.of(),
+                AskReads.getDefaultInstance(),
+                "");
+    }
+
+    boolean wantsReads() {
+        return wants.getReadsCount() > 0;
+    }
+}

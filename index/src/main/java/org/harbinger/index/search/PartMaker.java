@@ -1,0 +1,157 @@
+package org.harbinger.index.search;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.harbinger.core.search.Scope;
+import org.harbinger.core.search.ShardSearch;
+import org.harbinger.core.search.Vouch;
+import org.harbinger.core.search.Wants;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.search.wire.AskReads;
+import org.harbinger.index.search.wire.WantedRead;
+import org.harbinger.index.shard.Contents;
+import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a {@link Part} from one replica's contents. Any thread may call it. */
+final class PartMaker {
+    /** Totals may be shared for a second, so they count as verified only what will still be so by then. */
+    private static final long TOTALS_LIFE_NANOS = 1_200_000_000;
+
+    private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
+    private static final ThreadLocal<Wants> WANTS = ThreadLocal.withInitial(Wants::new);
+
+    private final PartRequest request;
+    private final Query query;
+    private final Contents contents;
+    private final SensorTable table;
+    private final @Nullable Vouch vouch;
+    private final Clock clock;
+    private final Scope scope = SCOPE.get();
+
+    /** {@code vouch} is null if the replica could not confirm that it is current. */
+    private PartMaker(PartRequest request, Contents contents, @Nullable Vouch vouch, Clock clock) {
+        this.request = request;
+        this.query = request.query();
+        this.contents = contents;
+        this.table = contents.table();
+        this.vouch = vouch;
+        this.clock = clock;
+    }
+
+    static Part make(PartRequest request, Contents contents, @Nullable Vouch vouch, String leader, Clock clock) {
+        return new PartMaker(request, contents, vouch, clock).make(leader);
+    }
+
+    private Part make(String leader) {
+        long fromCell = request.fromCell();
+        long toCell = Math.clamp(contents.toCell(), fromCell, request.toCell());
+        boolean pinned = request.asOfChange() != PartRequest.NOW;
+        int change = pinned ? request.asOfChange() : table.change();
+        if (fromCell < contents.fromCell() || (pinned && change > table.change() && vouch == null)) {
+            return Part.without(Part.Standing.MISSING, fromCell, request.toCell());
+        }
+        if (pinned && (change < contents.oldestChange() || change > table.change())) {
+            return Part.without(Part.Standing.EXPIRED, fromCell, request.toCell());
+        }
+
+        long nowMillis = clock.wallMillis();
+        int rowsLeft = findScope(change, fromCell, toCell, nowMillis);
+        AskReads wants = vouch == null ? AskReads.getDefaultInstance() : plan(nowMillis);
+        Rows rows = contents.search().label(query, scope, vouch);
+        Counts counts = rows.counts();
+        double expectedMatches = expectedMatches(rows);
+        if (request.rowLimit() == 0) {
+            counts = new Answer(counts, 0, rows, true, List.of(), null, 0)
+                    .demoteExpired(query, clock.monotonicNanos() + TOTALS_LIFE_NANOS)
+                    .counts();
+            rows = new Rows(0);
+        } else if (rows.size() > request.rowLimit()) {
+            Page page = Page.first(rows, request.rowLimit());
+            rows = page.rows();
+            rowsLeft = page.left();
+        }
+        return new Part(
+                vouch == null ? Part.Standing.UNCONFIRMED : Part.Standing.CURRENT,
+                fromCell,
+                toCell,
+                change,
+                counts,
+                expectedMatches,
+                rows,
+                rowsLeft,
+                query.mode() == Mode.RELIABLE && !pinned ? contents.movers().within(query.area()) : List.of(),
+                toCell < request.toCell() ? contents.successors() : List.of(),
+                wants,
+                leader);
+    }
+
+    /** Fills the scope, and returns how many sensors a later page left out of it. */
+    private int findScope(int change, long fromCell, long toCell, long nowMillis) {
+        ShardSearch search = contents.search();
+        boolean top = query.mode() == Mode.TOP;
+        if (top) {
+            search.scope(query, nowMillis, scope);
+        } else {
+            search.find(query.area(), change, scope);
+        }
+        int[] slots = scope.slots();
+        if (fromCell > contents.fromCell() || toCell < contents.toCell()) {
+            scope.retain(i -> fromCell <= table.cell(slots[i]) && table.cell(slots[i]) < toCell);
+        }
+        int left = 0;
+        if (request.asOfChange() != PartRequest.NOW) {
+            double[] meters = scope.distancesMeters();
+            long[] keys = new long[scope.size()];
+            Arrays.setAll(keys, i -> PageOrder.key(meters[i], table.lat(slots[i]), table.lon(slots[i])));
+            PageOrder.Selection page =
+                    PageOrder.select(keys, i -> table.idUtf8(slots[i]), request.after(), request.rowLimit());
+            BitSet chosen = new BitSet(keys.length);
+            Arrays.stream(page.chosen()).forEach(chosen::set);
+            scope.retain(chosen::get);
+            left = page.left();
+        }
+        if (!top) {
+            search.forecast(query.range(), nowMillis, scope);
+        }
+        return left;
+    }
+
+    /** Asks the planner what to wait for. With nothing to wait for this is the answer, so it counts as demand. */
+    private AskReads plan(long nowMillis) {
+        Wants wants = WANTS.get();
+        wants.clear();
+        if (request.waitLeftMillis() > 0) {
+            contents.planner().choose(query, scope, nowMillis, request.waitLeftMillis(), wants);
+        }
+        if (wants.size() == 0) {
+            if (request.demandShare() > 0) {
+                contents.planner().noteQuery(query, scope, request.demandShare(), nowMillis);
+            }
+            return AskReads.getDefaultInstance();
+        }
+        AskReads.Builder ask = AskReads.newBuilder().setGroup(request.group());
+        for (int i = 0; i < wants.size(); i++) {
+            ask.addReads(WantedRead.newBuilder()
+                    .setId(table.id(wants.slot(i)))
+                    .setValue(wants.value(i))
+                    .setPurpose(wants.purpose(i).ordinal()));
+        }
+        return ask.build();
+    }
+
+    static double expectedMatches(Rows rows) {
+        double sum = 0;
+        for (int row = 0; row < rows.size(); row++) {
+            float probability = rows.probability(row);
+            sum += probability > 0 ? probability : 0;
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,32 @@
+package org.harbinger.index.search;
+
+import org.harbinger.api.Query;
+import org.harbinger.index.search.wire.PagePosition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator asks of one shard.
+ *
+ * @param toCell the shard answers for as much of the range as it covers, and says how much that was
+ * @param rowLimit the most rows to return, the first in page order; 0 for totals alone
+ * @param asOfChange the change that a listing is pinned to, or {@link #NOW}
+ * @param after the last row of the page before, if any
+ * @param waitLeftMillis how much longer the query could wait for sensors
+ * @param demandShare this shard's part of the query's weight; 0 if it has been counted already
+ */
+record PartRequest(
+        Query query,
+        long group,
+        long fromCell,
+        long toCell,
+        int rowLimit,
+        int asOfChange,
+        @Nullable PagePosition after,
+        int waitLeftMillis,
+        float demandShare) {
+    static final int NOW = -1;
+
+    PartRequest forRange(long otherGroup, long from, long to) {
+        return new PartRequest(query, otherGroup, from, to, rowLimit, asOfChange, after, waitLeftMillis, demandShare);
+    }
+}

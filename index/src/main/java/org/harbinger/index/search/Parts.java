@@ -1,0 +1,117 @@
+package org.harbinger.index.search;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Rows;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.core.geo.Shape;
+import org.harbinger.index.shard.wire.Mover;
+import org.harbinger.index.shard.wire.Step;
+
+/** The parts of one round, taken together. */
+record Parts(List<Part> all) {
+    boolean complete() {
+        for (Part part : all) {
+            if (part.standing() != Part.Standing.CURRENT) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The pieces of an area for which no replica answered. */
+    List<Area.Box> missing(Area area) {
+        if (complete()) {
+            return List.of();
+        }
+        return all.stream()
+                .filter(part -> part.standing() == Part.Standing.MISSING)
+                .map(part -> Cells.bounds(area, part.fromCell(), part.toCell()))
+                .toList();
+    }
+
+    Counts counts() {
+        Counts sum = Counts.NONE;
+        for (Part part : all) {
+            sum = sum.plus(part.counts());
+        }
+        return sum;
+    }
+
+    double expectedMatches() {
+        double sum = 0;
+        for (Part part : all) {
+            sum += part.expectedMatches();
+        }
+        return sum;
+    }
+
+    int rowsLeft() {
+        int sum = 0;
+        for (Part part : all) {
+            sum += part.rowsLeft();
+        }
+        return sum;
+    }
+
+    /** Every part's rows. A lone part's are not copied. */
+    Rows rows() {
+        if (all.size() == 1) {
+            return all.getFirst().rows();
+        }
+        int size = 0;
+        for (Part part : all) {
+            size += part.rows().size();
+        }
+        Rows merged = new Rows(size);
+        all.forEach(part -> merged.addAll(part.rows()));
+        return merged;
+    }
+
+    /** The ids that may be in two parts. */
+    Set<String> movers() {
+        Set<String> ids = new TreeSet<>();
+        if (all.size() > 1) {
+            all.forEach(part -> part.movers().forEach(mover -> ids.add(mover.getId())));
+        }
+        return ids;
+    }
+
+    /**
+     * The moves that may have fallen between two parts, as id and version: the source was read after the sensor left,
+     * and the target before it arrived. A round that begins after one has been seen cannot miss it again.
+     */
+    Set<String> movesInDoubt(Area area) {
+        Set<String> doubts = new TreeSet<>();
+        if (all.size() == 1 || all.stream().allMatch(part -> part.movers().isEmpty())) {
+            return doubts;
+        }
+        Map<String, Long> present = new HashMap<>();
+        for (Part part : all) {
+            for (Mover mover : part.movers()) {
+                if (mover.getStep() == Step.STEP_ARRIVED && mover.getChange() <= part.change()) {
+                    present.merge(mover.getId(), mover.getVersion(), Math::max);
+                }
+            }
+        }
+        Shape shape = new Shape(area);
+        for (Part part : all) {
+            for (Mover mover : part.movers()) {
+                boolean belongs = mover.getStep() == Step.STEP_ARRIVED
+                        || (mover.hasDestination()
+                                && shape.contains(
+                                        mover.getDestination().getLat(),
+                                        mover.getDestination().getLon()));
+                if (belongs && present.getOrDefault(mover.getId(), 0L) < mover.getVersion()) {
+                    doubts.add(mover.getVersion() + " " + mover.getId());
+                }
+            }
+        }
+        return doubts;
+    }
+}

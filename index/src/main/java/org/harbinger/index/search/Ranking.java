@@ -1,0 +1,100 @@
+package org.harbinger.index.search;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Label;
+import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.map.ShardRange;
+import org.harbinger.index.map.Topology;
+
+/**
+ * Answers a {@code top} query. The shard that holds the centre goes first, and the others are asked only within the
+ * distance of its last match. That usually spares them, and keeps them from reading sensors that decide nothing.
+ */
+final class Ranking {
+    private final Coordinator coordinator;
+    private final Query query;
+    private final Topology topology;
+    private final Gathering gathering;
+
+    Ranking(Coordinator coordinator, Query query, Topology topology, Gathering gathering) {
+        this.coordinator = coordinator;
+        this.query = query;
+        this.topology = topology;
+        this.gathering = gathering;
+    }
+
+    CompletableFuture<Answer> answer() {
+        return gathering.settle(this::round).thenApply(all -> {
+            Parts parts = new Parts(all);
+            Rows rows = all.size() == 1 ? parts.rows() : best(parts.rows());
+            return coordinator.answer(
+                    rows.counts(),
+                    PartMaker.expectedMatches(rows),
+                    rows,
+                    parts.complete(),
+                    parts.missing(query.area()),
+                    null);
+        });
+    }
+
+    private CompletableFuture<List<Part>> round() {
+        if (!(query.area() instanceof Area.Circle circle)) {
+            return gathering.fetchAll(query, Coordinator.rangesOf(query, topology), query.limit(), 1);
+        }
+        ShardRange home = topology.shardAt(query.kind(), Cells.of(circle.lat(), circle.lon()));
+        return gathering
+                .fetch(query, home, query.limit(), PartRequest.NOW, null, 1)
+                .thenCompose(first -> {
+                    Query nearer = narrowed(
+                            circle, first.size() == 1 ? first.getFirst().rows() : best(new Parts(first).rows()));
+                    List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
+                    pieces.add(CompletableFuture.completedFuture(first));
+                    for (ShardRange range : Coordinator.rangesOf(nearer, topology)) {
+                        if (range.group() != home.group()) {
+                            pieces.add(gathering.fetch(nearer, range, query.limit(), PartRequest.NOW, null, 1));
+                        }
+                    }
+                    return PartFetcher.concat(pieces);
+                });
+    }
+
+    private Query narrowed(Area.Circle circle, Rows found) {
+        int last = query.limit() - 1;
+        if (found.size() <= last || lacksEvidence(found, last)) {
+            return query;
+        }
+        return query.withArea(new Area.Circle(circle.lat(), circle.lon(), found.distanceMeters(last)));
+    }
+
+    /** The first {@code limit} rows by rank, each id once. */
+    private Rows best(Rows all) {
+        boolean byDistance = query.area() instanceof Area.Circle;
+        Comparator<Integer> rank = Comparator.<Integer, Boolean>comparing(row -> lacksEvidence(all, row))
+                .thenComparingDouble(row -> byDistance ? all.distanceMeters(row) : -all.probability(row))
+                .thenComparing(all::idUtf8, Arrays::compareUnsigned);
+        Set<String> seen = new HashSet<>();
+        Rows rows = new Rows(Math.min(all.size(), query.limit()));
+        IntStream.range(0, all.size())
+                .boxed()
+                .sorted(rank)
+                .filter(row -> seen.add(all.id(row)))
+                .limit(query.limit())
+                .forEachOrdered(row -> rows.add(all, row));
+        return rows;
+    }
+
+    private static boolean lacksEvidence(Rows rows, int row) {
+        return Float.isNaN(rows.probability(row)) && rows.label(row) != Label.VERIFIED_MATCH;
+    }
+}

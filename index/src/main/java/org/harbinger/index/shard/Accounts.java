@@ -1,0 +1,139 @@
+package org.harbinger.index.shard;
+
+import java.util.List;
+import org.harbinger.api.Purpose;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Charge;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Ending;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.ShardTime;
+
+/**
+ * Applies the commands that spend budgets and bring readings. Every replica checks each charge against the ledger as
+ * it applies it, so no mistake by a leader or its planner can break the budget.
+ */
+public final class Accounts {
+    private static final Purpose[] PURPOSES = Purpose.values();
+    /** More charges than a sensor could have had in entries that were lost: about four years' worth. */
+    private static final long LOST_CHARGES = 1 << 20;
+
+    /** Hears of each charge as it closes, on the group's loop. */
+    public interface Listener {
+        void closed(Close close, OpenCharge charge);
+    }
+
+    private Accounts() {}
+
+    /** Returns the number of each charge, or 0 where it was refused; nothing at all for an entry of a past reign. */
+    static List<Long> apply(ShardState state, Contacts entry, Listener listener) {
+        if (!entry.getOpensReign() && entry.getReign() != state.time.getReign()) {
+            return List.of();
+        }
+        ShardTime.Builder time = state.time.toBuilder();
+        if (entry.getReign() != state.time.getReign()) {
+            time.setReign(entry.getReign())
+                    .setReignStartMs(time.getTickMs() + 1)
+                    .setTickMs(time.getTickMs() + 1);
+            state.time = time.build();
+            return List.of();
+        }
+        state.time =
+                time.setTickMs(Math.max(time.getTickMs(), entry.getTickMs())).build();
+        anchor(state, entry.getSeenChange());
+        entry.getClosesList().forEach(close -> close(state, close, listener));
+        return entry.getChargesList().stream()
+                .map(charge -> charge(state, charge))
+                .toList();
+    }
+
+    static void distrust(ShardState state, long seqFloor) {
+        if (seqFloor == state.time.getSeqFloor()) {
+            return;
+        }
+        SensorTable table = state.table;
+        table.publish();
+        state.time = state.time.toBuilder().setSeqFloor(seqFloor).build();
+        state.openCharges.clear();
+        for (int slot = 0; slot < table.slots(); slot++) {
+            if (table.isLive(slot)) {
+                state.owe(slot, Ledger.SPENT_MILLIS, table.change());
+                table.setLastSeq(slot, Math.max(table.lastSeq(slot) + LOST_CHARGES, seqFloor));
+                table.setReading(slot, Double.NaN, 0, 0, 0);
+                table.setFlag(slot, SensorTable.CHARGED, false);
+            }
+        }
+    }
+
+    private static void anchor(ShardState state, int seenChange) {
+        state.unanchored.entrySet().removeIf(waiting -> {
+            boolean seen = waiting.getValue().change() <= seenChange;
+            if (seen) {
+                state.owe(
+                        state.table.slotOf(waiting.getKey()), waiting.getValue().debtMillis(), 0);
+            }
+            return seen;
+        });
+    }
+
+    private static long charge(ShardState state, Charge charge) {
+        SensorTable table = state.table;
+        int slot = table.slotOf(charge.getId());
+        long nowMillis = state.time.getTickMs();
+        if (!state.owns(slot)
+                || table.has(slot, SensorTable.CHARGED | SensorTable.PAUSED)
+                || !table.gatewayId(slot).equals(charge.getCharge().getGateway())
+                || !Ledger.allows(table.fullAtMillis(slot), nowMillis)) {
+            return 0;
+        }
+        state.openCharges.put(
+                charge.getId(),
+                charge.getCharge().toBuilder().setTickMs(nowMillis).build());
+        table.setFlag(slot, SensorTable.CHARGED, true);
+        table.setLastSeq(slot, table.lastSeq(slot) + 1);
+        return table.lastSeq(slot);
+    }
+
+    private static void close(ShardState state, Close close, Listener listener) {
+        SensorTable table = state.table;
+        int slot = table.slotOf(close.getId());
+        OpenCharge charge = state.openCharges.get(close.getId());
+        if (charge == null
+                || !state.owns(slot)
+                || close.getSeq() != table.lastSeq(slot)
+                || state.unanchored.containsKey(close.getId())) {
+            return;
+        }
+        state.openCharges.remove(close.getId());
+        table.setFlag(slot, SensorTable.CHARGED, false);
+        if (close.getEnding() != Ending.ENDING_NOT_SENT) {
+            table.setFullAtMillis(
+                    slot,
+                    Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), table.readsPerHour(slot)));
+        }
+        if (close.getEnding() != Ending.ENDING_NOT_SENT && close.getEnding() != Ending.ENDING_UNKNOWN) {
+            learn(state, slot, close, charge);
+        }
+        listener.closed(close, charge);
+    }
+
+    /** A value of unknown age, or one that the kind cannot have, teaches no more than silence does. */
+    private static void learn(ShardState state, int slot, Close close, OpenCharge charge) {
+        Contents contents = state.contents;
+        boolean usable =
+                close.getEnding() == Ending.ENDING_READING && contents.kind().accepts(close.getValue());
+        Purpose purpose = PURPOSES[charge.getPurpose()];
+        long atMillis = charge.getChargedAtMs();
+        contents.planner().onOutcome(slot, purpose, usable ? close.getValue() : Double.NaN, atMillis);
+        if (usable) {
+            contents.forecaster().learn(slot, close.getValue(), atMillis, purpose);
+            state.table.setReading(slot, close.getValue(), close.getSeq(), atMillis, charge.getTickMs());
+            state.table.setMisses(slot, 0);
+        } else {
+            contents.forecaster().noteSilence(slot, atMillis);
+            state.table.setMisses(slot, state.table.misses(slot) + 1);
+        }
+    }
+}

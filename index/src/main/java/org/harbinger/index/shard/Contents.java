@@ -1,0 +1,27 @@
+package org.harbinger.index.shard;
+
+import java.util.List;
+import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.plan.Planner;
+import org.harbinger.core.search.ShardSearch;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Successor;
+
+/**
+ * The part of a shard's state that searches read: its range, and its sensors with their models. Any thread may use
+ * it. A split or a restore replaces it whole, so a search never sees a range without all of its sensors.
+ *
+ * @param oldestChange searches as of an earlier change would miss sensors
+ */
+public record Contents(
+        Kind kind,
+        long fromCell,
+        long toCell,
+        List<Successor> successors,
+        int oldestChange,
+        SensorTable table,
+        Forecaster forecaster,
+        Planner planner,
+        ShardSearch search,
+        Movers movers) {}

@@ -1,0 +1,47 @@
+package org.harbinger.index.shard;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.harbinger.api.Area;
+import org.harbinger.core.geo.Shape;
+import org.harbinger.index.shard.wire.Mover;
+import org.harbinger.index.shard.wire.Step;
+
+/**
+ * A shard's sensors that are changing shards, or lately did. One thread writes; any may read.
+ *
+ * <p>A query reads its shards at slightly different moments, so it can meet such a sensor twice or not at all. Each
+ * shard's reply names its movers, which tells the coordinator which ids to merge and when to look again.
+ */
+public final class Movers {
+    /** How long an arrival or departure is reported. A query's round of shards must take less. */
+    public static final long LIFE_NANOS = 10_000_000_000L;
+
+    private record Noted(Mover mover, long atNanos) {}
+
+    private final Map<String, Noted> byId = new ConcurrentHashMap<>();
+
+    /** Replaces what was known of this id. Call it before the table publishes the mover's change. */
+    void note(Mover mover, long nowNanos) {
+        byId.put(mover.getId(), new Noted(mover, nowNanos));
+    }
+
+    void forgetOld(long nowNanos) {
+        byId.values()
+                .removeIf(noted -> noted.mover.getStep() != Step.STEP_FROZEN && nowNanos - noted.atNanos > LIFE_NANOS);
+    }
+
+    /** Those whose place here is in an area. Call it after reading the table. */
+    public List<Mover> within(Area area) {
+        if (byId.isEmpty()) {
+            return List.of();
+        }
+        Shape shape = new Shape(area);
+        return byId.values().stream()
+                .map(Noted::mover)
+                .filter(mover -> shape.contains(
+                        mover.getPlace().getLat(), mover.getPlace().getLon()))
+                .toList();
+    }
+}

@@ -1,0 +1,229 @@
+package org.harbinger.index.shard;
+
+import java.util.List;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.Depart;
+import org.harbinger.index.shard.wire.Freeze;
+import org.harbinger.index.shard.wire.Leaver;
+import org.harbinger.index.shard.wire.ModelUpload;
+import org.harbinger.index.shard.wire.Mover;
+import org.harbinger.index.shard.wire.Place;
+import org.harbinger.index.shard.wire.Point;
+import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.RowResult;
+import org.harbinger.index.shard.wire.RowStatus;
+import org.harbinger.index.shard.wire.Step;
+import org.harbinger.index.shard.wire.UploadKindModel;
+import org.harbinger.index.shard.wire.UploadModels;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the directory's commands, which say what sensors a shard has and what models. shard.proto has the rules. */
+final class Registrar {
+    private static final RowResult OK = RowResult.getDefaultInstance();
+    private static final RowResult WRONG_SHARD = status(RowStatus.ROW_STATUS_WRONG_SHARD);
+    private static final RowResult NOT_FOUND = status(RowStatus.ROW_STATUS_NOT_FOUND);
+
+    private final ShardState state;
+    private final SensorTable table;
+    private final long nowNanos;
+    /** The number under which this command's adds and removes are published. */
+    private final int change;
+
+    /** For one command. */
+    Registrar(ShardState state, long nowNanos) {
+        this.state = state;
+        this.table = state.table;
+        this.nowNanos = nowNanos;
+        this.change = table.change() + 1;
+    }
+
+    List<RowResult> place(Place command) {
+        return published(command.getRowsList().stream().map(this::place).toList());
+    }
+
+    List<RowResult> freeze(Freeze command) {
+        return command.getRowsList().stream().map(this::freeze).toList();
+    }
+
+    List<RowResult> depart(Depart command) {
+        return published(command.getRowsList().stream().map(this::depart).toList());
+    }
+
+    List<RowResult> upload(UploadModels command) {
+        return command.getRowsList().stream().map(this::upload).toList();
+    }
+
+    List<RowResult> upload(UploadKindModel command) {
+        if (command.getVersion() > state.kindModel.getVersion()) {
+            byte[] model = command.getModel().toByteArray();
+            try {
+                Forecaster.validateKindModel(state.contents.kind(), model);
+            } catch (Refusal | IllegalArgumentException problem) {
+                return List.of(invalid(problem));
+            }
+            state.contents.forecaster().uploadKindModel(model);
+            state.kindModel = command;
+        }
+        return List.of(OK);
+    }
+
+    private List<RowResult> published(List<RowResult> results) {
+        table.publish(change);
+        return results;
+    }
+
+    private RowResult place(Registration row) {
+        Sensor sensor;
+        try {
+            sensor = state.sensorOf(row);
+        } catch (Refusal problem) {
+            return invalid(problem);
+        }
+        if (!state.isWritable(Cells.of(row.getLat(), row.getLon()))) {
+            return WRONG_SHARD;
+        }
+        int slot = table.slotOf(row.getId());
+        Leaver fence = state.fences.get(row.getId());
+        if ((fence != null && row.getVersion() <= fence.getVersion())
+                || (slot != SensorTable.NO_SLOT && row.getVersion() <= table.version(slot))) {
+            return OK;
+        }
+        if (slot == SensorTable.NO_SLOT) {
+            arrive(row);
+            return OK;
+        }
+        if (!state.isWritable(table.cell(slot))) {
+            return WRONG_SHARD;
+        }
+        if (table.has(slot, SensorTable.FROZEN)) {
+            note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, point(row.getLat(), row.getLon()), null);
+        }
+        if (table.lat(slot) == row.getLat() && table.lon(slot) == row.getLon()) {
+            table.update(slot, sensor, row.getVersion());
+            table.setFlag(slot, SensorTable.FROZEN, false);
+        } else {
+            moveWithin(slot, row);
+        }
+        return OK;
+    }
+
+    private void arrive(Registration row) {
+        Registration.Builder arriving = row.toBuilder();
+        if (row.getCarried().hasOpenCharge()) {
+            arriving.getCarriedBuilder().getOpenChargeBuilder().clearTickMs();
+        }
+        int slot = state.install(row.getCarried().hasOpenCharge() ? arriving.build() : row, change, 0);
+        if (row.getCarried().getDebtMs() > 0) {
+            state.owe(slot, row.getCarried().getDebtMs(), change);
+        }
+        if (row.hasCarried()) {
+            note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, point(row.getLat(), row.getLon()), null);
+        }
+    }
+
+    private void moveWithin(int oldSlot, Registration row) {
+        Carried carried = state.registration(oldSlot, true).getCarried();
+        state.retire(oldSlot, change);
+        int slot = state.install(row.toBuilder().setCarried(carried).build(), change, table.sentTickMillis(oldSlot));
+        table.setFullAtMillis(slot, table.fullAtMillis(oldSlot));
+    }
+
+    private RowResult freeze(Leaver leaver) {
+        int slot = table.slotOf(leaver.getId());
+        if (!isWritable(leaver, slot)) {
+            return WRONG_SHARD;
+        }
+        if (slot == SensorTable.NO_SLOT || leaver.getVersion() <= table.version(slot)) {
+            return NOT_FOUND;
+        }
+        note(leaver.getId(), table.version(slot), Step.STEP_FROZEN, point(table.lat(slot), table.lon(slot)), null);
+        table.setFlag(slot, SensorTable.FROZEN, true);
+        return RowResult.newBuilder()
+                .setCarried(state.registration(slot, true).getCarried())
+                .build();
+    }
+
+    private RowResult depart(Leaver leaver) {
+        String id = leaver.getId();
+        int slot = table.slotOf(id);
+        if (!isWritable(leaver, slot)) {
+            return WRONG_SHARD;
+        }
+        if (slot != SensorTable.NO_SLOT) {
+            if (leaver.getVersion() <= table.version(slot)) {
+                return OK;
+            }
+            Point place = point(table.lat(slot), table.lon(slot));
+            note(
+                    id,
+                    leaver.getVersion(),
+                    Step.STEP_DEPARTED,
+                    place,
+                    leaver.hasDestination() ? leaver.getDestination() : null);
+            state.retire(slot, change);
+            state.openCharges.remove(id);
+            state.unanchored.remove(id);
+        }
+        Leaver fence =
+                Leaver.newBuilder().setId(id).setVersion(leaver.getVersion()).build();
+        state.fences.merge(id, fence, (old, fresh) -> old.getVersion() > fresh.getVersion() ? old : fresh);
+        return OK;
+    }
+
+    private boolean isWritable(Leaver leaver, int slot) {
+        return state.isWritable(leaver.getCell())
+                && (slot == SensorTable.NO_SLOT || state.isWritable(table.cell(slot)));
+    }
+
+    private RowResult upload(ModelUpload upload) {
+        int slot = table.slotOf(upload.getId());
+        if (slot == SensorTable.NO_SLOT) {
+            return state.isWritable(upload.getCell()) ? NOT_FOUND : WRONG_SHARD;
+        }
+        if (!state.owns(slot) || upload.getVersion() != state.modelVersions.getInt(slot) + 1) {
+            return WRONG_SHARD;
+        }
+        byte[] model = upload.getModel().toByteArray();
+        try {
+            Forecaster.validateModel(state.contents.kind(), model);
+        } catch (Refusal | IllegalArgumentException problem) {
+            return invalid(problem);
+        }
+        state.contents.forecaster().uploadModel(slot, model);
+        state.modelVersions.set(slot, upload.getVersion());
+        return RowResult.newBuilder().setModelVersion(upload.getVersion()).build();
+    }
+
+    private void note(String id, long version, Step step, Point place, @Nullable Point destination) {
+        Mover.Builder mover = Mover.newBuilder()
+                .setId(id)
+                .setVersion(version)
+                .setStep(step)
+                .setPlace(place)
+                .setChange(change);
+        if (destination != null) {
+            mover.setDestination(destination);
+        }
+        state.contents.movers().note(mover.build(), nowNanos);
+    }
+
+    private static Point point(double lat, double lon) {
+        return Point.newBuilder().setLat(lat).setLon(lon).build();
+    }
+
+    private static RowResult status(RowStatus status) {
+        return RowResult.newBuilder().setStatus(status).build();
+    }
+
+    private static RowResult invalid(RuntimeException problem) {
+        return RowResult.newBuilder()
+                .setStatus(RowStatus.ROW_STATUS_INVALID)
+                .setProblem(String.valueOf(problem.getMessage()))
+                .build();
+    }
+}

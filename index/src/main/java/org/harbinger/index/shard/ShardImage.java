@@ -1,0 +1,147 @@
+package org.harbinger.index.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.harbinger.api.Area;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Open;
+import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.ShardInfo;
+import org.harbinger.index.shard.wire.StateHeader;
+import org.harbinger.index.shard.wire.StoredSensor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable copy of a shard, or of a range of it. Snapshots, splits and tidying all go through one, so a shard is
+ * saved and rebuilt by the same code whatever the reason.
+ */
+record ShardImage(StateHeader header, List<StoredSensor> rows) {
+    private static final int FORMAT = 1;
+
+    static ShardImage empty(Open open) {
+        ShardInfo.Builder range = ShardInfo.newBuilder()
+                .setFromCell(open.getFromCell())
+                .setToCell(open.getToCell())
+                .setWritableToCell(open.getToCell());
+        return new ShardImage(
+                StateHeader.newBuilder()
+                        .setFormat(FORMAT)
+                        .setKind(open.getKind())
+                        .setInfo(range)
+                        .build(),
+                List.of());
+    }
+
+    static ShardImage of(ShardState state) {
+        return of(state, state.info(), state.contents.oldestChange());
+    }
+
+    /** Copies the sensors in {@code range}, and the departure records that listings since a change still need. */
+    static ShardImage of(ShardState state, ShardInfo range, int oldestChange) {
+        SensorTable table = state.table;
+        boolean whole =
+                range.getFromCell() == state.contents.fromCell() && range.getToCell() == state.contents.toCell();
+        List<StoredSensor> rows = new ArrayList<>();
+        for (int slot : table.slotsInCellOrder()) {
+            boolean needed = table.isLive(slot) || table.removedChange(slot) > oldestChange;
+            if (needed && (whole || holds(range, table.cell(slot)))) {
+                rows.add(stored(state, slot));
+            }
+        }
+        StateHeader.Builder header = StateHeader.newBuilder()
+                .setFormat(FORMAT)
+                .setKind(state.kindSpec)
+                .setInfo(range)
+                .setAwaitsActivation(state.awaitsActivation)
+                .setRows(rows.size())
+                .setChange(table.change())
+                .setOldestChange(oldestChange)
+                .setTime(state.time)
+                .addAllFences(state.fences.values())
+                .setForecaster(ByteString.copyFrom(state.contents.forecaster().exportShared()))
+                .setPlanner(ByteString.copyFrom(state.contents.planner().exportState()))
+                .setKindModel(state.kindModel);
+        state.contents.movers().within(Area.EVERYWHERE).stream()
+                .filter(mover -> holds(
+                        range,
+                        Cells.of(mover.getPlace().getLat(), mover.getPlace().getLon())))
+                .forEach(header::addMovers);
+        return new ShardImage(header.build(), rows);
+    }
+
+    private static boolean holds(ShardInfo range, long cell) {
+        return range.getFromCell() <= cell && cell < range.getToCell();
+    }
+
+    private static StoredSensor stored(ShardState state, int slot) {
+        SensorTable table = state.table;
+        Registration registration = state.registration(slot, true).build();
+        ShardState.Unanchored waiting = state.unanchored.get(registration.getId());
+        return StoredSensor.newBuilder()
+                .setRegistration(registration)
+                .setPlacedChange(table.placedChange(slot))
+                .setRemovedChange(table.isLive(slot) ? 0 : table.removedChange(slot))
+                .setFrozen(table.has(slot, SensorTable.FROZEN))
+                .setUnanchoredChange(waiting == null || !table.isLive(slot) ? 0 : waiting.change())
+                .setSentTickMs(table.sentTickMillis(slot))
+                .build();
+    }
+
+    ShardImage with(StateHeader.Builder changedHeader) {
+        return new ShardImage(changedHeader.build(), rows);
+    }
+
+    ShardState toState(RandomGenerator random, long nowNanos) {
+        ShardState state = new ShardState(header, random, nowNanos);
+        for (StoredSensor row : rows) {
+            int slot = state.install(row.getRegistration(), row.getPlacedChange(), row.getSentTickMs());
+            if (row.getRemovedChange() != 0) {
+                state.retire(slot, row.getRemovedChange());
+            } else {
+                state.owe(slot, row.getRegistration().getCarried().getDebtMs(), row.getUnanchoredChange());
+                state.table.setFlag(slot, SensorTable.FROZEN, row.getFrozen());
+            }
+        }
+        state.table.publish(header.getChange());
+        if (!header.getPlanner().isEmpty()) {
+            state.contents.planner().importState(header.getPlanner().toByteArray());
+        }
+        return state;
+    }
+
+    void writeTo(OutputStream out) throws IOException {
+        CodedOutputStream coded = CodedOutputStream.newInstance(out);
+        coded.writeMessageNoTag(header);
+        for (StoredSensor row : rows) {
+            coded.writeMessageNoTag(row);
+        }
+        coded.flush();
+    }
+
+    /** Null for an empty stream, which stands for a group that has not been opened. */
+    static @Nullable ShardImage read(InputStream in) throws IOException {
+        StateHeader header = StateHeader.parseDelimitedFrom(in);
+        if (header == null) {
+            return null;
+        }
+        if (header.getFormat() != FORMAT) {
+            throw new IOException(
+                    "a shard is stored in format " + header.getFormat() + "; this version reads " + FORMAT);
+        }
+        CodedInputStream coded = CodedInputStream.newInstance(in);
+        List<StoredSensor> rows = new ArrayList<>(header.getRows());
+        for (int i = 0; i < header.getRows(); i++) {
+            rows.add(coded.readMessage(
+                    StoredSensor.parser(), com.google.protobuf.ExtensionRegistryLite.getEmptyRegistry()));
+        }
+        return new ShardImage(header, rows);
+    }
+}

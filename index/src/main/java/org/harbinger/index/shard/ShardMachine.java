@@ -1,0 +1,354 @@
+package org.harbinger.index.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.ReadPoint;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.search.Vouch;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.probe.Prober;
+import org.harbinger.index.search.wire.DemandNews;
+import org.harbinger.index.shard.wire.Applied;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.KindSpec;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.RowResult;
+import org.harbinger.index.shard.wire.RowStatus;
+import org.harbinger.index.shard.wire.SensorDetail;
+import org.harbinger.index.shard.wire.ShardInfo;
+import org.harbinger.index.shard.wire.ShardTime;
+import org.harbinger.index.shard.wire.Successor;
+import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard. It applies the log, and while it leads it has a {@link Prober}.
+ *
+ * <pre>
+ * empty --Open--> open <--Seal, then Drop--> open, with a smaller range
+ * empty --Adopt--> readable --Activate--> open
+ * </pre>
+ *
+ * Methods are for the group's loop unless they say otherwise.
+ */
+public final class ShardMachine implements StateMachine {
+    private static final long TEND_PERIOD_NANOS = 1_000_000_000;
+    /** A departure record, and so a cursor, lasts at least this long. */
+    private static final long DEPARTURE_LIFE_NANOS = 300_000_000_000L;
+    /** A table is tidied once it has been left alone this long. */
+    private static final long QUIET_NANOS = 5_000_000_000L;
+
+    private record Moment(int change, long nanos) {}
+
+    private final Group group;
+    private final Shards shards;
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final Cancellable tending;
+    private final LongAdder queriesServed = new LongAdder();
+    private volatile @Nullable Contents contents;
+    private volatile ShardInfo info = ShardInfo.getDefaultInstance();
+    private @Nullable ShardState state;
+    private @Nullable Prober prober;
+    private boolean leading;
+    private int slotsWhenBuilt;
+    private Moment lastChange;
+    private Moment ageing;
+    /** Departure records up to this change have outlived every cursor. */
+    private int expiredChange;
+
+    ShardMachine(Group group, Shards shards) {
+        this.group = group;
+        this.shards = shards;
+        this.clock = shards.clock();
+        this.random = shards.host().newRandom();
+        this.lastChange = new Moment(0, clock.monotonicNanos());
+        this.ageing = lastChange;
+        this.tending = group.loop().repeat(TEND_PERIOD_NANOS + random.nextLong(TEND_PERIOD_NANOS / 10), this::tend);
+    }
+
+    /** What searches read; null until the shard is opened. Any thread. */
+    public @Nullable Contents contents() {
+        return contents;
+    }
+
+    /** Any thread. */
+    public ShardInfo info() {
+        return info;
+    }
+
+    /** How many queries this replica has answered since it started. Any thread. */
+    public long queriesServed() {
+        return queriesServed.sum();
+    }
+
+    /** Any thread. */
+    public void countQuery() {
+        queriesServed.increment();
+    }
+
+    public @Nullable SensorDetail detail(String id, boolean withModel) {
+        ShardState current = state;
+        int slot = current == null ? SensorTable.NO_SLOT : current.table.slotOf(id);
+        if (current == null || slot == SensorTable.NO_SLOT) {
+            return null;
+        }
+        Registration.Builder row = current.registration(slot, withModel);
+        if (current.table.has(slot, SensorTable.FROZEN)) {
+            row.getCarriedBuilder().clearReading();
+        }
+        // Between entries only the leader knows the time, so the rest go by the last tick and understate the budget.
+        long sinceTickMillis = prober == null ? 0 : Math.max(0, prober.tickMillis() - current.time.getTickMs());
+        long debtMillis = row.getCarried().getDebtMs();
+        return SensorDetail.newBuilder()
+                .setRegistration(row)
+                .setReadsAvailable((int) Ledger.available(debtMillis, sinceTickMillis, row.getReadsPerHour()))
+                .setNextReadInMs(Ledger.waitMillis(debtMillis, sinceTickMillis))
+                .build();
+    }
+
+    /** The ids of the live sensors. */
+    public List<String> ids() {
+        ShardState current = state;
+        return current == null
+                ? List.of()
+                : liveSlots(current).mapToObj(current.table::id).toList();
+    }
+
+    /** The cells of the live sensors, in no order. */
+    public long[] cells() {
+        ShardState current = state;
+        return current == null
+                ? new long[0]
+                : liveSlots(current).mapToLong(current.table::cell).toArray();
+    }
+
+    /** The kind model last uploaded; empty if there is none. */
+    public ByteString kindModel() {
+        return state == null ? ByteString.EMPTY : state.kindModel.getModel();
+    }
+
+    private static IntStream liveSlots(ShardState state) {
+        return IntStream.range(0, state.table.slots()).filter(state.table::isLive);
+    }
+
+    @Nullable
+    Prober prober() {
+        return prober;
+    }
+
+    @Override
+    public ByteString apply(long index, ByteString bytes) {
+        Command command = Futures.parse(Command.parser(), bytes);
+        Applied.Builder result = Applied.newBuilder();
+        ShardState current = state;
+        if (current == null) {
+            applyToEmpty(command, result);
+        } else {
+            applyTo(current, command, result);
+        }
+        if (state != null && !command.hasContacts()) {
+            info = state.info();
+            lastChange = new Moment(state.table.change(), clock.monotonicNanos());
+        }
+        return (command.hasContacts() ? result : result.setInfo(info)).build().toByteString();
+    }
+
+    private void applyToEmpty(Command command, Applied.Builder result) {
+        if (command.hasOpen()) {
+            become(ShardImage.empty(command.getOpen()));
+        } else if (command.hasAdopt() && !command.getAdopt().getState().isEmpty()) {
+            try {
+                restore(command.getAdopt().getState().newInput());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        } else {
+            int rows = command.getPlace().getRowsCount()
+                    + command.getFreeze().getRowsCount()
+                    + command.getDepart().getRowsCount()
+                    + command.getUploadModels().getRowsCount();
+            result.addAllRows(Collections.nCopies(
+                    rows,
+                    RowResult.newBuilder()
+                            .setStatus(RowStatus.ROW_STATUS_WRONG_SHARD)
+                            .build()));
+        }
+    }
+
+    private void applyTo(ShardState current, Command command, Applied.Builder result) {
+        Registrar registrar = new Registrar(current, clock.monotonicNanos());
+        switch (command.getCommandCase()) {
+            case CONTACTS -> result.addAllSeqs(Accounts.apply(current, command.getContacts(), this::closed));
+            case PLACE -> result.addAllRows(registrar.place(command.getPlace()));
+            case FREEZE -> result.addAllRows(registrar.freeze(command.getFreeze()));
+            case DEPART -> result.addAllRows(registrar.depart(command.getDepart()));
+            case UPLOAD_MODELS -> result.addAllRows(registrar.upload(command.getUploadModels()));
+            case UPLOAD_KIND_MODEL -> result.addAllRows(registrar.upload(command.getUploadKindModel()));
+            case DISTRUST -> Accounts.distrust(current, command.getDistrust().getSeqFloor());
+            case OPEN -> redefine(current, command.getOpen().getKind());
+            case SEAL -> result.setState(seal(current, command.getSeal().getAtCell()));
+            case DROP -> drop(current, command.getDrop().getSuccessor());
+            case ACTIVATE -> {
+                if (current.awaitsActivation) {
+                    current.awaitsActivation = false;
+                    current.writableToCell = current.contents.toCell();
+                }
+            }
+            case ADOPT -> {}
+            case COMMAND_NOT_SET -> throw new IllegalStateException("the log holds a command from a later version");
+        }
+    }
+
+    private void closed(Close close, OpenCharge charge) {
+        shards.audit().record(close, charge, prober != null);
+        if (prober != null) {
+            prober.closed(close.getId());
+        }
+    }
+
+    private void redefine(ShardState current, KindSpec kind) {
+        if (kind.getVersion() > current.kindSpec.getVersion()) {
+            ShardImage image = ShardImage.of(current);
+            become(image.with(image.header().toBuilder().setKind(kind)));
+        }
+    }
+
+    private ByteString seal(ShardState current, long atCell) {
+        long toCell = current.contents.toCell();
+        if (current.writableToCell == toCell && current.contents.fromCell() < atCell && atCell < toCell) {
+            current.writableToCell = atCell;
+        }
+        if (current.awaitsActivation || current.writableToCell != atCell || atCell == toCell) {
+            return ByteString.EMPTY;
+        }
+        ShardInfo range = ShardInfo.newBuilder()
+                .setFromCell(atCell)
+                .setToCell(toCell)
+                .setWritableToCell(atCell)
+                .build();
+        ShardImage image = ShardImage.of(current, range, current.contents.oldestChange());
+        ByteString.Output out = ByteString.newOutput();
+        try {
+            image.with(image.header().toBuilder().setAwaitsActivation(true)).writeTo(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return out.toByteString();
+    }
+
+    private void drop(ShardState current, Successor successor) {
+        long atCell = successor.getFromCell();
+        if (!current.awaitsActivation && atCell == current.writableToCell && atCell < current.contents.toCell()) {
+            ShardInfo range = current.info().toBuilder()
+                    .setToCell(atCell)
+                    .addSuccessors(successor)
+                    .build();
+            become(ShardImage.of(current, range, current.contents.oldestChange()));
+        }
+    }
+
+    private void become(ShardImage image) {
+        ShardState next = image.toState(random, clock.monotonicNanos());
+        state = next;
+        contents = next.contents;
+        info = next.info();
+        slotsWhenBuilt = next.table.slots();
+        if (prober != null) {
+            prober.adopt(next);
+        } else if (leading) {
+            prober = shards.newProber(group, next);
+        }
+    }
+
+    /** Local housekeeping, which changes nothing that is replicated. */
+    private void tend() {
+        ShardState current = state;
+        if (current == null) {
+            return;
+        }
+        long nowNanos = clock.monotonicNanos();
+        current.contents.movers().forgetOld(nowNanos);
+        if (nowNanos - ageing.nanos > DEPARTURE_LIFE_NANOS) {
+            expiredChange = ageing.change;
+            ageing = new Moment(current.table.change(), nowNanos);
+        }
+        // Slots in cell order make a search read memory in order, and a rebuilt table has no room to spare.
+        boolean untidy = current.table.slots() - slotsWhenBuilt > Math.max(1000, slotsWhenBuilt / 4);
+        if (untidy && nowNanos - lastChange.nanos > QUIET_NANOS && shards.mayTidy()) {
+            become(ShardImage.of(current, current.info(), Math.max(expiredChange, current.contents.oldestChange())));
+        } else {
+            shards.shareDemand(group, leading, current.contents.planner());
+        }
+    }
+
+    void hear(DemandNews news) {
+        if (state == null || news.getAdvice() == leading) {
+            return;
+        }
+        if (leading) {
+            state.contents.planner().mergeDemand(news.getBody().toByteArray());
+        } else {
+            state.contents.planner().takeAdvice(news.getBody().toByteArray(), clock.wallMillis());
+        }
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        return state == null ? _ -> {} : ShardImage.of(state)::writeTo;
+    }
+
+    @Override
+    public void restore(InputStream in) throws IOException {
+        ShardImage image = ShardImage.read(in);
+        if (image != null) {
+            become(image);
+        }
+    }
+
+    @Override
+    public void leadershipChanged(boolean nowLeading) {
+        leading = nowLeading;
+        if (prober != null) {
+            prober.stop();
+        }
+        prober = leading && state != null ? shards.newProber(group, state) : null;
+    }
+
+    @Override
+    public ByteString readStamp() {
+        boolean reigning = prober != null && prober.isReigning();
+        ShardTime time = state == null ? ShardTime.getDefaultInstance() : state.time;
+        return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(prober != null && reigning ? prober.tickMillis() : time.getTickMs())
+                .putLong(reigning ? time.getReignStartMs() : Long.MAX_VALUE)
+                .array());
+    }
+
+    /** Decodes {@link #readStamp}. */
+    public static Vouch vouch(ReadPoint point) {
+        ByteBuffer stamp = point.stamp().asReadOnlyByteBuffer();
+        return new Vouch(stamp.getLong(), stamp.getLong(), point.askedAtNanos());
+    }
+
+    @Override
+    public void close() {
+        tending.cancel();
+        leadershipChanged(false);
+    }
+}

@@ -1,0 +1,223 @@
+package org.harbinger.index.shard;
+
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.plan.Planner;
+import org.harbinger.core.search.ShardSearch;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.KindSpec;
+import org.harbinger.index.shard.wire.LastReading;
+import org.harbinger.index.shard.wire.Leaver;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.ShardInfo;
+import org.harbinger.index.shard.wire.ShardTime;
+import org.harbinger.index.shard.wire.StateHeader;
+import org.harbinger.index.shard.wire.UploadKindModel;
+
+/**
+ * Everything that an open shard replicates. Only the group's loop may use it, apart from {@link #contents}. The
+ * commands that change it are in {@link Registrar} and {@link Accounts}, and {@link ShardImage} saves it.
+ */
+public final class ShardState {
+    /** The ledger of a sensor whose debt has no starting tick yet. */
+    private static final long NOT_YET_MILLIS = Long.MAX_VALUE / 4;
+
+    /**
+     * A debt that came from elsewhere. The last tick in the log may be hours old, so counting from it would forgive
+     * the debt; it starts at the first tick that the leader read after seeing {@code change}.
+     */
+    record Unanchored(long debtMillis, int change) {}
+
+    final Contents contents;
+    final SensorTable table;
+    final KindSpec kindSpec;
+    final IntArrayList modelVersions;
+    final Map<String, OpenCharge> openCharges = new LinkedHashMap<>();
+    final Map<String, Unanchored> unanchored = new LinkedHashMap<>();
+    /** For each id that has departed, the highest version that may not be placed here again. */
+    final Map<String, Leaver> fences = new LinkedHashMap<>();
+
+    long writableToCell;
+    boolean awaitsActivation;
+    ShardTime time;
+    UploadKindModel kindModel;
+
+    /** An empty state with the header's range, time and shared models. */
+    ShardState(StateHeader header, RandomGenerator random, long nowNanos) {
+        kindSpec = header.getKind();
+        Kind kind = new Kind(
+                kindSpec.getName(),
+                kindSpec.getUnit(),
+                Family.values()[kindSpec.getFamily()],
+                kindSpec.getMin(),
+                kindSpec.getMax());
+        table = new SensorTable(header.getRows());
+        modelVersions = new IntArrayList(header.getRows());
+        Forecaster forecaster = new Forecaster(kind, table);
+        ShardInfo info = header.getInfo();
+        contents = new Contents(
+                kind,
+                info.getFromCell(),
+                info.getToCell(),
+                info.getSuccessorsList(),
+                header.getOldestChange(),
+                table,
+                forecaster,
+                new Planner(kind, table, forecaster, random),
+                new ShardSearch(table, forecaster::probabilities),
+                new Movers());
+        if (!header.getForecaster().isEmpty()) {
+            forecaster.importShared(header.getForecaster().toByteArray());
+        }
+        header.getFencesList().forEach(fence -> fences.put(fence.getId(), fence));
+        header.getMoversList().forEach(mover -> contents.movers().note(mover, nowNanos));
+        writableToCell = info.getWritableToCell();
+        awaitsActivation = header.getAwaitsActivation();
+        time = header.getTime();
+        kindModel = header.getKindModel();
+    }
+
+    public Contents contents() {
+        return contents;
+    }
+
+    public ShardTime time() {
+        return time;
+    }
+
+    public Map<String, OpenCharge> openCharges() {
+        return Collections.unmodifiableMap(openCharges);
+    }
+
+    /** Whether some ledger is waiting for a fresh tick. */
+    public boolean needsTick() {
+        return !unanchored.isEmpty();
+    }
+
+    /** Whether the slot's ledger and reading may change here: it is live, and neither leaving nor being split off. */
+    public boolean owns(int slot) {
+        return slot != SensorTable.NO_SLOT
+                && table.isLive(slot)
+                && !table.has(slot, SensorTable.FROZEN)
+                && (writableToCell == contents.toCell() || isWritable(table.cell(slot)));
+    }
+
+    boolean isWritable(long cell) {
+        return contents.fromCell() <= cell && cell < writableToCell;
+    }
+
+    ShardInfo info() {
+        return ShardInfo.newBuilder()
+                .setFromCell(contents.fromCell())
+                .setToCell(contents.toCell())
+                .setWritableToCell(writableToCell)
+                .addAllSuccessors(contents.successors())
+                .setSensors(table.size())
+                .build();
+    }
+
+    /** Gives a sensor a slot, with all that it carries but its ledger, and returns the slot. */
+    int install(Registration row, int placedChange, long sentTickMillis) {
+        int slot = table.add(sensorOf(row), row.getVersion(), placedChange);
+        Carried carried = row.getCarried();
+        boolean sameKind = carried.getKind().equals(kindSpec.getName());
+        modelVersions.add(sameKind ? carried.getModelVersion() : 0);
+        table.setLastSeq(slot, Math.max(carried.getLastSeq(), time.getSeqFloor()));
+        if (carried.hasOpenCharge()) {
+            openCharges.put(row.getId(), carried.getOpenCharge());
+            table.setFlag(slot, SensorTable.CHARGED, true);
+        }
+        if (sameKind) {
+            table.setMisses(slot, carried.getMisses());
+            if (carried.hasReading()) {
+                LastReading reading = carried.getReading();
+                table.setReading(slot, reading.getValue(), reading.getSeq(), reading.getTakenAtMs(), sentTickMillis);
+            }
+        }
+        contents.forecaster().add(slot);
+        if (sameKind && !carried.getModel().isEmpty()) {
+            contents.forecaster().importModel(slot, carried.getModel().toByteArray());
+        }
+        return slot;
+    }
+
+    /** Leaves a departure record in the slot. */
+    void retire(int slot, int change) {
+        table.remove(slot, change);
+        contents.forecaster().remove(slot);
+    }
+
+    /** Sets a ledger to a debt that starts now, or, if {@code afterChange} is not 0, once that has been seen. */
+    void owe(int slot, long debtMillis, int afterChange) {
+        if (afterChange == 0) {
+            table.setFullAtMillis(slot, time.getTickMs() + debtMillis);
+        } else {
+            unanchored.put(table.id(slot), new Unanchored(debtMillis, afterChange));
+            table.setFullAtMillis(slot, NOT_YET_MILLIS);
+        }
+    }
+
+    Sensor sensorOf(Registration row) {
+        return new Sensor(
+                row.getId(),
+                kindSpec.getName(),
+                row.getGateway(),
+                row.getLat(),
+                row.getLon(),
+                row.getName(),
+                row.getCapacity(),
+                row.getReadsPerHour(),
+                row.getPaused());
+    }
+
+    /** A slot as it would be placed anywhere else. Its debt counts from the last tick, so it errs on the high side. */
+    Registration.Builder registration(int slot, boolean withModel) {
+        Sensor sensor = table.sensor(slot, kindSpec.getName());
+        Registration.Builder row = Registration.newBuilder()
+                .setId(sensor.id())
+                .setVersion(table.version(slot))
+                .setGateway(sensor.gateway())
+                .setLat(sensor.lat())
+                .setLon(sensor.lon())
+                .setName(sensor.name())
+                .setCapacity(sensor.capacity())
+                .setReadsPerHour(sensor.readsPerHour())
+                .setPaused(sensor.paused());
+        if (!table.isLive(slot)) {
+            return row;
+        }
+        Unanchored waiting = unanchored.get(sensor.id());
+        Carried.Builder carried = Carried.newBuilder()
+                .setDebtMs(
+                        waiting != null ? waiting.debtMillis : Math.max(0, table.fullAtMillis(slot) - time.getTickMs()))
+                .setLastSeq(table.lastSeq(slot))
+                .setKind(kindSpec.getName())
+                .setModelVersion(modelVersions.getInt(slot))
+                .setMisses(table.misses(slot));
+        OpenCharge open = openCharges.get(sensor.id());
+        if (open != null) {
+            carried.setOpenCharge(open);
+        }
+        if (table.seq(slot) != 0) {
+            carried.setReading(LastReading.newBuilder()
+                    .setValue(table.value(slot))
+                    .setSeq(table.seq(slot))
+                    .setTakenAtMs(table.takenAtMillis(slot)));
+        }
+        if (withModel) {
+            carried.setModel(
+                    UnsafeByteOperations.unsafeWrap(contents.forecaster().exportModel(slot)));
+        }
+        return row.setCarried(carried);
+    }
+}

@@ -1,0 +1,142 @@
+package org.harbinger.index.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Query;
+import org.harbinger.cluster.ClusterException;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.core.plan.Planner;
+import org.harbinger.index.audit.ContactAudit;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.probe.GatewayPort;
+import org.harbinger.index.probe.Prober;
+import org.harbinger.index.search.Coordinator;
+import org.harbinger.index.search.wire.AskReads;
+import org.harbinger.index.search.wire.DemandNews;
+import org.harbinger.index.search.wire.ReadsReply;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.SteadyClock;
+
+/** All of one server's work on shards: it makes their replicas, gives them what they share, and answers queries. */
+public final class Shards {
+    private static final int DEMAND_SERVICE = 34;
+    private static final int AUDIT_SERVICE = 35;
+    /** Tidying a shard holds up its loop, so a server spaces it out. */
+    private static final long TIDY_GAP_NANOS = 200_000_000;
+
+    private final Host host;
+    private final Clock clock;
+    private final Rpc rpc;
+    private final Replicas replicas;
+    private final Supplier<Topology> topology;
+    private final GatewayPort port;
+    private final ContactAudit audit;
+    private final Coordinator coordinator;
+    private final AtomicLong tidiedNanos;
+
+    public Shards(Host host, Rpc rpc, Replicas replicas, Supplier<Topology> topology) {
+        this.host = host;
+        this.clock = new SteadyClock(host.clock());
+        this.rpc = rpc;
+        this.replicas = replicas;
+        this.topology = topology;
+        this.port = new GatewayPort(host.network());
+        this.audit = new ContactAudit(host, clock, rpc, AUDIT_SERVICE);
+        this.coordinator = new Coordinator(host, clock, rpc, replicas, topology);
+        this.tidiedNanos = new AtomicLong(clock.monotonicNanos());
+        rpc.register(Coordinator.READS_SERVICE, (_, message) -> {
+            AskReads ask = Futures.parse(AskReads.parser(), message);
+            return onLeader(ask.getGroup(), prober -> prober.request(ask).thenApply(ReadsReply::toByteString));
+        });
+        rpc.register(DEMAND_SERVICE, (_, message) -> {
+            DemandNews news = Futures.parse(DemandNews.parser(), message);
+            Group group = replicas.local(news.getGroup());
+            if (group != null && group.machine() instanceof ShardMachine machine) {
+                group.loop().execute(() -> machine.hear(news));
+            }
+            return CompletableFuture.completedFuture(ByteString.EMPTY);
+        });
+    }
+
+    public StateMachine newMachine(Group group) {
+        return new ShardMachine(group, this);
+    }
+
+    /** See {@link Coordinator#search}. */
+    public CompletableFuture<Answer> search(Query query, Loop loop) {
+        return coordinator.search(query, loop);
+    }
+
+    public ContactAudit audit() {
+        return audit;
+    }
+
+    Host host() {
+        return host;
+    }
+
+    Clock clock() {
+        return clock;
+    }
+
+    Prober newProber(Group group, ShardState state) {
+        return new Prober(group, state, host.newRandom().nextLong() | 1, clock, port, topology);
+    }
+
+    boolean mayTidy() {
+        long last = tidiedNanos.get();
+        long nowNanos = clock.monotonicNanos();
+        return nowNanos - last > TIDY_GAP_NANOS && tidiedNanos.compareAndSet(last, nowNanos);
+    }
+
+    /** A follower tells its leader what it has been asked; a leader advises its followers. Either may be lost. */
+    void shareDemand(Group group, boolean leading, Planner planner) {
+        byte[] body = leading ? planner.advice() : planner.drainDemand();
+        String leader = group.leader();
+        if (body.length == 0 || leader == null) {
+            return;
+        }
+        ByteString news = DemandNews.newBuilder()
+                .setGroup(group.id())
+                .setAdvice(leading)
+                .setBody(UnsafeByteOperations.unsafeWrap(body))
+                .build()
+                .toByteString();
+        for (String server : leading ? topology.get().membersOf(group.id()) : List.of(leader)) {
+            if (!server.equals(rpc.self())) {
+                rpc.send(server, DEMAND_SERVICE, news);
+            }
+        }
+    }
+
+    private CompletableFuture<ByteString> onLeader(long groupId, Function<Prober, CompletableFuture<ByteString>> work) {
+        CompletableFuture<ByteString> reply = new CompletableFuture<>();
+        ClusterException notLeader =
+                new ClusterException(ClusterException.Reason.NOT_LEADER, "this server does not lead the shard");
+        Group group = replicas.local(groupId);
+        if (group == null) {
+            return CompletableFuture.failedFuture(notLeader);
+        }
+        group.loop().execute(() -> {
+            Prober prober = group.machine() instanceof ShardMachine machine ? machine.prober() : null;
+            if (prober == null) {
+                reply.completeExceptionally(notLeader);
+            } else {
+                work.apply(prober).thenAccept(reply::complete);
+            }
+        });
+        return reply;
+    }
+}
