@@ -74,7 +74,7 @@ public final class ShardState {
                 table,
                 forecaster,
                 new Planner(kind, table, forecaster, random),
-                new ShardSearch(table, forecaster::probabilities),
+                new ShardSearch(table, forecaster),
                 new Movers());
         if (!header.getForecaster().isEmpty()) {
             forecaster.importShared(header.getForecaster().toByteArray());
