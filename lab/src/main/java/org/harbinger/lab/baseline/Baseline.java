@@ -4,8 +4,6 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.harbinger.field.scenario.Event;
-import org.harbinger.field.world.World;
-import org.harbinger.lab.harness.Policy;
 
 /** The baselines by name, each with the one setting that is tuned for it. */
 public enum Baseline {
@@ -14,8 +12,10 @@ public enum Baseline {
     CACHE(new Knob("lifetime_s", 121, 180, 86_400)),
     DEMAND_POLL(new Knob("price", 1e-7, 0.01, 1e4)),
     DEMAND_CACHE(new Knob("price", 1e-7, 0.02, 1e4)),
+    BAND(new Knob("doubt", 1e-4, 0.02, 0.5)),
     RANK(new Knob("cut_off", 1e-4, 0.01, 0.5)),
     NAIVE(Knob.fixed("none", 1)),
+    NEVER(Knob.fixed("doubt", 0.5)),
     ORACLE(new Knob("least_demand_per_s", 1e-8, 1e-4, 10));
 
     /** A positive setting that, as it rises, saves contacts and costs quality. */
@@ -53,28 +53,5 @@ public enum Baseline {
     /** Whether it is one of the five that use no forecast, the best of which is the one to beat. */
     public boolean isRival() {
         return compareTo(DEMAND_CACHE) <= 0;
-    }
-
-    /** This baseline at a setting of its knob. It takes nothing from {@code field} but the history. */
-    public Policy.Factory at(double setting, World field) {
-        return world -> {
-            Past past = new Past(field, world.sensors());
-            Reader reader = new Reader(world, past.lastValues());
-            return new RulePolicy(
-                    switch (this) {
-                        case POLL, POLL_TUNED -> new PollRule(reader, setting);
-                        case CACHE -> new CacheRule(reader, setting);
-                        case DEMAND_POLL -> new DemandPollRule(reader, past, setting);
-                        case DEMAND_CACHE -> new DemandCacheRule(reader, past, setting);
-                        case RANK -> new RankRule(reader, past, setting);
-                        case NAIVE -> new NaiveRule(reader);
-                        case ORACLE -> new OracleRule(reader, setting);
-                    });
-        };
-    }
-
-    /** The reference for every gate. */
-    public static Policy.Factory poll(World field) {
-        return POLL.at(POLL.knob.firstGuess(), field);
     }
 }

@@ -1,14 +1,11 @@
 package org.harbinger.lab.baseline;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import org.harbinger.api.Range;
-import org.harbinger.api.Sensor;
 import org.harbinger.field.world.History;
-import org.harbinger.field.world.Timeline;
-import org.harbinger.field.world.World;
+import org.harbinger.lab.harness.World;
 
 /** What the baselines learn from the same history that the product gets. */
 final class Past {
@@ -19,21 +16,19 @@ final class Past {
     /** A sensor's own rate of crossing is mixed with this much time at its kind's rate. */
     private static final double PRIOR_SECONDS = 86_400;
 
-    private final World field;
-    private final int[] numbers;
+    private final World world;
+    private final int sensors;
     private final Map<Range, float[]> crossings = new HashMap<>();
     private final Map<Range, float[]> hourlyShares = new HashMap<>();
 
-    Past(World field, List<Sensor> sensors) {
-        this.field = field;
-        this.numbers = sensors.stream()
-                .mapToInt(sensor -> field.city().sensorOf(sensor.id()))
-                .toArray();
+    Past(World world) {
+        this.world = world;
+        this.sensors = world.sensors().size();
     }
 
     /** Each sensor's value when the history ends, or NaN. */
     double[] lastValues() {
-        double[] values = new double[numbers.length];
+        double[] values = new double[sensors];
         forEach((history, sensor) ->
                 values[sensor] = history.rows() == 0 ? Double.NaN : history.value(history.rows() - 1));
         return values;
@@ -50,12 +45,12 @@ final class Past {
     }
 
     int hourOf(long unixMillis) {
-        return hourOfDay(Timeline.virtual(field.scenario()).scenarioMillis(unixMillis));
+        return hourOfDay(world.timeline().scenarioMillis(unixMillis));
     }
 
     private float[] countCrossings(Range range) {
-        float[] counts = new float[numbers.length];
-        float[] seconds = new float[numbers.length];
+        float[] counts = new float[sensors];
+        float[] seconds = new float[sensors];
         double[] kind = {1, PRIOR_SECONDS};
         forEach((history, sensor) -> {
             for (int row = 0; row < history.rows(); row++) {
@@ -78,7 +73,7 @@ final class Past {
 
     /** Each hour starts with one hour's worth of the sensor's share over all hours, itself kept away from 0 and 1. */
     private float[] sumHours(Range range) {
-        float[] shares = new float[numbers.length * HOURS];
+        float[] shares = new float[sensors * HOURS];
         forEach((history, sensor) -> {
             double[] inside = new double[HOURS + 1];
             double[] seen = new double[HOURS + 1];
@@ -104,8 +99,8 @@ final class Past {
 
     private void forEach(ObjIntConsumer<History> action) {
         History history = new History();
-        for (int sensor = 0; sensor < numbers.length; sensor++) {
-            field.truth().history(numbers[sensor], history);
+        for (int sensor = 0; sensor < sensors; sensor++) {
+            world.history(sensor, history);
             action.accept(history, sensor);
         }
     }

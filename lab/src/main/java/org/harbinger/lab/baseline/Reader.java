@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Range;
@@ -37,7 +38,8 @@ final class Reader {
     private final double[] gatewayGapMillis;
     private final double[] gatewayIdleAtMillis;
 
-    Reader(World world, double[] lastValues) {
+    /** Starts from the values that history ends with, and takes each gateway to have the given reads a second. */
+    Reader(World world, double[] lastValues, ToDoubleFunction<Gateway> capacity) {
         int sensors = lastValues.length;
         this.world = world;
         startMillis = world.nowMillis();
@@ -57,7 +59,7 @@ final class Reader {
                 .mapToInt(numbers::get)
                 .toArray();
         gatewayGapMillis = all.stream()
-                .mapToDouble(gateway -> 1000 / gateway.readsPerSecond())
+                .mapToDouble(gateway -> 1000 / capacity.applyAsDouble(gateway))
                 .toArray();
         gatewayIdleAtMillis = new double[all.size()];
     }

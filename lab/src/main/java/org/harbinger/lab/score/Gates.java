@@ -18,6 +18,8 @@ public record Gates(Map<String, List<String>> failures) {
     private static final int LEAST_SLICE_WEIGHT = 200;
 
     private static final int LEAST_SLICE_COUNTS = 5;
+    private static final double QUALITY_FACTOR = 1.1;
+    private static final double QUALITY_MARGIN = 0.002;
 
     /** Our errors and poll's on the same slice, or pool of slices. */
     private record Pair(String name, Errors ours, Errors poll) {
@@ -72,9 +74,14 @@ public record Gates(Map<String, List<String>> failures) {
             return List.of(kind + " was not scored in both runs");
         }
         List<String> failures = new ArrayList<>();
-        compareLabels(failures, new Pair(kind, own.errors(), reference.errors()), 1.1, 0.002);
-        limit(failures, kind + " count error", own.countError(), 1.1 * reference.countError() + 0.002);
+        compareLabels(failures, new Pair(kind, own.errors(), reference.errors()), QUALITY_FACTOR, QUALITY_MARGIN);
+        limit(failures, kind + " count error", own.countError(), qualityAllowance(reference.countError()));
         return failures;
+    }
+
+    /** The most that the {@code quality} gate allows of an error that {@code poll} makes at this rate. */
+    public static double qualityAllowance(double pollError) {
+        return QUALITY_FACTOR * pollError + QUALITY_MARGIN;
     }
 
     /** What fails the {@code slices} gate in one part. Small hours pool within their kind, other parts over kinds. */

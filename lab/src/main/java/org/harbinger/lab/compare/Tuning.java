@@ -1,0 +1,93 @@
+package org.harbinger.lab.compare;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.harbinger.field.world.City;
+import org.harbinger.lab.baseline.Baseline;
+import org.harbinger.lab.baseline.Baselines;
+import org.harbinger.lab.harness.Result;
+
+/** Tunes baselines kind by kind, many at once. The outcome does not depend on the number of threads. */
+public final class Tuning {
+    private final Baselines baselines;
+    private final Executor executor;
+    private final Consumer<String> progress;
+    private final Map<String, CompletableFuture<Result>> polls = new LinkedHashMap<>();
+
+    /**
+     * One baseline, tuned.
+     *
+     * @param curves its runs for each kind
+     * @param result the best run of each kind, pooled
+     */
+    public record Tuned(Map<String, Curve> curves, Result result) {}
+
+    /** Starts the runs of {@code poll}, which every other is judged by. {@code progress} gets a line for each run. */
+    public Tuning(Baselines baselines, Executor executor, Consumer<String> progress) {
+        this.baselines = baselines;
+        this.executor = executor;
+        this.progress = progress;
+        City city = baselines.harness().field().city();
+        for (String kind : baselines.harness().scenario().kinds()) {
+            if (IntStream.range(0, city.initialSensors())
+                    .anyMatch(sensor -> city.kindName(sensor).equals(kind))) {
+                polls.put(kind, CompletableFuture.supplyAsync(() -> baselines.poll(kind), executor));
+            }
+        }
+    }
+
+    /** Tunes these baselines and {@code poll}, and waits for them. */
+    public Map<Baseline, Tuned> tune(Collection<Baseline> wanted) {
+        Map<Baseline, List<CompletableFuture<Tuned>>> started = new EnumMap<>(Baseline.class);
+        for (Baseline baseline : Baseline.values()) {
+            if (baseline == Baseline.POLL || wanted.contains(baseline)) {
+                List<CompletableFuture<Tuned>> kinds = new ArrayList<>();
+                polls.forEach((kind, poll) ->
+                        kinds.add(poll.thenApplyAsync(reference -> tune(baseline, kind, reference), executor)));
+                started.put(baseline, kinds);
+            }
+        }
+        Map<Baseline, Tuned> tuned = new EnumMap<>(Baseline.class);
+        started.forEach((baseline, kinds) -> tuned.put(
+                baseline,
+                kinds.stream().map(CompletableFuture::join).reduce(Tuning::pool).orElseThrow()));
+        return tuned;
+    }
+
+    private Tuned tune(Baseline baseline, String kind, Result poll) {
+        Map<Point, Result> results = new HashMap<>();
+        Curve curve = Tuner.tune(baseline.knob(), setting -> {
+            Result result = baseline == Baseline.POLL ? poll : baselines.run(baseline, kind, setting);
+            Point point = Point.of(setting, result.perSensorHour(), kind, result.score(), poll.score());
+            results.put(point, result);
+            progress.accept(String.format(
+                    Locale.ROOT,
+                    "%s on %s at %s %.4g: %.2f contacts a sensor-hour, error %.3f of the allowance",
+                    baseline.label(),
+                    kind,
+                    baseline.knob().name(),
+                    setting,
+                    point.contacts(),
+                    point.strain()));
+            return point;
+        });
+        return new Tuned(Map.of(kind, curve), Objects.requireNonNull(results.get(curve.best())));
+    }
+
+    private static Tuned pool(Tuned first, Tuned second) {
+        Map<String, Curve> curves = new LinkedHashMap<>(first.curves());
+        curves.putAll(second.curves());
+        return new Tuned(curves, first.result().plus(second.result()));
+    }
+}
