@@ -42,7 +42,7 @@ public final class Planner {
         Valuation valuation = new Valuation(table, forecaster, demand, silences, prices);
         sampler = new Sampler(table);
         study = new Study(kind, table, forecaster, demand, places, prices, random);
-        waiting = new Waiting(valuation, places, prices);
+        waiting = new Waiting(table, valuation, places, prices);
         admission = new Admission(table, silences, valuation, prices);
         rounds = new Rounds(table, forecaster, valuation, admission, prices, random);
     }

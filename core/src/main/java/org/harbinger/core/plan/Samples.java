@@ -19,7 +19,7 @@ final class Samples {
         int top = query.mode() == Mode.TOP ? query.limit() : 0;
         int room = top > 0 ? top : scope.size();
         float whole = Stakes.whole(query, scope);
-        Stakes stakes = new Stakes(query, scope);
+        Stakes stakes = new Stakes(query, scope, table);
         float matches = 0;
         float claims = 0;
         float missed = 0;

@@ -3,17 +3,21 @@ package org.harbinger.core.plan;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.core.search.Scope;
+import org.harbinger.core.table.SensorTable;
 
 /**
  * Spreads a query's weight of 1 over its scope. Call {@link #next} once for each sensor, in the scope's order.
  *
  * <p>The sensors of a listing or a count have equal stakes. In a nearest-k answer a sensor matters only if fewer than
- * k nearer ones match, so its stake is that chance over k.
+ * k nearer ones match, so its stake is that chance over k. A silent sensor cannot be checked, so it holds a place
+ * exactly if it is likelier to match than not.
  */
 final class Stakes {
     /** For a larger k the few sensors at the end are not worth following exactly. */
     private static final int MOST_EXACT = 32;
 
+    private final SensorTable table;
+    private final int[] slots;
     private final float[] probabilities;
     private final float whole;
     private final int wanted;
@@ -23,7 +27,9 @@ final class Stakes {
     private float expectedMatches;
     private int index;
 
-    Stakes(Query query, Scope scope) {
+    Stakes(Query query, Scope scope, SensorTable table) {
+        this.table = table;
+        slots = scope.slots();
         probabilities = scope.probabilities();
         whole = whole(query, scope);
         wanted = query.mode() == Mode.TOP ? query.limit() : Integer.MAX_VALUE;
@@ -52,7 +58,10 @@ final class Stakes {
         if (wanted == Integer.MAX_VALUE) {
             return whole;
         }
-        float p = known(probabilities[index++]);
+        float p = known(probabilities[index]);
+        if (Silences.isLasting(table, slots[index++])) {
+            p = p > 0.5f ? 1 : 0;
+        }
         if (found.length == 0) {
             boolean matters = expectedMatches < wanted;
             expectedMatches += p;

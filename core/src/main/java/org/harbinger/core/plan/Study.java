@@ -118,7 +118,7 @@ final class Study {
         boolean patient = sample.getMayWait() && Waiting.isWorthwhile(query, scope, quiet, prices);
         byte range = demand.name(query.range());
         float luck = random.nextFloat();
-        Stakes stakes = new Stakes(query, scope);
+        Stakes stakes = new Stakes(query, scope, table);
         // One sensor, drawn at random, stands for all in the poller's errors.
         int drawn = random.nextInt(Math.max(1, scope.size()));
         double pollerRisk = 0;

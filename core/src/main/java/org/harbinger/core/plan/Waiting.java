@@ -5,6 +5,7 @@ import org.harbinger.api.Purpose;
 import org.harbinger.api.Query;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.search.Wants;
+import org.harbinger.core.table.SensorTable;
 
 /** Picks the sensors that a query should wait for. Any thread. */
 final class Waiting {
@@ -21,11 +22,13 @@ final class Waiting {
     private static final float CLAIM = (float) K.d("claim", 1);
     private static final float REJECT = (float) K.d("reject", 1);
 
+    private final SensorTable table;
     private final Valuation valuation;
     private final Places places;
     private final Prices prices;
 
-    Waiting(Valuation valuation, Places places, Prices prices) {
+    Waiting(SensorTable table, Valuation valuation, Places places, Prices prices) {
+        this.table = table;
         this.valuation = valuation;
         this.places = places;
         this.prices = prices;
@@ -44,7 +47,7 @@ final class Waiting {
         float weight = quiet ? prices.quietBoost() : 1;
         float price = prices.price();
         float mattersAt = leftMillis > LAST_WAVE_MILLIS ? LIKELY_TO_MATTER * Stakes.whole(query, scope) : 0;
-        Stakes stakes = new Stakes(query, scope);
+        Stakes stakes = new Stakes(query, scope, table);
         for (int i = 0; i < scope.size(); i++) {
             float stake = stakes.next();
             if (stake < mattersAt && out.size() > 0) {
@@ -64,7 +67,7 @@ final class Waiting {
     /** For a query that takes only verified matches: every sensor that may well be in its answer. */
     void verify(Query query, Scope scope, long nowMillis, Wants out) {
         float whole = Stakes.whole(query, scope);
-        Stakes stakes = new Stakes(query, scope);
+        Stakes stakes = new Stakes(query, scope, table);
         for (int i = 0; i < scope.size() && out.size() < Wants.MOST; i++) {
             float matters = stakes.next() / whole;
             float p = Stakes.known(scope.probabilities()[i]);
