@@ -110,7 +110,7 @@ final class GatewayLink {
             return;
         }
         if (!sameBoot) {
-            meter.forgetCount(true);
+            meter.forgetCount();
         }
         meter.report(report.getOffered(), nowMillis);
         status = report.toBuilder()

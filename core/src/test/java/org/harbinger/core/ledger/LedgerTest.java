@@ -1,0 +1,46 @@
+package org.harbinger.core.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+    @Property(seed = "2", tries = 200)
+    void noHourHoldsMoreContactsThanTheBudgetHoweverChargesAreTimed(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int budget = random.nextBoolean() ? 30 : random.nextInt(1, 30);
+        List<Long> contacts = new ArrayList<>();
+        long fullAt = 0;
+        long now = 0;
+        while (contacts.size() < 200) {
+            now += Ledger.waitMillis(fullAt, now) + (random.nextInt(40) == 0 ? random.nextInt(4_000_000) : 0);
+            long closed = now + (random.nextInt(10) == 0 ? random.nextInt(600_000) : 0);
+            contacts.add(random.nextBoolean() ? now : closed);
+            fullAt = Ledger.afterContact(fullAt, closed, budget);
+            now = closed;
+        }
+        for (int i = budget; i < contacts.size(); i++) {
+            assertThat(contacts.get(i) - contacts.get(i - budget)).isGreaterThanOrEqualTo(3_640_000);
+        }
+    }
+
+    @Test
+    void aFullBucketHoldsThreeReadsAndGainsOneEvery130Seconds() {
+        long fullAt = 0;
+        for (int left = 3; left > 0; left--) {
+            assertThat(Ledger.available(fullAt, 0, 30)).isEqualTo(left);
+            fullAt = Ledger.afterContact(fullAt, 0, 30);
+        }
+        assertThat(Ledger.waitMillis(fullAt, 0)).isEqualTo(130_000);
+    }
+
+    @Test
+    void aSpentLedgerAllowsNothingForOverAnHour() {
+        assertThat(Ledger.waitMillis(Ledger.SPENT_MILLIS, 0)).isEqualTo(3_640_000);
+    }
+}

@@ -1,0 +1,115 @@
+package org.harbinger.core.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Reason;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.table.SensorTable;
+import org.junit.jupiter.api.Test;
+
+class ShardSearchTest {
+    private static final Query LISTING = Query.of("k", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
+    private static final Vouch VOUCH = new Vouch(100_000, 50_000, 0);
+
+    private final SensorTable table = new SensorTable(0);
+    private final List<Float> odds = new ArrayList<>();
+    private final ShardSearch search = new ShardSearch(table, (slots, from, to, _, _, out) -> {
+        for (int i = from; i < to; i++) {
+            out[i] = odds.get(slots[i]);
+        }
+    });
+
+    @Test
+    void labelsByProbability() {
+        List.of(0.95f, 0.5f, 0.01f, Float.NaN).forEach(p -> add(0, 0, p));
+        assertThat(labels(LISTING, VOUCH))
+                .containsExactly(Label.PREDICTED_MATCH, Label.UNCHECKED, Label.REJECTED, Label.UNCHECKED);
+        assertThat(labels(LISTING.withThresholds(0.9, 0), VOUCH))
+                .containsExactly(Label.PREDICTED_MATCH, Label.UNCHECKED, Label.PREDICTED_MATCH, Label.UNCHECKED);
+        assertThat(labels(LISTING.withThresholds(1, 0.1), VOUCH)).doesNotContain(Label.PREDICTED_MATCH);
+    }
+
+    @Test
+    void verifiesOnlyAFreshReadingInRangeThatThisLeaderSent() {
+        table.setReading(add(0, 0, 0.95f), 5, 1, 0, 96_000);
+        table.setReading(add(0, 0, 0.95f), 5, 1, 0, 95_000);
+        table.setReading(add(0, 0, 0.95f), 4, 1, 0, 99_000);
+        table.setReading(add(0, 0, 0.95f), 5, 1, 0, 99_000);
+        table.setFlag(3, SensorTable.FROZEN, true);
+
+        Rows rows = rows(LISTING, VOUCH);
+
+        assertThat(rows.counts()).isEqualTo(new Counts(1, 3, 0, 0));
+        assertThat(rows.verifiedUntilNanos(0)).isBetween(900_000_000L, 1_000_000_000L);
+        assertThat(rows.hasReading(3)).isFalse();
+        assertThat(labels(LISTING, new Vouch(100_000, 97_000, 0))).doesNotContain(Label.VERIFIED_MATCH);
+    }
+
+    @Test
+    void anUnconfirmedReplicaShowsEstimatesButNoReading() {
+        table.setReading(add(0, 0, 0.01f), 5, 1, 0, 99_000);
+
+        Rows rows = rows(LISTING, null);
+
+        assertThat(rows.label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(rows.reason(0)).isEqualTo(Reason.SHARD_UNAVAILABLE);
+        assertThat(rows.probability(0)).isEqualTo(0.01f);
+        assertThat(rows.hasReading(0)).isFalse();
+    }
+
+    @Property(seed = "5", tries = 60)
+    void topIsTheStartOfTheWholeRanking(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int i = random.nextInt(100); i > 0; i--) {
+            add(random.nextDouble(0.02), random.nextDouble(0.02), (float) Math.pow(random.nextDouble(), 3));
+        }
+        Area area = random.nextBoolean() ? new Area.Circle(0.01, 0.01, random.nextDouble(1500)) : Area.EVERYWHERE;
+        int limit = random.nextInt(1, 20);
+        Rows all = rows(LISTING.withArea(area), VOUCH);
+
+        Rows top = rows(Query.of("k", area, LISTING.range(), Mode.TOP).withLimit(limit), VOUCH);
+
+        assertThat(IntStream.range(0, top.size()).mapToObj(top::id))
+                .isEqualTo(IntStream.range(0, all.size())
+                        .filter(row -> all.probability(row) > 0.5)
+                        .boxed()
+                        .sorted(Comparator.<Integer>comparingDouble(row ->
+                                        area instanceof Area.Circle ? all.distanceMeters(row) : -all.probability(row))
+                                .thenComparing(all::id))
+                        .limit(limit)
+                        .map(all::id)
+                        .toList());
+    }
+
+    private int add(double lat, double lon, float probability) {
+        int slot = table.add(Sensor.of("s" + odds.size(), "k", "g", lat, lon), 1);
+        odds.add(probability);
+        table.publish();
+        return slot;
+    }
+
+    private Rows rows(Query query, Vouch vouch) {
+        Scope scope = new Scope();
+        search.scope(query, 0, scope);
+        return search.label(query, scope, vouch);
+    }
+
+    private List<Label> labels(Query query, Vouch vouch) {
+        Rows rows = rows(query, vouch);
+        return IntStream.range(0, rows.size()).mapToObj(rows::label).toList();
+    }
+}

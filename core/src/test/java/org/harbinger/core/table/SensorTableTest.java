@@ -1,0 +1,79 @@
+package org.harbinger.core.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.harbinger.api.Area;
+import org.harbinger.api.Label;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Shape;
+import org.junit.jupiter.api.Test;
+
+class SensorTableTest {
+    @Property(seed = "4", tries = 40)
+    void findsWhatAPlainScanFindsAsOfAnyChange(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        SensorTable table = new SensorTable(0);
+        List<Map<String, Sensor>> history = new ArrayList<>(List.of(Map.of()));
+        for (int change = 1; change <= 20; change++) {
+            Map<String, Sensor> live = new HashMap<>(history.getLast());
+            for (int i = random.nextInt(150); i > 0; i--) {
+                String id = "s" + random.nextInt(900);
+                if (live.remove(id) != null) {
+                    table.remove(table.slotOf(id), change);
+                }
+                if (random.nextInt(5) > 0) {
+                    live.put(id, Sensor.of(id, "k", "g", 51 + random.nextDouble(0.1), random.nextDouble(-0.1, 0.1)));
+                    table.add(live.get(id), change);
+                }
+            }
+            table.publish();
+            history.add(live);
+            assertThat(table.size()).isEqualTo(live.size());
+        }
+        for (int change = 0; change < history.size(); change++) {
+            Shape shape = new Shape(new Area.Circle(51 + random.nextDouble(0.1), 0, random.nextDouble(8000)));
+            List<String> found = new ArrayList<>();
+            table.find(shape, change, (slot, _) -> found.add(table.id(slot)));
+            assertThat(found.stream().sorted())
+                    .isEqualTo(history.get(change).values().stream()
+                            .filter(sensor -> shape.contains(sensor.lat(), sensor.lon()))
+                            .map(Sensor::id)
+                            .sorted()
+                            .toList());
+        }
+        assertThat(Arrays.stream(table.slotsInCellOrder())
+                        .mapToLong(table::cell)
+                        .toArray())
+                .isSorted();
+    }
+
+    @Test
+    void aReaderNeverSeesHalfOfAReading() throws InterruptedException {
+        SensorTable table = new SensorTable(1);
+        int slot = table.add(Sensor.of("s", "k", "g", 0, 0), 1);
+        table.setReading(slot, 1, 1, 1, 1);
+        Thread writer = Thread.ofPlatform().start(() -> {
+            for (long n = 2; n < 3_000_000; n++) {
+                table.setReading(slot, (double) n, n, n, n);
+            }
+        });
+        Rows rows = new Rows(1);
+        rows.add(table.idUtf8(slot), Label.UNCHECKED, 0);
+        int torn = 0;
+        while (writer.isAlive()) {
+            long tick = table.copyTo(slot, 0, rows, 0);
+            torn += tick == rows.seq(0) && tick == rows.takenAtMillis(0) && tick == (long) rows.value(0) ? 0 : 1;
+        }
+        writer.join();
+        assertThat(torn).isZero();
+    }
+}
