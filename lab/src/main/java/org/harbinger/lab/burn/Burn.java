@@ -1,0 +1,167 @@
+package org.harbinger.lab.burn;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.field.scenario.Scenario;
+import org.harbinger.field.trace.Traces;
+import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
+import org.harbinger.index.Founding;
+import org.harbinger.index.map.Settings;
+import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.Write;
+import org.harbinger.lab.load.ModelCache;
+import org.harbinger.lab.replay.Build;
+import org.harbinger.lab.replay.Replay;
+import org.harbinger.lab.report.Report;
+import org.harbinger.sim.Halt;
+import org.harbinger.sim.Simulation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed of random faults: seventy minutes of a small town on five or six servers.
+ *
+ * <p>It passes if no promise is broken, no server halts, enough sensors are driven to their limit, queries are answered
+ * whole between episodes, every write is acknowledged in the end, and the cluster finishes healthy.
+ */
+public final class Burn {
+    private static final int SHARD_SENSORS = 60;
+    private static final int DIRECTORY_PARTITIONS = 2;
+    private static final int LEAST_PRESSED_SENSORS = 100;
+    private static final Duration LAST_RECOVERY = Duration.ofMinutes(5);
+
+    /** Generating traces costs more than a burn, and the seed still picks how each sensor replays them. */
+    private static final Traces TRACES = Traces.load(Workload.of(0, new Plan(List.of()), new SplittableRandom(0)), null);
+
+    /**
+     * What one seed came to.
+     *
+     * @param failures empty if it passed
+     * @param report null if the run did not reach its end
+     */
+    public record Result(
+            long seed, List<String> failures, @Nullable Report report, int faults, int forcedRecoveries, long events, long fingerprint) {}
+
+    private final long seed;
+    private final Plan plan;
+    private final Replay replay;
+    private final Simulation simulation;
+    private final Operator operator;
+    private final Chaos chaos;
+    private final Consumer<String> trace;
+
+    private Burn(long seed, Build build, Consumer<String> trace) {
+        SplittableRandom random = new SplittableRandom(seed).split();
+        this.seed = seed;
+        this.trace = trace;
+        this.plan = Plan.draw(random, Workload.DURATION_MILLIS);
+        Scenario scenario = Workload.of(seed, plan, random);
+        World world = World.of(scenario, TRACES);
+        ModelCache models = new ModelCache(world, Timeline.virtual(scenario), Fitter.Effort.QUICK, null);
+        Founding founding = new Founding(Replay.Setup.NO_TOKEN, Settings.DEFAULT.withShardSensors(SHARD_SENSORS), DIRECTORY_PARTITIONS);
+        this.replay = new Replay(world, models, new Replay.Setup(random.nextInt(5, 7), Duration.ZERO, 1, founding, build));
+        this.simulation = replay.rig().simulation();
+        this.operator = new Operator(replay, this::log);
+        this.chaos = new Chaos(replay.rig(), operator, random.split());
+    }
+
+    /** Runs a seed against the product. {@code trace} hears of each fault and each step of the operator. */
+    public static Result run(long seed, Consumer<String> trace) {
+        return run(seed, Build.PRODUCTION, trace);
+    }
+
+    static Result run(long seed, Build build, Consumer<String> trace) {
+        return new Burn(seed, build, trace).run();
+    }
+
+    private Result run() {
+        List<String> failures = new ArrayList<>();
+        Report report = null;
+        try {
+            replay.setUp();
+            plan.episodes().forEach(this::schedule);
+            CompletableFuture<List<Write>> writes = replay.play(null);
+            simulation.runFor(until(Workload.DURATION_MILLIS));
+            if (simulation.runUntil(() -> operator.hasSeenHealth() && writes.isDone(), LAST_RECOVERY)) {
+                report = replay.audit(writes.join());
+                failures.addAll(failuresIn(report));
+            } else {
+                failures.add(operator.hasSeenHealth() ? "a write was never acknowledged" : "the cluster did not converge: " + operator.problems());
+                failures.addAll(violationsIn(replay.judge().report()));
+            }
+        } catch (RuntimeException | Halt failure) {
+            failures.add(describe(failure));
+            failures.addAll(violationsIn(replay.judge().report()));
+        }
+        return new Result(seed, failures, report, plan.strikes().size(), operator.forcedRecoveries(), simulation.events(), simulation.fingerprint());
+    }
+
+    private void schedule(Plan.Episode episode) {
+        at(episode.fromMillis(), () -> {
+            operator.episodeBegins();
+            Timeline timeline = replay.timeline();
+            long recoveredMillis = timeline.unixMillis(episode.toMillis() + Plan.RECOVERY_MILLIS);
+            replay.judge().fault(new FaultLog.Entry("episode", "any", simulation.nowMillis(), recoveredMillis));
+        });
+        for (Plan.Strike strike : episode.strikes()) {
+            at(strike.fromMillis(), () -> {
+                Chaos.Harm harm = chaos.strike(strike.mishap());
+                log(strike.mishap() + " begins: " + harm.what());
+                at(strike.toMillis(), () -> {
+                    log(strike.mishap() + " ends: " + harm.what());
+                    harm.undo().run();
+                });
+            });
+        }
+        at(episode.fromMillis() - 5_000, chaos::copyDisks);
+        at(episode.toMillis() + 5_000, operator::episodeEnds);
+    }
+
+    private static List<String> failuresIn(Report report) {
+        List<String> failures = new ArrayList<>(report.failures());
+        failures.addAll(violationsIn(report));
+        if (report.promises().pressedSensors() < LEAST_PRESSED_SENSORS) {
+            failures.add("only " + report.promises().pressedSensors() + " sensors were driven to their limit");
+        }
+        return failures;
+    }
+
+    private static List<String> violationsIn(Report report) {
+        List<String> examples = new ArrayList<>();
+        report.promises().byName().forEach((promise, verdict) ->
+                verdict.examples().stream().limit(2).forEach(example -> examples.add(promise + ": " + example)));
+        return examples;
+    }
+
+    private String describe(Throwable failure) {
+        StringWriter stack = new StringWriter();
+        failure.printStackTrace(new PrintWriter(stack));
+        log(stack.toString());
+        Throwable root = failure;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        String place = Stream.of(root.getStackTrace()).limit(1).map(frame -> " at " + frame).findAny().orElse("");
+        return (failure instanceof Halt ? failure.getMessage() : "the run broke off") + ": " + root + place;
+    }
+
+    private void at(long scenarioMillis, Runnable task) {
+        simulation.after(until(scenarioMillis), task);
+    }
+
+    private Duration until(long scenarioMillis) {
+        return Duration.ofMillis(replay.timeline().unixMillis(scenarioMillis) - simulation.nowMillis());
+    }
+
+    private void log(String line) {
+        trace.accept(simulation.nowMillis() + " " + line);
+    }
+}

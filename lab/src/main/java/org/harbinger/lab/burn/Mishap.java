@@ -1,0 +1,30 @@
+package org.harbinger.lab.burn;
+
+/** The kinds of fault that a burn injects. */
+enum Mishap {
+    CRASH,
+    POWER_LOSS,
+    PAUSE,
+    /** A pause between a check and the send that rests on it. */
+    PAUSE_AT_SEND,
+    CUT_OFF,
+    /** The machines fall into two sides. */
+    PARTITION,
+    /** Some links fail, each in one direction. */
+    ONE_WAY_CUTS,
+    /** Delay, loss, duplication and reordering, on one machine's frames or on all. */
+    ROUGH_NETWORK,
+    CLOCK_JUMP,
+    BUSY_CPU,
+    SLOW_DISK,
+    FULL_DISK,
+    CRASH_ALL,
+    POWER_LOSS_ALL,
+    WIPE,
+    OLD_DISK,
+    DAMAGED_DISK,
+    /** A server is lost for good, and a new one joins. */
+    REPLACE,
+    /** The operator drains a server, then calls it off. */
+    DRAIN
+}

@@ -1,0 +1,86 @@
+package org.harbinger.lab.burn;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.random.RandomGenerator;
+import org.harbinger.field.scenario.Event;
+import org.harbinger.field.scenario.Scenario;
+
+/**
+ * The scenario of one burn. Its apps demand verification of a whole small town, which drives the sensors to their
+ * limit. Queries and writes crowd around the faults, where they can catch something out, and are thin in between.
+ */
+final class Workload {
+    static final long DURATION_MILLIS = 70 * 60_000;
+
+    private static final String TOWN = """
+            name: burn
+            seed: 0
+            start: "Tue 08:00"
+            history: 0s
+            duration: %ds
+            city:
+              sensors: 240
+              gateways: 2
+              width_km: 1
+              centres: 1
+              mix: {parking-bay: 0.5, bike-dock: 0.5}
+            radio: {median_ms: 120, p99_ms: 2500, loss: 0.03, dead_sensors: 0.01, gateway_reads_per_s: 50}
+            traffic:
+              queries_per_s: 0.5
+              clients: 2
+              place_skew: 0.5
+              queries:
+                - {share: 0.25, kind: bike-dock, radius_m: [2000], min: [0, 5], mode: reliable, confidence: 1}
+                - {share: 0.25, kind: parking-bay, radius_m: [2000], min: [0, 1], mode: reliable, confidence: 1}
+                - {share: 0.15, kind: bike-dock, radius_m: [200, 500], min: [1], mode: top, limit: 5, confidence: 1}
+                - {share: 0.15, kind: parking-bay, min: [0], mode: reliable, limit: 50, wait_ms: 0}
+                - {share: 0.10, kind: bike-dock, radius_m: [200, 2000], min: [0], mode: reliable, limit: 40, wait_ms: 4000}
+                - {share: 0.10, kind: parking-bay, min: [1], mode: count}
+            events: []
+            """.formatted(DURATION_MILLIS / 1000);
+
+    private static final int BURST_QUERIES = 8;
+    private static final long BURST_MILLIS = 3_000;
+    private static final int MOST_SPLITS = 3;
+
+    /** The lab writes to each of the town's sensors at most once. */
+    private static final int MOST_REWRITES = 100;
+
+    private static final int SENSORS_A_WRITE = 2;
+
+    private Workload() {}
+
+    static Scenario of(long seed, Plan plan, RandomGenerator random) {
+        Scenario town = Scenario.parse(TOWN, "the burn's scenario").overridden(seed, null);
+        List<Event> events = new ArrayList<>();
+        int rewrites = 0;
+        int splits = 0;
+        for (Plan.Strike strike : plan.strikes()) {
+            for (long edgeMillis : List.of(strike.fromMillis(), strike.toMillis())) {
+                events.add(burst(edgeMillis - BURST_MILLIS / 3, town.kinds().get(random.nextInt(town.kinds().size()))));
+            }
+            // So soon before the fault that it lands in the write, or just after its acknowledgement.
+            long atMillis = strike.fromMillis() - Plan.logUniform(random, 1, 300);
+            int choice = random.nextInt(10);
+            if (choice == 0 && splits++ < MOST_SPLITS) {
+                events.add(new Event.Split(atMillis, 1));
+            } else if (choice < 3 || (rewrites += SENSORS_A_WRITE) > MOST_REWRITES) {
+                events.add(new Event.Register(atMillis, SENSORS_A_WRITE, 1));
+            } else if (choice < 7) {
+                events.add(new Event.Move(atMillis, SENSORS_A_WRITE, 1));
+            } else {
+                events.add(new Event.Reregister(atMillis, SENSORS_A_WRITE, 1));
+            }
+        }
+        events.sort(Comparator.comparingLong(Event::atMillis));
+        return town.withEvents(events);
+    }
+
+    private static Event burst(long atMillis, String kind) {
+        return new Event.Herd(atMillis, BURST_QUERIES, BURST_MILLIS, BURST_MILLIS, BURST_MILLIS, kind, 2_000,
+                OptionalDouble.of(0), OptionalDouble.empty(), 100);
+    }
+}

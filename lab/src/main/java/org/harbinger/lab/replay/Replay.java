@@ -1,0 +1,132 @@
+package org.harbinger.lab.replay;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.field.scenario.Scenario;
+import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
+import org.harbinger.index.Founding;
+import org.harbinger.lab.evidence.Write;
+import org.harbinger.lab.load.Audit;
+import org.harbinger.lab.load.CityLoader;
+import org.harbinger.lab.load.Driver;
+import org.harbinger.lab.load.Machines;
+import org.harbinger.lab.load.ModelCache;
+import org.harbinger.lab.load.Schedule;
+import org.harbinger.lab.report.Judge;
+import org.harbinger.lab.report.Report;
+import org.harbinger.lab.traffic.Traffic;
+import org.harbinger.sim.Simulation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a scenario on the virtual clock: {@link #setUp}, {@link #play}, {@link #audit}. {@link #run} does all
+ * three. The servers, gateways, load and judge are those of a real-time trial; only the hosts under them differ.
+ */
+public final class Replay {
+    private static final Duration LEAST_SET_UP = Duration.ofSeconds(60);
+    private static final int SENSORS_SET_UP_A_SECOND = 10_000;
+    private static final int QUIET_SECONDS = 5;
+
+    /**
+     * What a scenario leaves open.
+     *
+     * @param warmUp how long the cluster is under load before measuring starts
+     * @param sampleShare the share of the clients whose answers are checked and scored
+     */
+    public record Setup(int servers, Duration warmUp, double sampleShare, Founding founding, Build build) {
+        /** No one calls a simulated cluster over HTTP, so no token has this hash. */
+        public static final String NO_TOKEN = "0".repeat(64);
+
+        public Setup {
+            if (servers < 1 || servers > 1_000) {
+                throw new IllegalArgumentException("the number of servers must be from 1 to 1000");
+            }
+            if (warmUp.isNegative() || warmUp.toMillis() > Scenario.WARM_UP_MILLIS) {
+                throw new IllegalArgumentException("the warm-up must be at most an hour");
+            }
+            if (!(sampleShare > 0 && sampleShare <= 1)) {
+                throw new IllegalArgumentException("the sample must be above 0 and at most 1");
+            }
+        }
+
+        /** The product with its default settings. */
+        public static Setup production(int servers, Duration warmUp, double sampleShare) {
+            return new Setup(servers, warmUp, sampleShare, Founding.withDefaults(NO_TOKEN), Build.PRODUCTION);
+        }
+    }
+
+    private final World world;
+    private final ModelCache models;
+    private final Setup setup;
+    private final Timeline timeline;
+    private final Duration setUpTime;
+    private final Simulation simulation;
+    private final Judge judge;
+    private final Rig rig;
+    private final SimClient client;
+
+    /** {@code models} must be stamped through {@link Timeline#virtual}. */
+    public Replay(World world, ModelCache models, Setup setup) {
+        this.world = world;
+        this.models = models;
+        this.setup = setup;
+        this.timeline = Timeline.virtual(world.scenario());
+        this.setUpTime = LEAST_SET_UP.plusSeconds(world.city().initialSensors() / SENSORS_SET_UP_A_SECOND);
+        long startMillis = timeline.unixMillis(-setup.warmUp().plus(setUpTime).toMillis());
+        this.simulation = new Simulation(world.scenario().seed(), startMillis);
+        this.judge = new Judge(world, timeline);
+        this.rig = new Rig(simulation, world, timeline, judge, setup.build(), setup.servers());
+        this.client = new SimClient(rig);
+    }
+
+    /** The whole run, with the scenario's own faults. */
+    public Report run() {
+        setUp();
+        return audit(client.await(play(new SimMachines(rig))));
+    }
+
+    /** Starts the machines, creates the cluster and loads the city. The models go in last, as their history ends. */
+    public void setUp() {
+        rig.stations().forEach(Station::start);
+        simulation.runFor(Duration.ofSeconds(1));
+        client.await(rig.servers().getFirst().call(setUpTime, (life, _) -> life.node().createCluster(setup.founding())));
+        CityLoader loader = new CityLoader(world, client);
+        loader.putGateways(rig::gatewayAddress);
+        loader.registerSensors();
+        loader.awaitSettled(QUIET_SECONDS, (int) setUpTime.toSeconds());
+        simulation.runFor(Duration.ofNanos(Math.max(0, setUpTime.toNanos() - simulation.nowNanos())));
+        loader.uploadModels(models);
+    }
+
+    /** Starts the load and the scenario's events. The result holds the acknowledged writes, once all have ended. */
+    public CompletableFuture<List<Write>> play(@Nullable Machines machines) {
+        long warmUpLeftMillis = -timeline.scenarioMillis(simulation.nowMillis());
+        Traffic traffic = Traffic.of(world.scenario(), world.city(), warmUpLeftMillis, setup.sampleShare());
+        return Driver.play(world, new Schedule(client, timeline), traffic, models.models(), machines, judge);
+    }
+
+    /** Turns the radio off, reads everything back, and gives the verdict on the run. */
+    public Report audit(List<Write> writes) {
+        rig.field().setRadioOn(false);
+        new Audit(world, writes).run(client, judge);
+        return judge.report();
+    }
+
+    public Rig rig() {
+        return rig;
+    }
+
+    public SimClient client() {
+        return client;
+    }
+
+    public Judge judge() {
+        return judge;
+    }
+
+    public Timeline timeline() {
+        return timeline;
+    }
+}

@@ -1,0 +1,102 @@
+package org.harbinger.lab.replay;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.harbinger.field.gateway.Field;
+import org.harbinger.field.gateway.Transmission;
+import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
+import org.harbinger.index.NodeConfig;
+import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.report.Judge;
+import org.harbinger.runtime.Role;
+import org.harbinger.sim.Simulation;
+
+/** The machines of one simulated run, wired together: index servers, the field's gateways, and the judge's ear on the radio. */
+public final class Rig {
+    private static final int LOOPS = 2;
+    private static final int SEEDS = 5;
+
+    private final Simulation simulation;
+    private final Build build;
+    private final Field field;
+    private final Map<String, String> seeds = new TreeMap<>();
+    private final List<SimServer> servers = new ArrayList<>();
+    private final List<SimGateway> gateways = new ArrayList<>();
+    private int serversEver;
+
+    /** Creates the machines, and starts none of them. */
+    Rig(Simulation simulation, World world, Timeline timeline, Judge judge, Build build, int serverCount) {
+        this.simulation = simulation;
+        this.build = build;
+        this.field = new Field(world, timeline, simulation::nowMillis, this::transmit);
+        for (int number = 0; number < world.city().gateways(); number++) {
+            var machine = simulation.addMachine(world.city().gatewayId(number), Role.GATEWAY, 1);
+            gateways.add(new SimGateway(simulation, machine, field, number, sent -> judge.contact(Contact.of(sent))));
+        }
+        for (int number = 0; number < Math.min(SEEDS, serverCount); number++) {
+            seeds.put(serverName(number), addressOf(serverName(number)));
+        }
+        for (int number = 0; number < serverCount; number++) {
+            addServer();
+        }
+    }
+
+    public Simulation simulation() {
+        return simulation;
+    }
+
+    /** The servers that have not been retired, up or down. */
+    public List<SimServer> servers() {
+        return Collections.unmodifiableList(servers);
+    }
+
+    public List<Station> gateways() {
+        return Collections.unmodifiableList(gateways);
+    }
+
+    /** The servers, then the gateways. */
+    public List<Station> stations() {
+        List<Station> all = new ArrayList<>(servers);
+        all.addAll(gateways);
+        return all;
+    }
+
+    /** Adds a machine with an empty disk, whose server joins the cluster once started. */
+    public SimServer addServer() {
+        String name = serverName(serversEver++);
+        NodeConfig config = new NodeConfig(name, addressOf(name), "", "", seeds);
+        SimServer server = new SimServer(simulation, simulation.addMachine(name, Role.SERVER, LOOPS), config, build);
+        servers.add(server);
+        return server;
+    }
+
+    /** Takes a server's machine away for good. */
+    public void retire(SimServer server) {
+        servers.remove(server);
+        server.retire();
+    }
+
+    Field field() {
+        return field;
+    }
+
+    String gatewayAddress(int gateway) {
+        return gateways.get(gateway).address();
+    }
+
+    private void transmit(Transmission transmission) {
+        gateways.get(transmission.gateway()).transmit(transmission);
+    }
+
+    private static String serverName(int number) {
+        return "index-" + number;
+    }
+
+    private static String addressOf(String server) {
+        return server + ":7400";
+    }
+}

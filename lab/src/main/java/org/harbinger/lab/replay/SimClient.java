@@ -1,0 +1,125 @@
+package org.harbinger.lab.replay;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Query;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.index.directory.Registry;
+import org.harbinger.lab.load.ClusterUnderTest;
+import org.harbinger.lab.traffic.Request;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Loop;
+
+/** The apps and the operator of a simulated cluster. Each call goes to a server picked at random. */
+public final class SimClient implements ClusterUnderTest {
+    private static final Duration OPERATOR_TIMEOUT = Duration.ofNanos(Registry.PATIENCE_NANOS).plusSeconds(5);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration PATIENCE = Duration.ofMinutes(30);
+    private static final Duration LONGEST_RUN = Duration.ofDays(60);
+
+    private final Rig rig;
+    private final RandomGenerator random;
+
+    SimClient(Rig rig) {
+        this.rig = rig;
+        this.random = rig.simulation().newRandom();
+    }
+
+    @Override
+    public Loop loop() {
+        return rig.simulation().observer().loops().getFirst();
+    }
+
+    @Override
+    public Clock clock() {
+        return rig.simulation().observer().clock();
+    }
+
+    @Override
+    public long patienceNanos() {
+        return PATIENCE.toNanos();
+    }
+
+    @Override
+    public <T> T await(CompletableFuture<T> future) {
+        return rig.simulation().await(future, LONGEST_RUN);
+    }
+
+    @Override
+    public CompletableFuture<Answer> search(Request request, Query page) {
+        return new SimSearch(rig, page, random.nextInt(rig.servers().size())).start();
+    }
+
+    @Override
+    public CompletableFuture<?> putKind(Kind kind) {
+        return call(node -> node.admin().putKind(kind));
+    }
+
+    @Override
+    public CompletableFuture<?> putKindModel(String kind, byte[] model) {
+        return call(node -> node.registry().putKindModel(kind, ByteString.copyFrom(model)));
+    }
+
+    @Override
+    public CompletableFuture<?> putGateways(List<Gateway> gateways) {
+        return call(node -> node.admin().putGateways(gateways));
+    }
+
+    @Override
+    public CompletableFuture<?> putSensors(List<Sensor> sensors) {
+        return call(node -> node.registry().putAll(sensors)).thenAccept(SimClient::requireAllSaved);
+    }
+
+    @Override
+    public CompletableFuture<?> putModels(List<Model> models) {
+        List<Registry.ModelUpload> uploads = models.stream()
+                .map(model -> new Registry.ModelUpload(model.id(), ByteString.copyFrom(model.bytes())))
+                .toList();
+        return call(node -> node.registry().putModels(uploads)).thenAccept(SimClient::requireAllSaved);
+    }
+
+    @Override
+    public CompletableFuture<?> remove(String id) {
+        return call(node -> node.registry().delete(id));
+    }
+
+    @Override
+    public CompletableFuture<List<Held>> lookUp(List<String> ids) {
+        return call(node -> node.registry().getAll(ids, false))
+                .thenApply(found -> found.stream().map(row -> new Held(row.sensor(), row.modelVersion())).toList());
+    }
+
+    @Override
+    public CompletableFuture<?> splitBusiest(int shards) {
+        return call(node -> node.admin().splitBusiest(shards));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        return anyServer().call(STATUS_TIMEOUT, (life, _) -> life.node().admin().status());
+    }
+
+    /** One try at an operator's call. */
+    public <T> CompletableFuture<T> call(Function<IndexNode, CompletableFuture<T>> request) {
+        return anyServer().call(OPERATOR_TIMEOUT, (life, _) -> request.apply(life.node()));
+    }
+
+    private SimServer anyServer() {
+        return rig.servers().get(random.nextInt(rig.servers().size()));
+    }
+
+    private static void requireAllSaved(Registry.BulkResult result) {
+        if (!result.refused().isEmpty()) {
+            throw result.refused().getFirst().refusal();
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package org.harbinger.lab.replay;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.NodeConfig;
+import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
+import org.harbinger.sim.Machine;
+import org.harbinger.sim.Simulation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A production {@link IndexNode} on a simulated machine, and the way to it from outside.
+ *
+ * <p>Calls stand in for HTTP. They run on the server's loops, so a pause holds them up and a crash fails them. They pass
+ * through cuts between servers, so that a server that is cut off is still asked, and can be caught answering wrongly.
+ */
+public final class SimServer implements Station {
+    private static final long HOP_NANOS = 100_000;
+
+    /** One life of the server. */
+    public record Life(Host host, IndexNode node) {}
+
+    private final Simulation simulation;
+    private final Machine machine;
+    private final NodeConfig config;
+    private final Build build;
+    private final Set<CompletableFuture<?>> openCalls = new LinkedHashSet<>();
+    private @Nullable Life life;
+    private boolean retired;
+    private int calls;
+
+    SimServer(Simulation simulation, Machine machine, NodeConfig config, Build build) {
+        this.simulation = simulation;
+        this.machine = machine;
+        this.config = config;
+        this.build = build;
+    }
+
+    @Override
+    public Machine machine() {
+        return machine;
+    }
+
+    public String name() {
+        return config.name();
+    }
+
+    @Override
+    public void start() {
+        if (!machine.isUp() && !retired) {
+            forgetLife();
+            Host host = machine.boot();
+            host.loops().getFirst().execute(() -> life = new Life(host, build.start(host, config)));
+        }
+    }
+
+    @Override
+    public void crash() {
+        machine.crash();
+        forgetLife();
+    }
+
+    @Override
+    public void pauseAtNextSend() {
+        machine.pauseAtNextSend();
+    }
+
+    @Override
+    public void resume() {
+        machine.resume();
+    }
+
+    /** Makes a call on one of the server's loops. The result completes on the observer's, within {@code timeout}. */
+    public <T> CompletableFuture<T> call(Duration timeout, BiFunction<Life, Loop, CompletableFuture<T>> request) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Life called = life;
+        if (called == null) {
+            atClient(() -> result.completeExceptionally(unavailable("is down")));
+            return result;
+        }
+        Cancellable timer = simulation.after(timeout, () -> result.completeExceptionally(unavailable("did not answer")));
+        openCalls.add(result);
+        result.whenComplete((_, _) -> {
+            timer.cancel();
+            openCalls.remove(result);
+        });
+        List<Loop> loops = called.host().loops();
+        Loop loop = loops.get(Math.floorMod(calls++, loops.size()));
+        loop.schedule(HOP_NANOS, () -> CompletableFuture.completedFuture(called)
+                .thenCompose(_ -> request.apply(called, loop))
+                // The reply is a task of its own, so that a pause can fall between the last check and the send.
+                .whenComplete((value, failure) -> loop.execute(() -> atClient(() -> {
+                    if (failure == null) {
+                        result.complete(value);
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                }))));
+        return result;
+    }
+
+    void retire() {
+        retired = true;
+        machine.losePower();
+        forgetLife();
+    }
+
+    private void forgetLife() {
+        life = null;
+        for (CompletableFuture<?> call : openCalls) {
+            atClient(() -> call.completeExceptionally(unavailable("broke the connection")));
+        }
+    }
+
+    private void atClient(Runnable task) {
+        simulation.observer().loops().getFirst().schedule(HOP_NANOS, task);
+    }
+
+    private Refusal unavailable(String what) {
+        return new Refusal(Refusal.Code.UNAVAILABLE, name() + " " + what);
+    }
+}
