@@ -35,6 +35,8 @@ import picocli.CommandLine.ScopeType;
             IndexCommand.class,
             SearchCommand.class,
             StatusCommand.class,
+            ReplayCommand.class,
+            BurnCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

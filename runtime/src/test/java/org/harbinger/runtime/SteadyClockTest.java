@@ -38,6 +38,14 @@ class SteadyClockTest {
         assertThat(errorAfter(300_000)).isBetween(-201L, -199L);
     }
 
+    @Test
+    void aClockThatIsSetAfterTheStartIsAdoptedInAQuarterOfAnHour() {
+        wallErrorMillis = 86_400_000;
+
+        assertThat(errorAfter(14 * 60_000)).isLessThan(1_000);
+        assertThat(errorAfter(16 * 60_000)).isEqualTo(wallErrorMillis);
+    }
+
     private long errorAfter(long millis) {
         long last = steady.wallMillis();
         for (; elapsedMillis < millis; elapsedMillis += 10) {

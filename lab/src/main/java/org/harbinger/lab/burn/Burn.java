@@ -39,7 +39,8 @@ public final class Burn {
     private static final Duration LAST_RECOVERY = Duration.ofMinutes(5);
 
     /** Generating traces costs more than a burn, and the seed still picks how each sensor replays them. */
-    private static final Traces TRACES = Traces.load(Workload.of(0, new Plan(List.of()), new SplittableRandom(0)), null);
+    private static final Traces TRACES =
+            Traces.load(Workload.of(0, new Plan(List.of()), new SplittableRandom(0)), null);
 
     /**
      * What one seed came to.
@@ -48,7 +49,13 @@ public final class Burn {
      * @param report null if the run did not reach its end
      */
     public record Result(
-            long seed, List<String> failures, @Nullable Report report, int faults, int forcedRecoveries, long events, long fingerprint) {}
+            long seed,
+            List<String> failures,
+            @Nullable Report report,
+            int faults,
+            int forcedRecoveries,
+            long events,
+            long fingerprint) {}
 
     private final long seed;
     private final Plan plan;
@@ -66,8 +73,10 @@ public final class Burn {
         Scenario scenario = Workload.of(seed, plan, random);
         World world = World.of(scenario, TRACES);
         ModelCache models = new ModelCache(world, Timeline.virtual(scenario), Fitter.Effort.QUICK, null);
-        Founding founding = new Founding(Replay.Setup.NO_TOKEN, Settings.DEFAULT.withShardSensors(SHARD_SENSORS), DIRECTORY_PARTITIONS);
-        this.replay = new Replay(world, models, new Replay.Setup(random.nextInt(5, 7), Duration.ZERO, 1, founding, build));
+        Founding founding = new Founding(
+                Replay.Setup.NO_TOKEN, Settings.DEFAULT.withShardSensors(SHARD_SENSORS), DIRECTORY_PARTITIONS);
+        this.replay =
+                new Replay(world, models, new Replay.Setup(random.nextInt(5, 7), Duration.ZERO, 1, founding, build));
         this.simulation = replay.rig().simulation();
         this.operator = new Operator(replay, this::log);
         this.chaos = new Chaos(replay.rig(), operator, random.split());
@@ -94,14 +103,24 @@ public final class Burn {
                 report = replay.audit(writes.join());
                 failures.addAll(failuresIn(report));
             } else {
-                failures.add(operator.hasSeenHealth() ? "a write was never acknowledged" : "the cluster did not converge: " + operator.problems());
+                failures.add(
+                        operator.hasSeenHealth()
+                                ? "a write was never acknowledged"
+                                : "the cluster did not converge: " + operator.problems());
                 failures.addAll(violationsIn(replay.judge().report()));
             }
         } catch (RuntimeException | Halt failure) {
             failures.add(describe(failure));
             failures.addAll(violationsIn(replay.judge().report()));
         }
-        return new Result(seed, failures, report, plan.strikes().size(), operator.forcedRecoveries(), simulation.events(), simulation.fingerprint());
+        return new Result(
+                seed,
+                failures,
+                report,
+                plan.strikes().size(),
+                operator.forcedRecoveries(),
+                simulation.events(),
+                simulation.fingerprint());
     }
 
     private void schedule(Plan.Episode episode) {
@@ -136,8 +155,11 @@ public final class Burn {
 
     private static List<String> violationsIn(Report report) {
         List<String> examples = new ArrayList<>();
-        report.promises().byName().forEach((promise, verdict) ->
-                verdict.examples().stream().limit(2).forEach(example -> examples.add(promise + ": " + example)));
+        report.promises()
+                .byName()
+                .forEach((promise, verdict) -> verdict.examples().stream()
+                        .limit(2)
+                        .forEach(example -> examples.add(promise + ": " + example)));
         return examples;
     }
 
@@ -149,7 +171,11 @@ public final class Burn {
         while (root.getCause() != null) {
             root = root.getCause();
         }
-        String place = Stream.of(root.getStackTrace()).limit(1).map(frame -> " at " + frame).findAny().orElse("");
+        String place = Stream.of(root.getStackTrace())
+                .limit(1)
+                .map(frame -> " at " + frame)
+                .findAny()
+                .orElse("");
         return (failure instanceof Halt ? failure.getMessage() : "the run broke off") + ": " + root + place;
     }
 

@@ -44,7 +44,9 @@ final class Chaos {
 
     /** Keeps a copy of each server's disk, for {@link Mishap#OLD_DISK} to put back. */
     void copyDisks() {
-        rig.servers().forEach(server -> oldDisksOf(server).add(server.machine().disk().copy()));
+        rig.servers()
+                .forEach(
+                        server -> oldDisksOf(server).add(server.machine().disk().copy()));
     }
 
     Harm strike(Mishap mishap) {
@@ -63,7 +65,8 @@ final class Chaos {
             case ROUGH_NETWORK -> roughen(machine);
             case CLOCK_JUMP -> jumpClock(machine);
             case BUSY_CPU -> harm(machine, () -> machine.lag(drawMillis(1, 300)), () -> machine.lag(Duration.ZERO));
-            case SLOW_DISK -> harm(server.machine(), () -> disk.slow(drawMillis(10, 8_000)), () -> disk.slow(SimDisk.USUAL_SYNC));
+            case SLOW_DISK ->
+                harm(server.machine(), () -> disk.slow(drawMillis(10, 8_000)), () -> disk.slow(SimDisk.USUAL_SYNC));
             case FULL_DISK -> harm(server.machine(), () -> disk.setFull(true), () -> disk.setFull(false));
             case CRASH_ALL -> stopAll(Station::crash);
             case POWER_LOSS_ALL -> stopAll(Chaos::losePower);
@@ -76,7 +79,8 @@ final class Chaos {
     }
 
     private Harm partition() {
-        List<Station> side = rig.stations().stream().filter(_ -> random.nextBoolean()).toList();
+        List<Station> side =
+                rig.stations().stream().filter(_ -> random.nextBoolean()).toList();
         List<Machine[]> links = new ArrayList<>();
         for (Station from : rig.stations()) {
             for (Station to : rig.stations()) {
@@ -126,7 +130,8 @@ final class Chaos {
     private Harm stopAll(Consumer<Station> stop) {
         List<SimServer> servers = List.copyOf(rig.servers());
         servers.forEach(stop);
-        return new Harm("all", () -> servers.forEach(server -> rig.simulation().after(drawMillis(1, 5_000), server::start)));
+        return new Harm(
+                "all", () -> servers.forEach(server -> rig.simulation().after(drawMillis(1, 5_000), server::start)));
     }
 
     private Harm loseData(SimServer server, Runnable loss) {

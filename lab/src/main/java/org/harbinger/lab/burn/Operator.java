@@ -55,7 +55,12 @@ final class Operator {
     }
 
     String problems() {
-        return lastStatus == null ? "no status" : lastStatus.problems().stream().map(ClusterStatus.Problem::what).toList().toString();
+        return lastStatus == null
+                ? "no status"
+                : lastStatus.problems().stream()
+                        .map(ClusterStatus.Problem::what)
+                        .toList()
+                        .toString();
     }
 
     void noteLossOfData() {
@@ -86,28 +91,36 @@ final class Operator {
     }
 
     private void look(int thisWatch, long stepInNanos) {
-        replay.rig().simulation().after(LOOK_EVERY, () -> replay.client().status().whenComplete((status, _) -> {
-            if (thisWatch != watch) {
-                return;
-            }
-            long nextStepInNanos = stepInNanos;
-            if (status != null) {
-                lastStatus = status;
-                tidyUp(status);
-                healthy = status.health() == Health.HEALTHY && lostServers.isEmpty() && drainsToCallOff.isEmpty();
-                long nowNanos = replay.rig().simulation().nowNanos();
-                if (status.health() == Health.IMPAIRED && !lostServers.isEmpty() && nowNanos >= stepInNanos) {
-                    forceRecovery();
-                    nextStepInNanos = nowNanos + PATIENCE.toNanos();
-                }
-            }
-            if (healthy) {
-                repaired = true;
-                log.accept("healthy");
-            } else {
-                look(thisWatch, nextStepInNanos);
-            }
-        }));
+        replay.rig()
+                .simulation()
+                .after(
+                        LOOK_EVERY,
+                        () -> replay.client().status().whenComplete((status, _) -> {
+                            if (thisWatch != watch) {
+                                return;
+                            }
+                            long nextStepInNanos = stepInNanos;
+                            if (status != null) {
+                                lastStatus = status;
+                                tidyUp(status);
+                                healthy = status.health() == Health.HEALTHY
+                                        && lostServers.isEmpty()
+                                        && drainsToCallOff.isEmpty();
+                                long nowNanos = replay.rig().simulation().nowNanos();
+                                if (status.health() == Health.IMPAIRED
+                                        && !lostServers.isEmpty()
+                                        && nowNanos >= stepInNanos) {
+                                    forceRecovery();
+                                    nextStepInNanos = nowNanos + PATIENCE.toNanos();
+                                }
+                            }
+                            if (healthy) {
+                                repaired = true;
+                                log.accept("healthy");
+                            } else {
+                                look(thisWatch, nextStepInNanos);
+                            }
+                        }));
     }
 
     private void tidyUp(ClusterStatus status) {
@@ -119,8 +132,9 @@ final class Operator {
             }
         }
         for (String server : List.copyOf(lostServers)) {
-            List<ClusterStatus.ServerStatus> listed =
-                    status.servers().stream().filter(row -> row.name().equals(server)).toList();
+            List<ClusterStatus.ServerStatus> listed = status.servers().stream()
+                    .filter(row -> row.name().equals(server))
+                    .toList();
             if (listed.isEmpty() && status.health() == Health.HEALTHY) {
                 lostServers.remove(server);
             } else if (listed.stream().anyMatch(row -> row.replicas() == 0)) {

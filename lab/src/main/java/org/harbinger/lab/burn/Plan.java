@@ -40,7 +40,8 @@ record Plan(List<Episode> episodes) {
         List<Episode> episodes = new ArrayList<>();
         long calmFromMillis = 0;
         while (true) {
-            Episode episode = drawEpisode(random, mishaps, calmFromMillis + random.nextLong(10_000, MOST_EXTRA_CALM_MILLIS));
+            Episode episode =
+                    drawEpisode(random, mishaps, calmFromMillis + random.nextLong(10_000, MOST_EXTRA_CALM_MILLIS));
             calmFromMillis = episode.toMillis() + RECOVERY_MILLIS;
             if (calmFromMillis > durationMillis) {
                 return new Plan(episodes);
@@ -64,7 +65,8 @@ record Plan(List<Episode> episodes) {
         for (int left = random.nextInt(MOST_STRIKES); left >= 0; left--) {
             // The longer of two draws, since most protocols shrug off a fault shorter than their timeouts.
             long lastsMillis = Math.max(
-                    logUniform(random, SHORTEST_MILLIS, LONGEST_MILLIS), logUniform(random, SHORTEST_MILLIS, LONGEST_MILLIS));
+                    logUniform(random, SHORTEST_MILLIS, LONGEST_MILLIS),
+                    logUniform(random, SHORTEST_MILLIS, LONGEST_MILLIS));
             strikes.add(new Strike(mishaps.get(random.nextInt(mishaps.size())), atMillis, atMillis + lastsMillis));
             // The next one falls during this one, or just as the cluster begins to recover from it.
             atMillis += (random.nextInt(3) == 0 ? lastsMillis : 0) + logUniform(random, 1, LONGEST_GAP_MILLIS);

@@ -60,7 +60,9 @@ final class Workload {
         int splits = 0;
         for (Plan.Strike strike : plan.strikes()) {
             for (long edgeMillis : List.of(strike.fromMillis(), strike.toMillis())) {
-                events.add(burst(edgeMillis - BURST_MILLIS / 3, town.kinds().get(random.nextInt(town.kinds().size()))));
+                events.add(burst(
+                        edgeMillis - BURST_MILLIS / 3,
+                        town.kinds().get(random.nextInt(town.kinds().size()))));
             }
             // So soon before the fault that it lands in the write, or just after its acknowledgement.
             long atMillis = strike.fromMillis() - Plan.logUniform(random, 1, 300);
@@ -80,7 +82,16 @@ final class Workload {
     }
 
     private static Event burst(long atMillis, String kind) {
-        return new Event.Herd(atMillis, BURST_QUERIES, BURST_MILLIS, BURST_MILLIS, BURST_MILLIS, kind, 2_000,
-                OptionalDouble.of(0), OptionalDouble.empty(), 100);
+        return new Event.Herd(
+                atMillis,
+                BURST_QUERIES,
+                BURST_MILLIS,
+                BURST_MILLIS,
+                BURST_MILLIS,
+                kind,
+                2_000,
+                OptionalDouble.of(0),
+                OptionalDouble.empty(),
+                100);
     }
 }

@@ -16,6 +16,7 @@ import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.load.Schedule;
 import org.harbinger.lab.report.Judge;
 import org.harbinger.lab.report.Report;
+import org.harbinger.lab.report.ReportFiles;
 import org.harbinger.lab.traffic.Traffic;
 import org.harbinger.sim.Simulation;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ public final class Replay {
             if (!(sampleShare > 0 && sampleShare <= 1)) {
                 throw new IllegalArgumentException("the sample must be above 0 and at most 1");
             }
+        }
+
+        /** Forty clients or a twentieth of them, whichever is more. */
+        public static double usualSampleShare(Scenario scenario) {
+            return Math.clamp(40.0 / scenario.traffic().clients(), 0.05, 1);
         }
 
         /** The product with its default settings. */
@@ -91,7 +97,9 @@ public final class Replay {
     public void setUp() {
         rig.stations().forEach(Station::start);
         simulation.runFor(Duration.ofSeconds(1));
-        client.await(rig.servers().getFirst().call(setUpTime, (life, _) -> life.node().createCluster(setup.founding())));
+        client.await(rig.servers()
+                .getFirst()
+                .call(setUpTime, (life, _) -> life.node().createCluster(setup.founding())));
         CityLoader loader = new CityLoader(world, client);
         loader.putGateways(rig::gatewayAddress);
         loader.registerSensors();
@@ -112,6 +120,19 @@ public final class Replay {
         rig.field().setRadioOn(false);
         new Audit(world, writes).run(client, judge);
         return judge.report();
+    }
+
+    /** Adds to a report how it was made. Nothing in it depends on the machine, so two runs of a seed write the same. */
+    public ReportFiles describe(ReportFiles files) {
+        return files.put("servers", setup.servers())
+                .put("simulation.warm_up_s", setup.warmUp().toSeconds())
+                .put("simulation.sample_share", setup.sampleShare())
+                .put("simulation.events", simulation.events())
+                .put("simulation.bytes_sent", simulation.network().bytesSent())
+                .put("simulation.fingerprint", Long.toHexString(simulation.fingerprint()))
+                .remark(
+                        "clock",
+                        "Virtual: computing takes no time, so latencies are only the network's, the disk's and the radio's.");
     }
 
     public Rig rig() {

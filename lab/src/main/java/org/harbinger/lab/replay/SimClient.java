@@ -21,7 +21,8 @@ import org.harbinger.runtime.Loop;
 
 /** The apps and the operator of a simulated cluster. Each call goes to a server picked at random. */
 public final class SimClient implements ClusterUnderTest {
-    private static final Duration OPERATOR_TIMEOUT = Duration.ofNanos(Registry.PATIENCE_NANOS).plusSeconds(5);
+    private static final Duration OPERATOR_TIMEOUT =
+            Duration.ofNanos(Registry.PATIENCE_NANOS).plusSeconds(5);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration PATIENCE = Duration.ofMinutes(30);
     private static final Duration LONGEST_RUN = Duration.ofDays(60);
@@ -95,7 +96,9 @@ public final class SimClient implements ClusterUnderTest {
     @Override
     public CompletableFuture<List<Held>> lookUp(List<String> ids) {
         return call(node -> node.registry().getAll(ids, false))
-                .thenApply(found -> found.stream().map(row -> new Held(row.sensor(), row.modelVersion())).toList());
+                .thenApply(found -> found.stream()
+                        .map(row -> new Held(row.sensor(), row.modelVersion()))
+                        .toList());
     }
 
     @Override

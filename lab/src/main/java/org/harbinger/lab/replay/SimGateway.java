@@ -62,7 +62,8 @@ final class SimGateway implements Station {
     public void resume() {
         pauseAtNextTransmission = false;
         for (Transmission late : held) {
-            log.accept(new Transmission(simulation.nowMillis(), number, late.sensor(), late.outcome(), late.seq(), late.value()));
+            log.accept(new Transmission(
+                    simulation.nowMillis(), number, late.sensor(), late.outcome(), late.seq(), late.value()));
         }
         held.clear();
         machine.resume();

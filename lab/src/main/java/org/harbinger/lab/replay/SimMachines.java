@@ -30,7 +30,9 @@ final class SimMachines implements Machines {
 
     @Override
     public void copyDisks(Fault fault) {
-        rig.servers().forEach(server -> copies.put(new Copy(fault, server.name()), server.machine().disk().copy()));
+        rig.servers()
+                .forEach(server -> copies.put(
+                        new Copy(fault, server.name()), server.machine().disk().copy()));
     }
 
     @Override
@@ -81,6 +83,9 @@ final class SimMachines implements Machines {
     }
 
     private SimServer named(String name) {
-        return rig.servers().stream().filter(server -> server.name().equals(name)).findFirst().orElseThrow();
+        return rig.servers().stream()
+                .filter(server -> server.name().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 }

@@ -42,7 +42,8 @@ final class SimSearch {
         if (result.isDone() || tries >= Math.min(MOST_TRIES, rig.servers().size())) {
             return;
         }
-        SimServer server = rig.servers().get((firstServer + tries++) % rig.servers().size());
+        SimServer server =
+                rig.servers().get((firstServer + tries++) % rig.servers().size());
         long sentNanos = rig.simulation().nowNanos();
         Cancellable hedge = rig.simulation().after(SLOW_AFTER_WAIT.plusMillis(query.waitMillis()), this::tryNextServer);
         server.call(TIMEOUT_AFTER_WAIT.plusMillis(query.waitMillis()), (life, loop) -> serve(life, loop, sentNanos))

@@ -86,7 +86,8 @@ public final class SimServer implements Station {
             atClient(() -> result.completeExceptionally(unavailable("is down")));
             return result;
         }
-        Cancellable timer = simulation.after(timeout, () -> result.completeExceptionally(unavailable("did not answer")));
+        Cancellable timer =
+                simulation.after(timeout, () -> result.completeExceptionally(unavailable("did not answer")));
         openCalls.add(result);
         result.whenComplete((_, _) -> {
             timer.cancel();
@@ -94,16 +95,18 @@ public final class SimServer implements Station {
         });
         List<Loop> loops = called.host().loops();
         Loop loop = loops.get(Math.floorMod(calls++, loops.size()));
-        loop.schedule(HOP_NANOS, () -> CompletableFuture.completedFuture(called)
-                .thenCompose(_ -> request.apply(called, loop))
-                // The reply is a task of its own, so that a pause can fall between the last check and the send.
-                .whenComplete((value, failure) -> loop.execute(() -> atClient(() -> {
-                    if (failure == null) {
-                        result.complete(value);
-                    } else {
-                        result.completeExceptionally(failure);
-                    }
-                }))));
+        loop.schedule(
+                HOP_NANOS,
+                () -> CompletableFuture.completedFuture(called)
+                        .thenCompose(_ -> request.apply(called, loop))
+                        // The reply is a task of its own, so that a pause can fall between the last check and the send.
+                        .whenComplete((value, failure) -> loop.execute(() -> atClient(() -> {
+                            if (failure == null) {
+                                result.complete(value);
+                            } else {
+                                result.completeExceptionally(failure);
+                            }
+                        }))));
         return result;
     }
 

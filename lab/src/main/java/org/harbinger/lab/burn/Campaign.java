@@ -1,0 +1,76 @@
+package org.harbinger.lab.burn;
+
+import java.io.PrintWriter;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.harbinger.lab.report.Report;
+
+/** Burns a range of seeds on several threads. It prints each failure as it is found, and the totals at the end. */
+public final class Campaign {
+    private final PrintWriter out;
+    private final boolean traced;
+    private final SortedSet<Long> failedSeeds = new TreeSet<>();
+    private final Map<String, Long> totals = new TreeMap<>();
+    private long seeds;
+
+    /** With {@code traced}, it also prints every fault and every step of the operator. */
+    public Campaign(PrintWriter out, boolean traced) {
+        this.out = out;
+        this.traced = traced;
+    }
+
+    /** Runs the seeds from {@code first} to {@code last}, both included, and says whether all passed. */
+    public boolean run(long first, long last, int threads) {
+        AtomicLong next = new AtomicLong(first);
+        Runnable work = () -> {
+            for (long seed = next.getAndIncrement(); seed <= last; seed = next.getAndIncrement()) {
+                add(Burn.run(seed, traced ? out::println : _ -> {}));
+            }
+        };
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            Stream.generate(() -> CompletableFuture.runAsync(work, pool))
+                    .limit(threads)
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        printTotals();
+        return failedSeeds.isEmpty();
+    }
+
+    private synchronized void add(Burn.Result result) {
+        seeds++;
+        if (!result.failures().isEmpty()) {
+            failedSeeds.add(result.seed());
+            result.failures().forEach(failure -> out.println("FAILED seed " + result.seed() + ": " + failure));
+            out.flush();
+        }
+        count("events", result.events());
+        count("faults", result.faults());
+        count("forced recoveries", result.forcedRecoveries());
+        Report report = result.report();
+        if (report != null) {
+            count("queries", report.queries().sent());
+            count("sensors at their limit", report.promises().pressedSensors());
+            report.promises().byName().forEach((promise, verdict) -> count("cases of " + promise, verdict.checked()));
+        }
+    }
+
+    private void count(String what, long number) {
+        totals.merge(what, number, Long::sum);
+    }
+
+    private synchronized void printTotals() {
+        totals.forEach((what, total) -> out.printf(Locale.ROOT, "%-24s %,16d%n", what, total));
+        out.println((seeds - failedSeeds.size()) + " of " + seeds + " seeds passed"
+                + (failedSeeds.isEmpty() ? "" : "; failed: " + failedSeeds));
+        out.flush();
+    }
+}
