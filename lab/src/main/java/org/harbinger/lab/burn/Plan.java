@@ -63,10 +63,8 @@ record Plan(List<Episode> episodes) {
         List<Strike> strikes = new ArrayList<>();
         long atMillis = fromMillis;
         for (int left = random.nextInt(MOST_STRIKES); left >= 0; left--) {
-            // The longer of two draws, since most protocols shrug off a fault shorter than their timeouts.
-            long lastsMillis = Math.max(
-                    logUniform(random, SHORTEST_MILLIS, LONGEST_MILLIS),
-                    logUniform(random, SHORTEST_MILLIS, LONGEST_MILLIS));
+            // Leaning long, since most protocols shrug off a fault shorter than their timeouts.
+            long lastsMillis = logUniform(random, logUniform(random, SHORTEST_MILLIS, LONGEST_MILLIS), LONGEST_MILLIS);
             strikes.add(new Strike(mishaps.get(random.nextInt(mishaps.size())), atMillis, atMillis + lastsMillis));
             // The next one falls during this one, or just as the cluster begins to recover from it.
             atMillis += (random.nextInt(3) == 0 ? lastsMillis : 0) + logUniform(random, 1, LONGEST_GAP_MILLIS);
