@@ -1,9 +1,9 @@
 package org.harbinger.lab.replay;
 
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.harbinger.api.Refusal;
@@ -32,10 +32,10 @@ public final class SimServer implements Station {
     private final Machine machine;
     private final NodeConfig config;
     private final Build build;
-    private final Set<CompletableFuture<?>> openCalls = new LinkedHashSet<>();
+    private final Map<Long, CompletableFuture<?>> openCalls = new LinkedHashMap<>();
     private @Nullable Life life;
     private boolean retired;
-    private int calls;
+    private long calls;
 
     SimServer(Simulation simulation, Machine machine, NodeConfig config, Build build) {
         this.simulation = simulation;
@@ -88,13 +88,14 @@ public final class SimServer implements Station {
         }
         Cancellable timer =
                 simulation.after(timeout, () -> result.completeExceptionally(unavailable("did not answer")));
-        openCalls.add(result);
+        long number = calls++;
+        openCalls.put(number, result);
         result.whenComplete((_, _) -> {
             timer.cancel();
-            openCalls.remove(result);
+            openCalls.remove(number);
         });
         List<Loop> loops = called.host().loops();
-        Loop loop = loops.get(Math.floorMod(calls++, loops.size()));
+        Loop loop = loops.get(Math.floorMod(number, loops.size()));
         loop.schedule(
                 HOP_NANOS,
                 () -> CompletableFuture.completedFuture(called)
@@ -118,7 +119,7 @@ public final class SimServer implements Station {
 
     private void forgetLife() {
         life = null;
-        for (CompletableFuture<?> call : openCalls) {
+        for (CompletableFuture<?> call : openCalls.values()) {
             atClient(() -> call.completeExceptionally(unavailable("broke the connection")));
         }
     }
