@@ -31,8 +31,8 @@ public interface Group {
     CompletableFuture<ByteString> propose(ByteString command);
 
     /**
-     * Completes once this replica has applied everything that was committed before the call. Fails at once when no
-     * leader is known or the replica is not sound, and otherwise within a second. Callers share one future, which they
+     * Completes once this replica has applied everything that was committed before the call. Fails at once when the
+     * replica is not sound or has had no leader for a moment, and otherwise within a second. Callers share one future, which they
      * must not complete or cancel.
      */
     CompletableFuture<ReadPoint> confirmRead();

@@ -39,7 +39,7 @@ public interface Replicas {
 
     /**
      * Makes these servers the group's voters: copies the state, removes, then promotes, one server at a time. Completes
-     * once that is committed. After a timeout the leader carries on, until a later call names other servers.
+     * once that is committed. After a timeout the group may be part of the way there: call again.
      */
     CompletableFuture<Void> place(long groupId, List<String> hints, List<String> servers, Duration timeout);
 

@@ -1,0 +1,133 @@
+package org.harbinger.cluster.replica;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftRole;
+import io.microraft.model.message.RaftMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.wire.Envelope;
+import org.jspecify.annotations.Nullable;
+
+/** Who may vote and stand, who goes first, and how a leader hands over. */
+final class Elections {
+    /** Between the turns of voters that would otherwise stand at the same instant, and split the vote. */
+    private static final long TURN_NANOS = Duration.ofMillis(100).toNanos();
+
+    private static final long FIRST_TURN_NANOS = Duration.ofMillis(5).toNanos();
+    private static final int TURNS_AFTER_START = 3;
+
+    private final Replica replica;
+    private long quietUntilNanos;
+    private @Nullable Seat successor;
+    private long handoverTick;
+
+    Elections(Replica replica) {
+        this.replica = replica;
+        this.quietUntilNanos = replica.server.nowNanos();
+    }
+
+    void send(Seat to, Envelope.Builder vote) {
+        boolean preVote = vote.hasCandidacy() && vote.getCandidacy().getPreVote();
+        if (!preVote || mayStand()) {
+            replica.sendWhenDurable(to, vote);
+        }
+    }
+
+    private boolean mayStand() {
+        return replica.gate.isOpen()
+                && replica.isVoter()
+                && !replica.server.log().isStalled()
+                && replica.server.nowNanos() - quietUntilNanos >= 0;
+    }
+
+    void onCandidacy(Seat candidate, Envelope in) {
+        if (replica.gate.allowsVote(in.getTerm(), in.getCandidacy().getLast())
+                && !replica.server.log().isStalled()) {
+            replica.core.node.handle(Messages.candidacy(candidate, in));
+        }
+    }
+
+    /** A ballot or a leader's request to take over, either of which can make this replica a candidate or a leader. */
+    void onSupport(RaftMessage message) {
+        if (replica.gate.isOpen() && replica.isVoter()) {
+            replica.core.node.handle(message);
+        }
+    }
+
+    /** Voters that open together stand in the order of the membership, which spreads the leaders as it was planned. */
+    void gateOpened() {
+        if (replica.core.state.votingMemberCount() == 1) {
+            replica.store.whenDurable(() -> replica.loop().execute(() -> replica.step(replica::heartbeat)));
+        } else if (replica.core.state.leader() == null) {
+            standInTurn(TURNS_AFTER_START * turnAmong(voters()));
+        }
+    }
+
+    /** The connection to a server broke. If it was the leader's, there is no need to wait out the timeout. */
+    void suspect(String server) {
+        if (replica.core.state.leader() instanceof Seat leader
+                && leader.server().equals(server)
+                && replica.core.state.role() == RaftRole.FOLLOWER) {
+            List<RaftEndpoint> survivors = voters();
+            survivors.remove(leader);
+            Collections.rotate(survivors, Long.hashCode(replica.id() / Replicas.MAX_VOTERS));
+            replica.core.forgetLeader();
+            standInTurn(turnAmong(survivors));
+        }
+    }
+
+    /** Stops taking proposals, and passes the lead on as soon as {@code voter} holds the whole log. */
+    void handOver(Seat voter) {
+        if (successor == null && replica.followers.isCaughtUp(voter)) {
+            successor = voter;
+            handoverTick = replica.lane.tick();
+        }
+    }
+
+    /** Hands over to any voter that is caught up and passes the test. */
+    void handOverToAny(Predicate<Seat> suitable) {
+        for (RaftEndpoint voter : replica.core.state.remoteVotingMembers()) {
+            if (suitable.test((Seat) voter)) {
+                handOver((Seat) voter);
+            }
+        }
+    }
+
+    boolean isHandingOver() {
+        return successor != null;
+    }
+
+    /** Finishes or abandons a handover. Call after each step. */
+    void advance() {
+        if (successor == null) {
+            return;
+        }
+        RaftCore core = replica.core;
+        if (!core.isLeader() || replica.lane.tick() - handoverTick > RaftCore.ELECTION_TICKS) {
+            successor = null;
+        } else if (core.state.commitIndex() == core.lastIndex() && replica.followers.holdsEverything(successor)) {
+            replica.send(successor, replica.envelope().setTakeOver(core.last()));
+            successor = null;
+            core.node.toFollower(core.state.term());
+            standInTurn(TURNS_AFTER_START);
+        }
+    }
+
+    private List<RaftEndpoint> voters() {
+        return new ArrayList<>(replica.core.state.votingMembers());
+    }
+
+    private int turnAmong(List<RaftEndpoint> voters) {
+        return Math.max(0, voters.indexOf(replica.seat));
+    }
+
+    private void standInTurn(int turn) {
+        long delayNanos = FIRST_TURN_NANOS + turn * TURN_NANOS;
+        quietUntilNanos = replica.server.nowNanos() + delayNanos;
+        replica.core.campaignAfter(delayNanos);
+    }
+}

@@ -1,0 +1,229 @@
+package org.harbinger.cluster.replica;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesRequest;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.harbinger.cluster.wire.Accepted;
+import org.harbinger.cluster.wire.Append;
+import org.harbinger.cluster.wire.Entry;
+import org.harbinger.cluster.wire.Envelope;
+import org.harbinger.cluster.wire.Rejected;
+import org.harbinger.cluster.wire.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's side of replication: what to send to each follower, and when to send it again.
+ *
+ * <p>A follower has one request open at a time. While that lasts, because it is large or the follower's disk is slow,
+ * the two exchange pulses, which need no fsync, and the request is repeated only after a time that suits its size.
+ */
+final class Followers {
+    private static final int MAX_APPEND_BYTES = 2 << 20;
+    private static final int RESEND_TICKS = 2;
+    private static final int RESEND_BYTES_PER_TICK = 256 << 10;
+    private static final int CAUGHT_UP_TICKS = 3;
+
+    /** What this leader knows of one follower, beside what MicroRaft does. Ticks are those of the lane. */
+    private static final class Progress {
+        long resendTick;
+        long heardTick;
+        long fetchingTick = Integer.MIN_VALUE;
+        long caughtUpTick = Integer.MIN_VALUE;
+        long commitIndexWhenSent;
+    }
+
+    private final Replica replica;
+    private final Map<Seat, Progress> progress = new LinkedHashMap<>();
+    private int progressTerm;
+
+    Followers(Replica replica) {
+        this.replica = replica;
+    }
+
+    /** Whether a follower is past its gate, and lately held all that was committed. */
+    boolean isCaughtUp(Seat follower) {
+        return replica.lane.tick() - progress(follower).caughtUpTick <= CAUGHT_UP_TICKS;
+    }
+
+    long silentTicks(Seat follower) {
+        return replica.lane.tick() - progress(follower).heardTick;
+    }
+
+    boolean holdsEverything(Seat follower) {
+        FollowerState state = stateOf(follower);
+        return state != null && state.matchIndex() == replica.core.lastIndex();
+    }
+
+    boolean isAnyFetching() {
+        return progress.values().stream()
+                .anyMatch(follower -> replica.lane.tick() - follower.fetchingTick <= RaftCore.ELECTION_TICKS);
+    }
+
+    /** Counts the leader's own copy toward the majority. It may send entries, and even commit them, before this. */
+    void ownLogDurable(int term, long index) {
+        LeaderState leader = replica.core.state.leaderState();
+        if (leader != null && replica.core.state.term() == term && index > leader.flushedLogIndex()) {
+            leader.flushedLogIndex(index);
+            replica.core.node.tryAdvanceCommitIndex();
+        }
+    }
+
+    /** Call on a leader, before its heartbeat. */
+    void tick() {
+        Map<RaftEndpoint, FollowerState> states =
+                replica.core.state.leaderState().getFollowerStates();
+        progress.keySet().retainAll(states.keySet());
+        states.forEach((endpoint, state) -> {
+            Seat follower = (Seat) endpoint;
+            if (!state.isRequestBackoffSet()) {
+                return;
+            }
+            if (replica.lane.tick() >= progress(follower).resendTick) {
+                state.resetRequestBackoff();
+            } else {
+                replica.send(follower, replica.envelope().setPulse(true));
+            }
+        });
+    }
+
+    void sendAppend(Seat follower, AppendEntriesRequest request) {
+        Append.Builder append = Append.newBuilder()
+                .setPreviousTerm(request.getPreviousLogTerm())
+                .setPreviousIndex(request.getPreviousLogIndex())
+                .setCommitIndex(request.getCommitIndex())
+                .setFlow(request.getFlowControlSequenceNumber());
+        // A learner cannot stand for election, so its log must never be the one that sets a gate's bar.
+        long lastToSend = replica.core.state.isVotingMember(follower) ? Long.MAX_VALUE : request.getCommitIndex();
+        long sizeBytes = 0;
+        if (silentTicks(follower) <= RaftCore.ELECTION_TICKS) {
+            for (LogEntry logged : request.getLogEntries()) {
+                if (logged.getOperation() instanceof Command command && command.isReleased()) {
+                    sendOffer(follower);
+                    return;
+                }
+                Entry entry = Models.entry(logged);
+                if (logged.getIndex() > lastToSend
+                        || (sizeBytes > 0 && sizeBytes + entry.getSerializedSize() > MAX_APPEND_BYTES)) {
+                    break;
+                }
+                append.addEntries(entry);
+                sizeBytes += entry.getSerializedSize();
+            }
+        }
+        sent(follower, sizeBytes);
+        replica.send(follower, replica.envelope().setAppend(append));
+    }
+
+    void sendOffer(Seat follower) {
+        SnapshotInfo snapshot = replica.store.snapshot();
+        boolean written = snapshot.getIndex() == replica.core.state.log().snapshotIndex();
+        sent(follower, 0);
+        replica.send(
+                follower,
+                written
+                        ? replica.envelope().setOffer(snapshot)
+                        : replica.envelope().setPulse(true));
+    }
+
+    void onAccepted(Seat follower, Envelope in) {
+        FollowerState state = heardFrom(follower, in);
+        if (state == null) {
+            return;
+        }
+        Accepted accepted = in.getAccepted();
+        Progress known = progress(follower);
+        if (accepted.getLastIndex() >= known.commitIndexWhenSent && !accepted.getGated()) {
+            known.caughtUpTick = replica.lane.tick();
+        }
+        if (accepted.getLastIndex() > state.matchIndex()) {
+            state.resetRequestBackoff();
+        }
+        replica.core.node.handle(Messages.accepted(follower, in));
+    }
+
+    /**
+     * Goes back to where the follower's log may match. That can be before what it once acknowledged, if its disk was
+     * wiped or is old. Forgetting a match never uncommits anything, and the follower's gate keeps it from voting on
+     * the strength of a log that has gone backwards.
+     */
+    void onRejected(Seat follower, Envelope in) {
+        FollowerState state = heardFrom(follower, in);
+        Rejected rejected = in.getRejected();
+        if (state != null && rejected.getNextIndex() == state.nextIndex()) {
+            progress(follower).caughtUpTick = Integer.MIN_VALUE;
+            state.matchIndex(0);
+            state.nextIndex(rejected.getRetryAfterIndex() + 1);
+            state.resetRequestBackoff();
+            replica.core.node.sendAppendEntriesRequest(follower);
+        }
+    }
+
+    void onAlive(Seat follower, Envelope in) {
+        if (heardFrom(follower, in) == null) {
+            return;
+        }
+        if (in.getAlive().getFetchingSnapshot()) {
+            progress(follower).fetchingTick = replica.lane.tick();
+        }
+        String file = replica.store.snapshot().getFile();
+        if (!file.isEmpty() && in.getAlive().getDamagedFile().equals(file)) {
+            replica.compaction.renew();
+            if (replica.core.lastIndex() == replica.store.snapshot().getIndex()) {
+                replica.core.node.replicate(replica.driver.getNewTermOperation());
+            }
+        }
+    }
+
+    /** Only a committed seat is installed, so of two seats of one server the higher id is surely the later. */
+    void onMissing(Seat follower) {
+        if (replica.core.isLeader()
+                && replica.core.state.committedGroupMembers().isKnownMember(follower)) {
+            progress(follower).caughtUpTick = Integer.MIN_VALUE;
+            replica.send(follower, replica.envelope().setInstall(replica.store.charter()));
+        }
+    }
+
+    /** The follower's state, if its message is for this leader in this term. */
+    private @Nullable FollowerState heardFrom(Seat follower, Envelope in) {
+        FollowerState state = stateOf(follower);
+        if (state == null || in.getTerm() < replica.core.state.term()) {
+            return null;
+        }
+        if (in.getTerm() > replica.core.state.term()) {
+            replica.core.node.toFollower(in.getTerm());
+            return null;
+        }
+        state.responseReceived(-1, replica.core.millis());
+        progress(follower).heardTick = replica.lane.tick();
+        return state;
+    }
+
+    private void sent(Seat follower, long sizeBytes) {
+        Progress known = progress(follower);
+        known.resendTick = replica.lane.tick() + RESEND_TICKS + sizeBytes / RESEND_BYTES_PER_TICK;
+        known.commitIndexWhenSent = replica.core.state.commitIndex();
+    }
+
+    private @Nullable FollowerState stateOf(Seat follower) {
+        LeaderState leader = replica.core.state.leaderState();
+        return leader == null ? null : leader.getFollowerStateOrNull(follower);
+    }
+
+    private Progress progress(Seat follower) {
+        if (progressTerm != replica.core.state.term()) {
+            progressTerm = replica.core.state.term();
+            progress.clear();
+        }
+        Progress known = progress.get(follower);
+        if (known == null) {
+            known = new Progress();
+            known.heardTick = replica.lane.tick();
+            progress.put(follower, known);
+        }
+        return known;
+    }
+}

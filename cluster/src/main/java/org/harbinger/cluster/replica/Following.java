@@ -1,0 +1,118 @@
+package org.harbinger.cluster.replica;
+
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.RaftMessage;
+import java.util.List;
+import org.harbinger.cluster.store.SnapshotFiles;
+import org.harbinger.cluster.wire.Accepted;
+import org.harbinger.cluster.wire.Alive;
+import org.harbinger.cluster.wire.Entry;
+import org.harbinger.cluster.wire.Envelope;
+import org.harbinger.cluster.wire.Rejected;
+import org.harbinger.cluster.wire.SnapshotInfo;
+
+/** The follower's side of replication: takes entries and snapshots, and replies once they are durable. */
+final class Following {
+    /** A leader that has been silent for this many ticks is not worth waiting for. */
+    private static final int SILENT_TICKS = 3;
+
+    private final Replica replica;
+    private long heardTick = -SILENT_TICKS;
+    private boolean fetching;
+    private String damagedFile = "";
+
+    Following(Replica replica) {
+        this.replica = replica;
+    }
+
+    boolean hearsLeader() {
+        return replica.core.state.leader() != null && replica.lane.tick() - heardTick < SILENT_TICKS;
+    }
+
+    boolean isFetching() {
+        return fetching;
+    }
+
+    void onAppend(Seat leader, Envelope in) {
+        boolean hasRoom = !replica.server.log().isBackedUp() && replica.compaction.hasRoom(false);
+        List<Entry> entries = hasRoom ? in.getAppend().getEntriesList() : List.of();
+        handle(Messages.append(leader, in, entries));
+    }
+
+    void onPulse(Seat leader, Envelope in) {
+        if (in.getTerm() == replica.core.state.term() && leader.equals(replica.core.state.leader())) {
+            heardTick = replica.lane.tick();
+            replica.core.node.leaderHeartbeatReceived();
+            sayAlive(leader);
+        }
+    }
+
+    void onOffer(Seat leader, Envelope in) {
+        handle(Messages.offer(leader, in, null));
+        RaftState state = replica.core.state;
+        SnapshotInfo offer = in.getOffer();
+        if (in.getTerm() != state.term()) {
+            return;
+        }
+        if (offer.getIndex() < state.commitIndex()) {
+            accept(leader, state.commitIndex(), 0);
+        } else if (offer.getIndex() > state.commitIndex()) {
+            if (!fetching && !offer.getFile().equals(damagedFile)) {
+                fetch(leader, in);
+            }
+            sayAlive(leader);
+        }
+    }
+
+    void accept(Seat leader, long lastIndex, long flow) {
+        Accepted.Builder accepted =
+                Accepted.newBuilder().setLastIndex(lastIndex).setFlow(flow).setGated(!replica.gate.isOpen());
+        reply(leader, replica.envelope().setAccepted(accepted));
+    }
+
+    /** MicroRaft's leader would walk back one entry at a time, so this says where the logs can match. */
+    void reject(Seat leader, long nextIndex) {
+        long lastIndex = replica.core.lastIndex();
+        long retryAfter = lastIndex < nextIndex - 1 ? lastIndex : replica.core.state.commitIndex();
+        Rejected.Builder rejected =
+                Rejected.newBuilder().setNextIndex(nextIndex).setRetryAfterIndex(retryAfter);
+        reply(leader, replica.envelope().setRejected(rejected));
+    }
+
+    private void reply(Seat leader, Envelope.Builder body) {
+        replica.sendWhenDurable(leader, body);
+    }
+
+    private void handle(RaftMessage fromLeader) {
+        replica.core.node.handle(fromLeader);
+        if (fromLeader.getTerm() == replica.core.state.term()) {
+            heardTick = replica.lane.tick();
+        }
+    }
+
+    private void sayAlive(Seat leader) {
+        Alive.Builder alive = Alive.newBuilder().setFetchingSnapshot(fetching).setDamagedFile(damagedFile);
+        replica.send(leader, replica.envelope().setAlive(alive));
+    }
+
+    private void fetch(Seat leader, Envelope in) {
+        String source = in.getOffer().getFile();
+        SnapshotFiles files = replica.server.files();
+        SnapshotInfo copy =
+                in.getOffer().toBuilder().setFile(files.newName(replica.id())).build();
+        fetching = true;
+        replica.server
+                .copier()
+                .fetch(leader.server(), source, copy)
+                .thenAccept(outcome -> replica.loop().execute(() -> {
+                    fetching = false;
+                    damagedFile = outcome == SnapshotCopier.Outcome.DAMAGED ? source : "";
+                    if (outcome == SnapshotCopier.Outcome.COPIED) {
+                        replica.step(() -> replica.core.node.handle(Messages.offer(leader, in, copy)));
+                        if (!replica.store.snapshot().equals(copy)) {
+                            files.delete(copy.getFile());
+                        }
+                    }
+                }));
+    }
+}

@@ -1,0 +1,240 @@
+package org.harbinger.cluster.replica;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
+import org.harbinger.cluster.store.Checkpoints;
+import org.harbinger.cluster.wire.Charter;
+import org.harbinger.cluster.wire.Checkpoint;
+import org.harbinger.cluster.wire.Envelope;
+import org.harbinger.cluster.wire.Standing;
+import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicas that share one loop, and with it one timer, one outbox and one wait for the disk. */
+final class Lane {
+    private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+    private static final long TICK_NANOS = Duration.ofMillis(200).toNanos();
+
+    /** The least time between two batches of read rounds. A busy loop trades this much latency for far fewer frames. */
+    private static final long ROUND_GAP_NANOS = Duration.ofMillis(1).toNanos();
+
+    private record Waiter(long ticket, long order, Runnable task) {}
+
+    final Loop loop;
+    final RandomGenerator random;
+
+    private final Server server;
+    private final Outbox outbox;
+    private final Map<Long, Replica> directory;
+    private final Map<Long, Replica> replicas = new LinkedHashMap<>();
+    private final Queue<Waiter> waiters =
+            new PriorityQueue<>(Comparator.comparingLong(Waiter::ticket).thenComparingLong(Waiter::order));
+    private final Queue<Reads> wantingRounds = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean roundsDue = new AtomicBoolean();
+    private final Cancellable ticker;
+    private long tick;
+    private long durableTicket;
+    private long lastWaiter;
+    private boolean awaitingDisk;
+    private long lastRoundsAtNanos;
+    private int snapshots;
+    private boolean closed;
+
+    /** {@code directory} is where every thread finds this server's replicas. */
+    Lane(Server server, Loop loop, Map<Long, Replica> directory) {
+        this.server = server;
+        this.loop = loop;
+        this.directory = directory;
+        this.random = server.host().newRandom();
+        this.outbox = new Outbox(loop, server.rpc());
+        this.lastRoundsAtNanos = server.nowNanos() - ROUND_GAP_NANOS;
+        this.ticker = loop.repeat(TICK_NANOS, () -> {
+            tick++;
+            replicas.values().forEach(replica -> replica.step(replica::tick));
+        });
+    }
+
+    /** How many ticks have run. This falls behind the clock while the loop is stalled. */
+    long tick() {
+        return tick;
+    }
+
+    @Nullable
+    Replica replica(long group) {
+        return replicas.get(group);
+    }
+
+    /** Starts a replica from the disk. */
+    void load(Checkpoint checkpoint) {
+        start(checkpoint, checkpoint.getState().getIncomplete(), false);
+    }
+
+    /** Makes a founder's empty replica, unless the group has one here. The gate makes that safe at any time. */
+    void found(Charter charter) {
+        if (!replicas.containsKey(charter.getGroup())) {
+            start(Checkpoints.empty(charter, 0, false), true, false);
+        }
+    }
+
+    /** Restarts a replica from other contents, on an operator's word that they are the group's truth. */
+    void replace(Replica replica, Checkpoint contents) {
+        remove(replica);
+        start(contents, true, true);
+    }
+
+    void delete(Replica replica, String why) {
+        LOG.info("Deleting the replica of group {} on {}: {}", replica.id(), server.name(), why);
+        remove(replica);
+        replica.store.drop();
+    }
+
+    void close() {
+        closed = true;
+        ticker.cancel();
+        List.copyOf(replicas.values()).forEach(this::remove);
+    }
+
+    private void start(Checkpoint checkpoint, boolean write, boolean trusted) {
+        if (closed) {
+            return;
+        }
+        Replica replica = new Replica(server, this, checkpoint);
+        if (write) {
+            replica.store.checkpoint();
+        }
+        replicas.put(replica.id(), replica);
+        replica.start(trusted);
+        directory.put(replica.id(), replica);
+    }
+
+    private void remove(Replica replica) {
+        replicas.remove(replica.id());
+        directory.remove(replica.id());
+        replica.close();
+    }
+
+    /** Gives an envelope to its replica, after settling whether that is the one which the sender means. */
+    void receive(String fromServer, Envelope in) {
+        Seat from = new Seat(fromServer, in.getFromId());
+        Replica replica = replicas.get(in.getGroup());
+        if (replica != null && isSuperseded(replica, in)) {
+            delete(replica, "a later one takes its place");
+            replica = null;
+        }
+        if (replica == null && in.hasInstall()) {
+            start(Checkpoints.empty(in.getInstall(), in.getToId(), true), true, false);
+            replica = replicas.get(in.getGroup());
+        }
+        boolean forAnySeat = in.hasSurvey() || in.hasStanding();
+        if (replica == null || (!forAnySeat && in.getToId() != replica.seat.id())) {
+            answerForNobody(fromServer, in);
+            return;
+        }
+        Replica addressee = replica;
+        if (in.getGeneration() == addressee.generation()) {
+            addressee.step(() -> addressee.receive(from, in));
+        } else if (!in.hasStanding()) {
+            addressee.gate.inform(from);
+        }
+    }
+
+    private static boolean isSuperseded(Replica replica, Envelope in) {
+        return in.getGeneration() > replica.generation()
+                || (in.hasInstall() && in.getGeneration() == replica.generation() && in.getToId() > replica.seat.id());
+    }
+
+    private void answerForNobody(String fromServer, Envelope in) {
+        Envelope.Builder answer = Envelope.newBuilder()
+                .setGroup(in.getGroup())
+                .setGeneration(in.getGeneration())
+                .setFromId(in.getToId())
+                .setToId(in.getFromId());
+        if (in.hasSurvey()) {
+            send(
+                    fromServer,
+                    answer.setStanding(Standing.newBuilder().setNonce(in.getSurvey()))
+                            .build());
+        } else if (in.hasAppend() || in.hasOffer()) {
+            send(fromServer, answer.setMissing(true).build());
+        }
+    }
+
+    void suspect(String unreachable) {
+        replicas.values().forEach(replica -> replica.step(() -> replica.elections.suspect(unreachable)));
+    }
+
+    void send(String toServer, Envelope envelope) {
+        outbox.add(toServer, envelope);
+    }
+
+    boolean isSnapshotting() {
+        return snapshots > 0;
+    }
+
+    void countSnapshot(int change) {
+        snapshots += change;
+    }
+
+    boolean isDurable(long ticket) {
+        return ticket <= durableTicket;
+    }
+
+    /** Runs {@code task} now or later, but after every task with a ticket that is no higher. */
+    void whenDurable(long ticket, Runnable task) {
+        if (isDurable(ticket)) {
+            task.run();
+        } else {
+            waiters.add(new Waiter(ticket, ++lastWaiter, task));
+            awaitDisk();
+        }
+    }
+
+    private void awaitDisk() {
+        if (!awaitingDisk && !waiters.isEmpty()) {
+            awaitingDisk = true;
+            server.log().whenPast(durableTicket, () -> loop.execute(this::releaseWaiters));
+        }
+    }
+
+    private void releaseWaiters() {
+        long reached = server.log().durableTicket();
+        while (!waiters.isEmpty() && waiters.element().ticket <= reached) {
+            waiters.remove().task.run();
+        }
+        durableTicket = reached;
+        awaitingDisk = false;
+        awaitDisk();
+    }
+
+    /** Thread-safe. */
+    void wantRound(Reads reads) {
+        wantingRounds.add(reads);
+        if (!roundsDue.get() && roundsDue.compareAndSet(false, true)) {
+            loop.execute(this::beginRounds);
+        }
+    }
+
+    private void beginRounds() {
+        long waitNanos = lastRoundsAtNanos + ROUND_GAP_NANOS - server.nowNanos();
+        if (waitNanos > 0) {
+            loop.schedule(waitNanos, this::beginRounds);
+            return;
+        }
+        lastRoundsAtNanos = server.nowNanos();
+        roundsDue.set(false);
+        for (int left = wantingRounds.size(); left > 0; left--) {
+            wantingRounds.remove().beginRound();
+        }
+    }
+}

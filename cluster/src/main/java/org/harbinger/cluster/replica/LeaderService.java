@@ -1,0 +1,50 @@
+package org.harbinger.cluster.replica;
+
+import com.google.protobuf.ByteString;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.cluster.wire.LeaderReply;
+import org.harbinger.cluster.wire.LeaderRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a {@link LeaderCall}: does what it asks if this replica leads, and otherwise says who might. */
+final class LeaderService {
+    private LeaderService() {}
+
+    static CompletableFuture<LeaderReply> serve(@Nullable Replica replica, LeaderRequest request) {
+        if (replica == null) {
+            return CompletableFuture.completedFuture(LeaderReply.getDefaultInstance());
+        }
+        if (replica.isLeading() && request.hasCommand()) {
+            return replica.propose(request.getCommand()).thenApply(LeaderService::done);
+        }
+        if (replica.isLeading() && isDone(replica, request)) {
+            // A leader that has been replaced without knowing it must not report its own view as the group's.
+            return replica.confirmRead().thenApply(_ -> done(ByteString.EMPTY));
+        }
+        return CompletableFuture.completedFuture(LeaderReply.newBuilder()
+                .setLeader(Objects.requireNonNullElse(replica.leader(), ""))
+                .addAllVoters(replica.status().voters())
+                .setMembershipIndex(replica.core.state.committedGroupMembers().getLogIndex())
+                .build());
+    }
+
+    /** Whether the request is fulfilled; if not, does the next thing for it. */
+    private static boolean isDone(Replica replica, LeaderRequest request) {
+        if (request.hasPlace()
+                && !replica.placement.isInPlace(request.getPlace().getServersList())) {
+            replica.step(() -> replica.placement.step(request.getPlace()));
+            return false;
+        }
+        if (request.hasMoveLeaderTo() && !request.getMoveLeaderTo().equals(replica.seat.server())) {
+            replica.step(() ->
+                    replica.elections.handOverToAny(voter -> voter.server().equals(request.getMoveLeaderTo())));
+            return false;
+        }
+        return true;
+    }
+
+    private static LeaderReply done(ByteString result) {
+        return LeaderReply.newBuilder().setResult(result).build();
+    }
+}

@@ -1,0 +1,262 @@
+package org.harbinger.cluster.replica;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.harbinger.cluster.ClusterConfig;
+import org.harbinger.cluster.ClusterException;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.cluster.Witnesses;
+import org.harbinger.cluster.store.Recovery;
+import org.harbinger.cluster.store.SharedLog;
+import org.harbinger.cluster.store.SnapshotFiles;
+import org.harbinger.cluster.wire.Batch;
+import org.harbinger.cluster.wire.Charter;
+import org.harbinger.cluster.wire.Checkpoint;
+import org.harbinger.cluster.wire.Envelope;
+import org.harbinger.cluster.wire.LeaderReply;
+import org.harbinger.cluster.wire.LeaderRequest;
+import org.harbinger.cluster.wire.PlacementStep;
+import org.harbinger.cluster.wire.RecoveryRequest;
+import org.harbinger.runtime.Host;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Replicas} of a server. It keeps no state of a group: each call goes to the group's {@link Lane}. */
+public final class LocalReplicas implements Replicas {
+    private static final CompletableFuture<ByteString> NO_REPLY = CompletableFuture.completedFuture(ByteString.EMPTY);
+    private static final Duration CREATE_ATTEMPT = Duration.ofSeconds(1);
+    private static final long CREATE_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final Host host;
+    private final Rpc rpc;
+    private final Recovery recovery;
+    private final Server server;
+    private final List<Lane> lanes;
+    private final Map<Long, Replica> directory = new ConcurrentHashMap<>();
+    private final CompletableFuture<StateMachine.Factory> machines = new CompletableFuture<>();
+    private final CompletableFuture<Witnesses> witnesses = new CompletableFuture<>();
+
+    public LocalReplicas(Host host, ClusterConfig config, Rpc rpc, SnapshotFiles files, Recovery recovery) {
+        this.host = host;
+        this.rpc = rpc;
+        this.recovery = recovery;
+        this.server = new Server(
+                host,
+                config,
+                rpc,
+                new SharedLog(host, recovery, config.segmentBytes(), this::checkpoint),
+                files,
+                new SnapshotCopier(host, rpc, files, config.copyBytesPerSecond()),
+                // No replica exists before start has supplied these.
+                group -> machines.join().create(group),
+                group -> witnesses.join().of(group));
+        this.lanes = host.loops().stream()
+                .map(loop -> new Lane(server, loop, directory))
+                .toList();
+    }
+
+    /** Loads the stored replicas, and only then answers other servers, who would otherwise be told that there are none. */
+    public CompletableFuture<Void> start(StateMachine.Factory machineFactory, Witnesses witnessSource) {
+        machines.complete(machineFactory);
+        witnesses.complete(witnessSource);
+        for (Checkpoint stored : recovery.takeReplicas()) {
+            Lane lane = laneOf(stored.getState().getCharter().getGroup());
+            lane.loop.execute(() -> lane.load(stored));
+        }
+        // Each loop runs its tasks in order, so whatever arrives from now on finds that loop's replicas loaded.
+        rpc.register(Services.BATCH, this::onBatch);
+        rpc.register(Services.LEADER, (_, bytes) -> {
+            LeaderRequest request = Services.parse(LeaderRequest.parser(), bytes);
+            return onLane(request.getGroup(), lane -> LeaderService.serve(lane.replica(request.getGroup()), request))
+                    .thenApply(LeaderReply::toByteString);
+        });
+        rpc.register(Services.CREATE, (_, bytes) -> {
+            Charter charter = Services.parse(Charter.parser(), bytes);
+            return onLane(charter.getGroup(), lane -> {
+                lane.found(charter);
+                return NO_REPLY;
+            });
+        });
+        rpc.register(Services.RECOVER, (_, bytes) -> {
+            RecoveryRequest request = Services.parse(RecoveryRequest.parser(), bytes);
+            return onLane(request.getGroup(), lane -> Takeover.serve(lane, request))
+                    .thenApply(Envelope::toByteString);
+        });
+        return onEveryLane(_ -> {});
+    }
+
+    /** The connection to a server broke. */
+    public void suspect(String unreachable) {
+        onEveryLane(lane -> lane.suspect(unreachable));
+    }
+
+    public CompletableFuture<Void> close() {
+        server.log().close();
+        return onEveryLane(Lane::close);
+    }
+
+    @Override
+    public @Nullable Group local(long groupId) {
+        return directory.get(groupId);
+    }
+
+    @Override
+    public List<Group> groups() {
+        return directory.values().stream()
+                .<Group>map(replica -> replica)
+                .sorted(Comparator.comparingLong(Group::id))
+                .toList();
+    }
+
+    @Override
+    public CompletableFuture<Void> create(long groupId, ByteString descriptor, List<String> servers, Duration timeout) {
+        requireVoters(servers);
+        ByteString charter = Charter.newBuilder()
+                .setGroup(groupId)
+                .setMachineDescriptor(descriptor)
+                .addAllFounders(servers)
+                .build()
+                .toByteString();
+        long deadlineNanos = server.nowNanos() + timeout.toNanos();
+        return CompletableFuture.allOf(servers.stream()
+                        .map(founder -> found(founder, charter, deadlineNanos))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> {
+                    Duration left = Duration.ofNanos(deadlineNanos - server.nowNanos());
+                    return callLeader(LeaderRequest.newBuilder().setGroup(groupId), servers, left);
+                })
+                .thenRun(() -> {});
+    }
+
+    private CompletableFuture<ByteString> found(String founder, ByteString charter, long deadlineNanos) {
+        return rpc.call(founder, Services.CREATE, charter, CREATE_ATTEMPT).exceptionallyCompose(failure -> {
+            if (deadlineNanos - server.nowNanos() < CREATE_PAUSE_NANOS) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            CompletableFuture<Boolean> pause = new CompletableFuture<>();
+            host.loops().getFirst().schedule(CREATE_PAUSE_NANOS, () -> pause.complete(true));
+            return pause.thenCompose(_ -> found(founder, charter, deadlineNanos));
+        });
+    }
+
+    @Override
+    public CompletableFuture<ByteString> submit(
+            long groupId, List<String> hints, ByteString command, Duration timeout) {
+        return callLeader(LeaderRequest.newBuilder().setGroup(groupId).setCommand(command), hints, timeout);
+    }
+
+    @Override
+    public CompletableFuture<Void> place(long groupId, List<String> hints, List<String> servers, Duration timeout) {
+        requireVoters(servers);
+        LeaderRequest.Builder request = LeaderRequest.newBuilder()
+                .setGroup(groupId)
+                .setPlace(PlacementStep.newBuilder().addAllServers(servers));
+        List<String> candidates =
+                Stream.concat(hints.stream(), servers.stream()).distinct().toList();
+        return callLeader(request, candidates, timeout).thenRun(() -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> moveLeader(long groupId, List<String> hints, String to, Duration timeout) {
+        return callLeader(LeaderRequest.newBuilder().setGroup(groupId).setMoveLeaderTo(to), hints, timeout)
+                .thenRun(() -> {});
+    }
+
+    @Override
+    public CompletableFuture<String> recover(long groupId, List<String> servers, ByteString firstCommand) {
+        return Takeover.run(server, groupId, servers, firstCommand);
+    }
+
+    @Override
+    public CompletableFuture<Void> drop(long groupId) {
+        return onLane(groupId, lane -> {
+                    Replica replica = lane.replica(groupId);
+                    if (replica != null) {
+                        lane.delete(replica, "its group has been abandoned");
+                    }
+                    return NO_REPLY;
+                })
+                .thenRun(() -> {});
+    }
+
+    @Override
+    public boolean isDiskFull() {
+        return server.log().isStalled();
+    }
+
+    private static void requireVoters(List<String> servers) {
+        if (servers.isEmpty() || servers.size() > MAX_VOTERS || new TreeSet<>(servers).size() < servers.size()) {
+            throw new IllegalArgumentException("a group needs 1 to " + MAX_VOTERS + " different servers: " + servers);
+        }
+    }
+
+    private CompletableFuture<ByteString> callLeader(
+            LeaderRequest.Builder request, List<String> hints, Duration timeout) {
+        return new LeaderCall(server, laneOf(request.getGroup()), request.build(), hints, timeout).start();
+    }
+
+    /** A batch is usually for one lane, since servers tend to have the same number of loops. */
+    private CompletableFuture<ByteString> onBatch(String from, ByteString bytes) {
+        List<Envelope> envelopes = Services.parse(Batch.parser(), bytes).getEnvelopesList();
+        for (Lane lane : lanes) {
+            List<Envelope> share = new ArrayList<>();
+            for (Envelope envelope : envelopes) {
+                if (laneOf(envelope.getGroup()).equals(lane)) {
+                    share.add(envelope);
+                }
+            }
+            if (!share.isEmpty()) {
+                lane.loop.execute(() -> share.forEach(envelope -> lane.receive(from, envelope)));
+            }
+        }
+        return NO_REPLY;
+    }
+
+    private void checkpoint(long groupId) {
+        Lane lane = laneOf(groupId);
+        lane.loop.execute(() -> {
+            Replica replica = lane.replica(groupId);
+            if (replica != null) {
+                replica.store.checkpoint();
+            }
+        });
+    }
+
+    private Lane laneOf(long groupId) {
+        return lanes.get(Math.floorMod(groupId, lanes.size()));
+    }
+
+    private <T> CompletableFuture<T> onLane(long groupId, Function<Lane, CompletableFuture<T>> task) {
+        Lane lane = laneOf(groupId);
+        CompletableFuture<CompletableFuture<T>> started = new CompletableFuture<>();
+        lane.loop.execute(() -> {
+            try {
+                started.complete(task.apply(lane));
+            } catch (ClusterException refusal) {
+                started.completeExceptionally(refusal);
+            }
+        });
+        return started.thenCompose(result -> result);
+    }
+
+    private CompletableFuture<Void> onEveryLane(Consumer<Lane> task) {
+        return CompletableFuture.allOf(lanes.stream()
+                .map(lane -> onLane(lanes.indexOf(lane), _ -> {
+                    task.accept(lane);
+                    return NO_REPLY;
+                }))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+}

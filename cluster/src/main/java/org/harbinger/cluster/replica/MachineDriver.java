@@ -1,0 +1,124 @@
+package org.harbinger.cluster.replica;
+
+import com.google.protobuf.ByteString;
+import io.microraft.impl.statemachine.InternalCommitAware;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.cluster.wire.Entry;
+import org.harbinger.cluster.wire.SnapshotInfo;
+
+/**
+ * Makes every call to a group's {@link StateMachine}. MicroRaft would log a machine's exception and skip the entry, so
+ * each call is guarded here, and a failure halts the process.
+ */
+final class MachineDriver implements io.microraft.statemachine.StateMachine, InternalCommitAware {
+    /** A call that may fail. */
+    @FunctionalInterface
+    private interface Call<T> {
+        T run() throws IOException;
+    }
+
+    private final Replica replica;
+    private final StateMachine machine;
+    private volatile int leadingTerm;
+
+    MachineDriver(Replica replica, StateMachine machine) {
+        this.replica = replica;
+        this.machine = machine;
+    }
+
+    StateMachine machine() {
+        return machine;
+    }
+
+    /** Thread-safe. */
+    boolean isLeading() {
+        return leadingTerm != 0;
+    }
+
+    /** Tells the machine if this replica has stopped leading. */
+    void noteStepDown() {
+        if (isLeading() && (!replica.core.isLeader() || replica.core.state.term() != leadingTerm)) {
+            setLeadingTerm(0);
+        }
+    }
+
+    /** Tells the machine, if it does not know yet, that this replica leads and has applied all earlier entries. */
+    void noteLeading() {
+        if (!isLeading()) {
+            setLeadingTerm(replica.core.state.term());
+        }
+    }
+
+    ByteString readStamp() {
+        return guarded(machine::readStamp);
+    }
+
+    StateMachine.Snapshot capture() {
+        return guarded(machine::snapshot);
+    }
+
+    void close() {
+        noteStepDown();
+        machine.close();
+    }
+
+    private void setLeadingTerm(int term) {
+        leadingTerm = term;
+        guarded(() -> {
+            machine.leadershipChanged(term != 0);
+            return machine;
+        });
+    }
+
+    @Override
+    public Object runOperation(long index, Object operation) {
+        noteStepDown();
+        Entry entry = ((Command) operation).entry();
+        ByteString result =
+                entry.hasCommand() ? guarded(() -> machine.apply(index, entry.getCommand())) : ByteString.EMPTY;
+        replica.compaction.applied(index);
+        return result;
+    }
+
+    @Override
+    public void onInternalCommit(long index) {
+        replica.compaction.applied(index);
+    }
+
+    @Override
+    public void takeSnapshot(long index, Consumer<Object> chunks) {
+        throw new IllegalStateException("Compaction has always taken this snapshot already");
+    }
+
+    @Override
+    public void installSnapshot(long index, List<Object> chunks) {
+        noteStepDown();
+        SnapshotInfo snapshot = (SnapshotInfo) chunks.getFirst();
+        if (!snapshot.getFile().isEmpty()) {
+            guarded(() -> {
+                replica.server.files().restore(snapshot, machine);
+                return machine;
+            });
+        }
+        if (index > replica.store.snapshot().getIndex()) {
+            replica.store.install(snapshot);
+        }
+    }
+
+    @Override
+    public Object getNewTermOperation() {
+        return new Command(Entry.newBuilder().setTerm(replica.core.state.term()).build());
+    }
+
+    private <T> T guarded(Call<T> call) {
+        try {
+            return call.run();
+        } catch (IOException | RuntimeException | Error failure) {
+            replica.server.host().halt("the state machine of group " + replica.id() + " failed", failure);
+            throw new IllegalStateException("the process did not halt", failure);
+        }
+    }
+}

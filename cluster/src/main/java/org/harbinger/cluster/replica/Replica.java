@@ -1,0 +1,338 @@
+package org.harbinger.cluster.replica;
+
+import com.google.protobuf.ByteString;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNodeStatus;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.cluster.ClusterException;
+import org.harbinger.cluster.ClusterException.Reason;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.GroupStatus;
+import org.harbinger.cluster.ReadPoint;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.cluster.wire.Charter;
+import org.harbinger.cluster.wire.Checkpoint;
+import org.harbinger.cluster.wire.Entry;
+import org.harbinger.cluster.wire.Envelope;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's replica of one group: joins its parts, and hands each message to the one that deals with it. Anything
+ * that may change Raft's state runs as a {@link #step}, after which the parts draw their conclusions.
+ */
+final class Replica implements Group, Transport {
+    final Server server;
+    final Lane lane;
+    final Seat seat;
+    final ReplicaStore store;
+    final Gate gate;
+    final Following following;
+    final Followers followers;
+    final Elections elections;
+    final Placement placement;
+    final Compaction compaction;
+    final Reads reads;
+    final MachineDriver driver;
+    final RaftCore core;
+
+    private final Charter charter;
+    private volatile @Nullable String leader;
+    private volatile boolean sound;
+    private volatile GroupStatus status;
+    private boolean closed;
+
+    /** Makes the machine and restores its snapshot. */
+    Replica(Server server, Lane lane, Checkpoint checkpoint) {
+        this.server = server;
+        this.lane = lane;
+        this.charter = checkpoint.getState().getCharter();
+        this.seat = new Seat(server.name(), checkpoint.getState().getMemberId());
+        this.store = new ReplicaStore(this, checkpoint);
+        this.gate = new Gate(this);
+        this.following = new Following(this);
+        this.followers = new Followers(this);
+        this.elections = new Elections(this);
+        this.placement = new Placement(this);
+        this.compaction = new Compaction(this);
+        this.reads = new Reads(this);
+        this.driver = new MachineDriver(this, server.machines().create(this));
+        this.core = new RaftCore(this, checkpoint, store, driver, this);
+        this.status = new GroupStatus(id(), null, false, 0, 0, List.of(), List.of(), List.of(), 0, 0, "loading");
+    }
+
+    void start(boolean trusted) {
+        step(() -> {
+            core.node.start();
+            gate.start(trusted);
+        });
+        publishStatus();
+    }
+
+    /** Runs {@code action} unless the replica is closed. Steps must not nest. */
+    void step(Runnable action) {
+        if (!closed) {
+            action.run();
+            conclude();
+        }
+    }
+
+    private void conclude() {
+        if (closed) {
+            return;
+        }
+        if (core.node.getStatus() == RaftNodeStatus.TERMINATED) {
+            server.host().halt("Raft gave up on group " + id(), new IllegalStateException(status.toString()));
+        }
+        gate.advance();
+        elections.advance();
+        driver.noteStepDown();
+        RaftState state = core.state;
+        boolean termHasBegun = core.termAt(state.lastApplied()) == state.term();
+        String knownLeader = state.leader() instanceof Seat known ? known.server() : null;
+        boolean isSound = gate.hasCaughtUp() && isVoter();
+        boolean changed = sound != isSound || !Objects.equals(leader, knownLeader);
+        if (changed) {
+            sound = isSound;
+            leader = knownLeader;
+        }
+        if (core.isLeader() && termHasBegun) {
+            driver.noteLeading();
+        }
+        reads.advance(isSound && termHasBegun && hearsLeader());
+        if (changed) {
+            publishStatus();
+        }
+    }
+
+    void tick() {
+        core.advanceClock();
+        if (core.isLeader()) {
+            followers.tick();
+            placement.tidy();
+            if (server.log().isStalled()) {
+                elections.handOverToAny(_ -> true);
+            }
+        }
+        heartbeat();
+        gate.tick();
+        compaction.tick();
+        reads.tick();
+        publishStatus();
+    }
+
+    void heartbeat() {
+        // A lone voter would elect itself, and commit its log without waiting for the disk.
+        if (gate.isOpen() && (core.isLeader() || core.state.votingMemberCount() > 1 || store.isDurable())) {
+            core.heartbeat();
+        }
+    }
+
+    void receive(Seat from, Envelope in) {
+        switch (in.getBodyCase()) {
+            case SURVEY -> gate.onSurvey(from, in.getSurvey());
+            case STANDING -> gate.onStanding(from.server(), in);
+            case MISSING -> followers.onMissing(from);
+            default -> {
+                if (!gate.isClosed()) {
+                    receiveRaft(from, in);
+                } else if (in.hasAppend() || in.hasOffer() || in.hasInstall()) {
+                    gate.meet(from.server());
+                }
+            }
+        }
+    }
+
+    private void receiveRaft(Seat from, Envelope in) {
+        switch (in.getBodyCase()) {
+            case APPEND -> following.onAppend(from, in);
+            case PULSE -> following.onPulse(from, in);
+            case OFFER -> following.onOffer(from, in);
+            case ACCEPTED -> followers.onAccepted(from, in);
+            case REJECTED -> followers.onRejected(from, in);
+            case ALIVE -> followers.onAlive(from, in);
+            case READ_ASK -> reads.onAsk(from, in);
+            case READ_ANSWER -> reads.onAnswer(from, in);
+            case CANDIDACY -> elections.onCandidacy(from, in);
+            case BALLOT -> elections.onSupport(Messages.ballot(from, in));
+            case TAKE_OVER -> elections.onSupport(Messages.takeOver(from, in));
+            case SURVEY, STANDING, MISSING, INSTALL, BODY_NOT_SET -> {}
+        }
+    }
+
+    /** Takes what MicroRaft sends. Its requests for snapshot chunks are dropped: {@link Following} fetches the file. */
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+        Seat to = (Seat) target;
+        switch (message) {
+            case AppendEntriesRequest request -> followers.sendAppend(to, request);
+            case InstallSnapshotRequest _ -> followers.sendOffer(to);
+            case AppendEntriesSuccessResponse success ->
+                following.accept(to, success.getLastLogIndex(), success.getFlowControlSequenceNumber());
+            case AppendEntriesFailureResponse failure -> following.reject(to, failure.getExpectedNextIndex());
+            default -> {
+                Envelope.Builder vote = Messages.encode(message);
+                if (vote != null) {
+                    elections.send(to, vote);
+                }
+            }
+        }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+        return true;
+    }
+
+    /** An envelope of the current term. */
+    Envelope.Builder envelope() {
+        return Envelope.newBuilder().setTerm(core.state.term());
+    }
+
+    void send(Seat to, Envelope.Builder envelope) {
+        envelope.setGroup(id()).setGeneration(generation()).setFromId(seat.id()).setToId(to.id());
+        lane.send(to.server(), envelope.build());
+    }
+
+    void sendWhenDurable(Seat to, Envelope.Builder envelope) {
+        store.whenDurable(() -> send(to, envelope));
+    }
+
+    /** The store has queued entries up to this one. */
+    void appended(LogEntry last) {
+        if (core.isLeader()) {
+            store.whenDurable(() -> step(() -> followers.ownLogDurable(last.getTerm(), last.getIndex())));
+        }
+    }
+
+    long generation() {
+        return charter.getGeneration();
+    }
+
+    boolean isVoter() {
+        return core.state.isVotingMember(seat);
+    }
+
+    boolean hearsLeader() {
+        return core.isLeader() || following.hearsLeader();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Stops the replica, and leaves its data. */
+    void close() {
+        closed = true;
+        sound = false;
+        leader = null;
+        core.stop();
+        reads.close();
+        driver.close();
+    }
+
+    private void publishStatus() {
+        status = Statuses.of(this);
+    }
+
+    @Override
+    public CompletableFuture<ByteString> propose(ByteString command) {
+        CompletableFuture<ByteString> result = new CompletableFuture<>();
+        loop().execute(() -> {
+            ClusterException refusal = refusalOf(command);
+            if (refusal != null) {
+                result.completeExceptionally(refusal);
+            } else {
+                step(() -> replicate(command, result));
+            }
+        });
+        return result;
+    }
+
+    private @Nullable ClusterException refusalOf(ByteString command) {
+        if (command.size() > MAX_COMMAND_BYTES) {
+            return new ClusterException(
+                    Reason.FAILED, "a command of " + command.size() + " bytes is over " + MAX_COMMAND_BYTES);
+        } else if (!isLeading() || elections.isHandingOver()) {
+            return new ClusterException(Reason.NOT_LEADER, server.name() + " does not lead group " + id());
+        } else if (server.log().isStalled()) {
+            return new ClusterException(Reason.DISK_FULL, "the disk of " + server.name() + " is full or failing");
+        } else if (server.log().isBackedUp()
+                || !compaction.hasRoom(true)
+                || !core.node.canReplicateNewOperation(command)) {
+            return new ClusterException(Reason.BUSY, "group " + id() + " has too many writes under way");
+        }
+        return null;
+    }
+
+    private void replicate(ByteString command, CompletableFuture<ByteString> result) {
+        Entry entry = Entry.newBuilder()
+                .setTerm(core.state.term())
+                .setCommand(command)
+                .build();
+        core.node.<ByteString>replicate(new Command(entry)).whenComplete((applied, failure) -> {
+            if (failure == null) {
+                result.complete(applied.getResult());
+            } else {
+                driver.noteStepDown();
+                result.completeExceptionally(new ClusterException(
+                        Reason.UNAVAILABLE, "group " + id() + " lost its leader before the write was confirmed"));
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<ReadPoint> confirmRead() {
+        return reads.confirm();
+    }
+
+    @Override
+    public long id() {
+        return charter.getGroup();
+    }
+
+    @Override
+    public ByteString descriptor() {
+        return charter.getMachineDescriptor();
+    }
+
+    @Override
+    public Loop loop() {
+        return lane.loop;
+    }
+
+    @Override
+    public StateMachine machine() {
+        return driver.machine();
+    }
+
+    @Override
+    public @Nullable String leader() {
+        return leader;
+    }
+
+    @Override
+    public boolean isLeading() {
+        return driver.isLeading();
+    }
+
+    @Override
+    public boolean isSound() {
+        return sound;
+    }
+
+    @Override
+    public GroupStatus status() {
+        return status;
+    }
+}

@@ -1,0 +1,187 @@
+package org.harbinger.cluster.replica;
+
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.harbinger.cluster.store.SharedLog;
+import org.harbinger.cluster.wire.Charter;
+import org.harbinger.cluster.wire.Checkpoint;
+import org.harbinger.cluster.wire.Entry;
+import org.harbinger.cluster.wire.EntryRun;
+import org.harbinger.cluster.wire.LogRecord;
+import org.harbinger.cluster.wire.ReplicaState;
+import org.harbinger.cluster.wire.SnapshotInfo;
+
+/**
+ * One replica's share of the {@link SharedLog}. Every method only queues a record, though MicroRaft takes its return to
+ * mean that it is durable, so whatever would tell others of that state must wait in {@link #whenDurable}.
+ *
+ * <p>It keeps the entries since the last durable snapshot, whose bytes it shares with MicroRaft's log, so that it can
+ * write a checkpoint at any moment without reading the disk.
+ */
+final class ReplicaStore implements RaftStore {
+    /** About what the objects around one entry take on the heap. */
+    private static final int ENTRY_OVERHEAD_BYTES = 160;
+
+    private final Replica replica;
+    private final ArrayList<Entry> tail;
+    private ReplicaState state;
+    private long tailBytes;
+    private long lastTicket = SharedLog.RECOVERED;
+
+    ReplicaStore(Replica replica, Checkpoint checkpoint) {
+        this.replica = replica;
+        this.state = checkpoint.getState();
+        this.tail = new ArrayList<>(checkpoint.getEntriesList());
+        this.tailBytes = weigh(tail);
+    }
+
+    Charter charter() {
+        return state.getCharter();
+    }
+
+    SnapshotInfo snapshot() {
+        return state.getSnapshot();
+    }
+
+    boolean isIncomplete() {
+        return state.getIncomplete();
+    }
+
+    long tailBytes() {
+        return tailBytes;
+    }
+
+    int tailEntries() {
+        return tail.size();
+    }
+
+    /** Runs {@code task} on the loop once all that has been stored so far is durable. Tasks keep their order. */
+    void whenDurable(Runnable task) {
+        replica.lane.whenDurable(lastTicket, task);
+    }
+
+    boolean isDurable() {
+        return replica.lane.isDurable(lastTicket);
+    }
+
+    Checkpoint contents() {
+        return Checkpoint.newBuilder().setState(state).addAllEntries(tail).build();
+    }
+
+    void checkpoint() {
+        write(LogRecord.newBuilder().setCheckpoint(contents()));
+    }
+
+    void markComplete() {
+        if (state.getIncomplete()) {
+            save(state.toBuilder().setIncomplete(false));
+        }
+    }
+
+    /** Makes a synced snapshot of this replica's own the base of its log, unless a later one is already. */
+    void compact(SnapshotInfo snapshot) {
+        long covered = snapshot.getIndex() - snapshot().getIndex();
+        if (covered > 0) {
+            rebase(snapshot, (int) covered);
+        } else {
+            replica.server.files().delete(snapshot.getFile());
+        }
+    }
+
+    /** Replaces the whole log with a synced snapshot from the leader. */
+    void install(SnapshotInfo snapshot) {
+        rebase(snapshot, tail.size());
+    }
+
+    /** Deletes the replica from the disk. */
+    void drop() {
+        write(LogRecord.newBuilder().setDropped(true));
+        deleteWhenDurable(snapshot().getFile());
+    }
+
+    private void rebase(SnapshotInfo snapshot, int coveredEntries) {
+        String replaced = snapshot().getFile();
+        remove(0, coveredEntries);
+        tail.trimToSize();
+        state = state.toBuilder().setSnapshot(snapshot).build();
+        checkpoint();
+        deleteWhenDurable(replaced);
+    }
+
+    private void deleteWhenDurable(String file) {
+        whenDurable(() -> replica.server.files().delete(file));
+    }
+
+    private void save(ReplicaState.Builder next) {
+        state = next.build();
+        write(LogRecord.newBuilder().setState(state));
+    }
+
+    private void write(LogRecord.Builder record) {
+        lastTicket = replica.server.log().append(record.setGroup(replica.id()).build());
+    }
+
+    private void remove(int from, int to) {
+        List<Entry> removed = tail.subList(from, to);
+        tailBytes -= weigh(removed);
+        removed.clear();
+    }
+
+    private static long weigh(List<Entry> entries) {
+        long bytes = 0;
+        for (Entry entry : entries) {
+            bytes += ENTRY_OVERHEAD_BYTES + entry.getCommand().size();
+        }
+        return bytes;
+    }
+
+    @Override
+    public void persistAndFlushTerm(RaftTermPersistentState term) {
+        ReplicaState.Builder next = state.toBuilder().setTerm(term.getTerm()).clearVotedFor();
+        save(term.getVotedFor() instanceof Seat candidate ? next.setVotedFor(candidate.toMember()) : next);
+    }
+
+    @Override
+    public void persistLogEntries(List<LogEntry> entries) {
+        EntryRun.Builder run =
+                EntryRun.newBuilder().setFirstIndex(entries.getFirst().getIndex());
+        entries.forEach(entry -> run.addEntries(Models.entry(entry)));
+        EntryRun built = run.build();
+        tail.addAll(built.getEntriesList());
+        tailBytes += weigh(built.getEntriesList());
+        write(LogRecord.newBuilder().setRun(built));
+        replica.appended(entries.getLast());
+    }
+
+    /** Writes nothing: the run or the snapshot that always follows replaces these entries in one record. */
+    @Override
+    public void truncateLogEntriesFrom(long index) {
+        remove((int) (index - snapshot().getIndex() - 1), tail.size());
+    }
+
+    // The rest follows from the checkpoint, or happens when a snapshot file is durable.
+
+    @Override
+    public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState endpoint) {}
+
+    @Override
+    public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+    @Override
+    public void persistSnapshotChunk(SnapshotChunk chunk) {}
+
+    @Override
+    public void truncateLogEntriesUntil(long index) {}
+
+    @Override
+    public void deleteSnapshotChunks(long index, int chunkCount) {}
+
+    @Override
+    public void flush() {}
+}

@@ -1,0 +1,28 @@
+package org.harbinger.cluster.replica;
+
+import org.harbinger.cluster.ClusterConfig;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.cluster.Witnesses;
+import org.harbinger.cluster.store.SharedLog;
+import org.harbinger.cluster.store.SnapshotFiles;
+import org.harbinger.runtime.Host;
+
+/** What all the replicas of a server share. Each part is thread-safe. */
+record Server(
+        Host host,
+        ClusterConfig config,
+        Rpc rpc,
+        SharedLog log,
+        SnapshotFiles files,
+        SnapshotCopier copier,
+        StateMachine.Factory machines,
+        Witnesses witnesses) {
+    String name() {
+        return config.server();
+    }
+
+    long nowNanos() {
+        return host.clock().monotonicNanos();
+    }
+}

@@ -1,0 +1,61 @@
+package org.harbinger.cluster.replica;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.state.RaftState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.harbinger.cluster.GroupStatus;
+import org.harbinger.cluster.Replicas;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a replica, and says why it waits. */
+final class Statuses {
+    private Statuses() {}
+
+    static GroupStatus of(Replica replica) {
+        RaftState state = replica.core.state;
+        List<String> voters = new ArrayList<>(Replicas.MAX_VOTERS);
+        List<String> learners = new ArrayList<>(0);
+        List<String> lagging = new ArrayList<>(0);
+        for (RaftEndpoint member : state.members()) {
+            Seat seat = (Seat) member;
+            (state.isVotingMember(seat) ? voters : learners).add(seat.server());
+            if (replica.core.isLeader() && !seat.equals(replica.seat) && !replica.followers.isCaughtUp(seat)) {
+                lagging.add(seat.server());
+            }
+        }
+        return new GroupStatus(
+                replica.id(),
+                replica.leader(),
+                replica.isSound(),
+                state.term(),
+                state.lastApplied(),
+                Collections.unmodifiableList(voters),
+                Collections.unmodifiableList(learners),
+                Collections.unmodifiableList(lagging),
+                replica.store.tailBytes(),
+                replica.store.snapshot().getSizeBytes(),
+                waiting(replica));
+    }
+
+    private static @Nullable String waiting(Replica replica) {
+        if (replica.server.log().isStalled()) {
+            return "the disk is full or failing";
+        }
+        String obstacle = replica.gate.obstacle();
+        if (obstacle != null) {
+            return "no leader: " + obstacle;
+        }
+        if (!replica.hearsLeader()) {
+            return "electing a leader";
+        }
+        if (replica.following.isFetching()) {
+            return "copying a snapshot from " + replica.leader();
+        }
+        if (!replica.gate.hasCaughtUp()) {
+            return "catching up with " + replica.leader();
+        }
+        return replica.isVoter() ? null : "waiting to be made a voter";
+    }
+}

@@ -1,0 +1,125 @@
+package org.harbinger.cluster.replica;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.wire.Envelope;
+import org.harbinger.cluster.wire.Member;
+import org.harbinger.cluster.wire.Position;
+import org.harbinger.cluster.wire.Standing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the other servers have said about a group since this replica started, and what follows from it. Pure logic: the
+ * {@link Gate} does the asking.
+ */
+final class Survey {
+    /**
+     * The most that this replica can have forgotten.
+     *
+     * @param term it has voted in no later term
+     * @param last it has acknowledged nothing that a log which ends here could lack
+     */
+    record Bar(int term, Position last) {}
+
+    private final Map<String, Envelope> answers = new TreeMap<>();
+    private @Nullable List<String> witnesses;
+
+    /** Takes a server's standing; this server's own too. */
+    void record(String server, Envelope answer) {
+        answers.put(server, answer);
+    }
+
+    void setWitnesses(List<String> servers) {
+        witnesses = servers;
+    }
+
+    boolean hasWitnesses() {
+        return witnesses != null;
+    }
+
+    boolean knowsReplicaOn(String server) {
+        Envelope answer = answers.get(server);
+        return answer != null && answer.getStanding().getHasReplica();
+    }
+
+    boolean hasEveryMember() {
+        return answers.keySet().containsAll(members());
+    }
+
+    /** Whether a leader can be expected to vouch, which takes a majority without this replica. */
+    boolean expectsVouch() {
+        return latest().getEffective().getVotersCount() == Replicas.MAX_VOTERS
+                && answers.values().stream()
+                        .anyMatch(answer -> answer.getStanding().getHearsLeader());
+    }
+
+    Set<String> serversToAsk() {
+        Set<String> servers = members();
+        servers.addAll(witnesses == null ? List.of() : witnesses);
+        return servers;
+    }
+
+    /** Why no {@link #bar} can be set yet, in words for the operator, or null if one can. */
+    @Nullable
+    String obstacle() {
+        List<String> silent = silentAmong(members());
+        if (!silent.isEmpty()) {
+            return "no answer from " + String.join(", ", silent) + ", which may hold the latest writes";
+        }
+        List<Member> voters = latest().getEffective().getVotersList();
+        List<String> lost =
+                Models.servers(voters.stream().filter(this::hasLostData).toList());
+        if (lost.size() > voters.size() / 2) {
+            return "the data on " + String.join(", ", lost) + " is missing or damaged, which is a majority";
+        }
+        if (witnesses == null) {
+            return "the map cannot be read to confirm the membership";
+        }
+        silent = silentAmong(witnesses);
+        // A later membership of three has at least two servers besides the one with the old disk.
+        int spare = voters.size() > 1 && witnesses.size() >= Replicas.MAX_VOTERS ? 1 : 0;
+        return silent.size() <= spare
+                ? null
+                : "no answer from " + String.join(", ", silent) + ", which may know of a later membership";
+    }
+
+    Bar bar() {
+        int term = answers.values().stream().mapToInt(Envelope::getTerm).max().orElseThrow();
+        return new Bar(term, latest().getLast());
+    }
+
+    /** The standing with the most complete log, and of those the one that knows the most to be committed. */
+    private Standing latest() {
+        return answers.values().stream()
+                .map(Envelope::getStanding)
+                .max(Comparator.comparing(Standing::getLast, Models.COMPLETENESS)
+                        .thenComparingLong(standing -> standing.getCommitted().getIndex()))
+                .orElseThrow();
+    }
+
+    /** While a change is not known to be committed, the members from before it count too. */
+    private Set<String> members() {
+        Standing latest = latest();
+        Set<String> servers = new TreeSet<>(Models.servers(Models.everyone(latest.getEffective())));
+        servers.addAll(Models.servers(Models.everyone(latest.getCommitted())));
+        return servers;
+    }
+
+    private List<String> silentAmong(Collection<String> servers) {
+        return servers.stream().filter(server -> !answers.containsKey(server)).toList();
+    }
+
+    private boolean hasLostData(Member voter) {
+        Envelope answer = answers.get(voter.getServer());
+        return answer == null
+                || !answer.getStanding().getHasReplica()
+                || answer.getStanding().getIncomplete()
+                || answer.getFromId() != voter.getId();
+    }
+}

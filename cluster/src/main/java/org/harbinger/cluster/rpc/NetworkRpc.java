@@ -1,0 +1,277 @@
+package org.harbinger.cluster.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.harbinger.cluster.ClusterConfig;
+import org.harbinger.cluster.ClusterException;
+import org.harbinger.cluster.ClusterException.Reason;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.store.ServerIdentity;
+import org.harbinger.cluster.wire.Frame;
+import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.Endpoint;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.Network;
+import org.harbinger.runtime.Peer;
+import org.harbinger.runtime.Receiver;
+import org.harbinger.runtime.Role;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** {@link Rpc} on a host's network. A reply goes back over the connection that its request came by. */
+public final class NetworkRpc implements Rpc {
+    private static final Logger LOG = LoggerFactory.getLogger(NetworkRpc.class);
+    private static final int MAX_OPEN_CALLS = 100_000;
+    private static final int MAX_PAYLOAD_BYTES = Network.MAX_FRAME_BYTES - 4096;
+
+    private record Call(String server, CompletableFuture<ByteString> reply) {}
+
+    private final Host host;
+    private final String self;
+    private final long cluster;
+    private final ServerIdentity identity;
+    private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
+    private final Map<Long, Call> calls = new ConcurrentHashMap<>();
+    private final AtomicLong lastCall;
+    private final Endpoint endpoint;
+    private final String address;
+    private volatile Consumer<String> onUnreachable = _ -> {};
+    private volatile boolean listening;
+
+    /** Starts listening. */
+    public NetworkRpc(Host host, ClusterConfig config, ServerIdentity identity) {
+        this.host = host;
+        this.self = config.server();
+        this.cluster =
+                UUID.nameUUIDFromBytes(config.clusterId().getBytes(UTF_8)).getLeastSignificantBits();
+        this.identity = identity;
+        // A random start keeps a reply to the previous process from matching a call of this one.
+        this.lastCall = new AtomicLong(host.newRandom().nextLong());
+        this.endpoint = host.network().listen(config.address(), new Inbound());
+        this.address = endpoint.address();
+        identity.learn(Map.of(self, address));
+        listening = true;
+    }
+
+    /** Sets who hears, on any loop, that the connection to a server broke. */
+    public void onUnreachable(Consumer<String> listener) {
+        onUnreachable = listener;
+    }
+
+    public void close() {
+        listening = false;
+        endpoint.close();
+        identity.close();
+        calls.values().forEach(call -> call.reply.completeExceptionally(unavailable("this server is stopping")));
+    }
+
+    @Override
+    public String self() {
+        return self;
+    }
+
+    @Override
+    public void register(int service, Handler handler) {
+        if (handlers.putIfAbsent(service, handler) != null) {
+            throw new IllegalStateException("service " + service + " has a handler already");
+        }
+    }
+
+    @Override
+    public CompletableFuture<ByteString> call(String server, int service, ByteString request, Duration timeout) {
+        CompletableFuture<ByteString> reply = new CompletableFuture<>();
+        String target = identity.addresses().get(server);
+        if (server.equals(self)) {
+            handle(self, service, request).whenComplete((result, failure) -> {
+                if (failure == null) {
+                    reply.complete(result);
+                } else {
+                    reply.completeExceptionally(ClusterException.of(failure));
+                }
+            });
+        } else if (target == null || !listening) {
+            reply.completeExceptionally(unavailable("the address of server " + server + " is not known"));
+        } else if (request.size() > MAX_PAYLOAD_BYTES) {
+            reply.completeExceptionally(tooLarge(request));
+        } else if (calls.size() >= MAX_OPEN_CALLS) {
+            reply.completeExceptionally(new ClusterException(Reason.BUSY, "too many calls await a reply"));
+        } else {
+            long id = lastCall.incrementAndGet();
+            calls.put(id, new Call(server, reply));
+            reply.whenComplete((_, _) -> calls.remove(id));
+            Frame.Builder frame = frame(server, Frame.Kind.REQUEST, request);
+            endpoint.send(target, frame.setService(service).setCall(id).build().toByteArray());
+        }
+        if (!reply.isDone()) {
+            Cancellable timer = nearestLoop()
+                    .schedule(
+                            timeout.toNanos(),
+                            () -> reply.completeExceptionally(new ClusterException(
+                                    Reason.TIMEOUT, "server " + server + " did not answer in time")));
+            reply.whenComplete((_, _) -> timer.cancel());
+        }
+        return reply;
+    }
+
+    @Override
+    public void send(String server, int service, ByteString message) {
+        String target = identity.addresses().get(server);
+        if (server.equals(self)) {
+            handle(self, service, message);
+        } else if (target != null && listening) {
+            Frame.Builder frame = frame(server, Frame.Kind.MESSAGE, message);
+            endpoint.send(target, frame.setService(service).build().toByteArray());
+        }
+    }
+
+    @Override
+    public SortedMap<String, String> addresses() {
+        return identity.addresses();
+    }
+
+    @Override
+    public void learnAddresses(Map<String, String> hostPortByServer) {
+        if (!identity.addresses().entrySet().containsAll(hostPortByServer.entrySet())) {
+            identity.learn(hostPortByServer);
+        }
+    }
+
+    @Override
+    public void forgetAddress(String server) {
+        identity.forget(server);
+    }
+
+    /** The caller's own loop if it is on one, since a timer there wakes no other thread. */
+    private Loop nearestLoop() {
+        for (Loop loop : host.loops()) {
+            if (loop.inLoop()) {
+                return loop;
+            }
+        }
+        return host.loops().getFirst();
+    }
+
+    private Frame.Builder frame(String to, Frame.Kind kind, ByteString payload) {
+        return Frame.newBuilder()
+                .setCluster(cluster)
+                .setFrom(self)
+                .setFromAddress(address)
+                .setTo(to)
+                .setKind(kind)
+                .setPayload(payload);
+    }
+
+    private CompletableFuture<ByteString> handle(String from, int service, ByteString request) {
+        Handler handler = handlers.get(service);
+        if (handler == null) {
+            return CompletableFuture.failedFuture(unavailable("server " + self + " is starting"));
+        }
+        try {
+            return handler.handle(from, request);
+        } catch (ClusterException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        } catch (RuntimeException failure) {
+            LOG.warn("Service {} failed on a request from {}", service, from, failure);
+            return CompletableFuture.failedFuture(failure);
+        }
+    }
+
+    private void reply(Peer peer, Frame request, @Nullable ByteString result, @Nullable Throwable failure) {
+        Frame.Builder frame;
+        if (failure != null) {
+            ClusterException cause = ClusterException.of(failure);
+            ByteString message = ByteString.copyFromUtf8(String.valueOf(cause.getMessage()));
+            frame = frame(request.getFrom(), Frame.Kind.FAILURE, message)
+                    .setReason(cause.reason().ordinal());
+        } else if (result != null && result.size() > MAX_PAYLOAD_BYTES) {
+            reply(peer, request, null, tooLarge(result));
+            return;
+        } else {
+            frame = frame(request.getFrom(), Frame.Kind.REPLY, result == null ? ByteString.EMPTY : result);
+        }
+        peer.send(frame.setCall(request.getCall()).build().toByteArray());
+    }
+
+    private void complete(Frame frame) {
+        Call call = calls.get(frame.getCall());
+        if (call == null) {
+            return;
+        }
+        if (frame.getKind() == Frame.Kind.REPLY) {
+            call.reply.complete(frame.getPayload());
+        } else {
+            Reason reason = Reason.values()[Math.clamp(frame.getReason(), 0, Reason.FAILED.ordinal())];
+            call.reply.completeExceptionally(
+                    new ClusterException(reason, frame.getPayload().toStringUtf8()));
+        }
+    }
+
+    private static ClusterException unavailable(String why) {
+        return new ClusterException(Reason.UNAVAILABLE, why);
+    }
+
+    private static ClusterException tooLarge(ByteString payload) {
+        return new ClusterException(Reason.FAILED, "a message of " + payload.size() + " bytes is too large to send");
+    }
+
+    private final class Inbound implements Receiver {
+        @Override
+        public void receive(Peer peer, byte[] bytes) {
+            Frame frame = listening && peer.role() == Role.SERVER ? parse(bytes) : null;
+            if (frame == null || frame.getCluster() != cluster || !frame.getTo().equals(self)) {
+                return;
+            }
+            if (!identity.addresses().containsKey(frame.getFrom())) {
+                identity.learn(Map.of(frame.getFrom(), frame.getFromAddress()));
+            }
+            switch (frame.getKind()) {
+                case MESSAGE -> handle(frame.getFrom(), frame.getService(), frame.getPayload());
+                case REQUEST ->
+                    handle(frame.getFrom(), frame.getService(), frame.getPayload())
+                            .whenComplete((result, failure) -> reply(peer, frame, result, failure));
+                case REPLY, FAILURE -> complete(frame);
+                case UNRECOGNIZED -> LOG.warn("Server {} sent a frame of an unknown kind", frame.getFrom());
+            }
+        }
+
+        private static @Nullable Frame parse(byte[] bytes) {
+            // The payload stays a view of the frame, which never changes.
+            CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+            in.enableAliasing(true);
+            try {
+                return Frame.parseFrom(in);
+            } catch (IOException malformed) {
+                LOG.warn("Dropped a malformed frame: {}", malformed.toString());
+                return null;
+            }
+        }
+
+        @Override
+        public void unreachable(String hostPort) {
+            identity.addresses().forEach((server, serverAddress) -> {
+                if (serverAddress.equals(hostPort)) {
+                    onUnreachable.accept(server);
+                    calls.values().stream()
+                            .filter(call -> call.server.equals(server))
+                            .toList()
+                            .forEach(call -> call.reply.completeExceptionally(
+                                    unavailable("server " + server + " cannot be reached")));
+                }
+            });
+        }
+    }
+}

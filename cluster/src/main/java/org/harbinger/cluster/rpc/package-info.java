@@ -1,0 +1,2 @@
+/** Calls and messages between named servers. */
+package org.harbinger.cluster.rpc;

@@ -1,0 +1,222 @@
+package org.harbinger.cluster.store;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.harbinger.cluster.wire.LogBlock;
+import org.harbinger.cluster.wire.LogRecord;
+import org.harbinger.runtime.AppendFile;
+import org.harbinger.runtime.Host;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one log of all groups on a server. Thread-safe.
+ *
+ * <p>Records queue up while an fsync runs, and go out together as the next block. A block is written only when the one
+ * before is durable, so a crash can tear only the last, and anything else that fails its checksum is damage. A block
+ * that cannot be written is tried again, from its start, until it can: nothing that was queued is lost or reordered.
+ */
+public final class SharedLog {
+    /** The ticket that stands for everything found on the disk, which may not have been synced before the restart. */
+    public static final long RECOVERED = 1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
+    private static final int BLOCK_BYTES = 8 << 20;
+    private static final long BACKLOG_BYTES = 128 << 20;
+    private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
+
+    private final Host host;
+    private final int segmentBytes;
+    private final LongConsumer askForCheckpoint;
+
+    // Guarded by this.
+    private final Queue<LogRecord> queue = new ArrayDeque<>();
+    private final List<Runnable> listeners = new ArrayList<>();
+    private long lastTicket = RECOVERED;
+    private boolean writing = true;
+
+    // Guarded by the writer's lock, which appending never waits for.
+    private final Object writer = new Object();
+    private final Segments segments;
+    private long segment;
+    private long offset;
+    private @Nullable AppendFile file;
+    private boolean closed;
+
+    private volatile long durableTicket;
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private volatile boolean stalled;
+
+    /** Goes on where {@code recovery} ended. {@code askForCheckpoint} gets a group's id, on any thread. */
+    public SharedLog(Host host, Recovery recovery, int segmentBytes, LongConsumer askForCheckpoint) {
+        this.host = host;
+        this.segmentBytes = segmentBytes;
+        this.askForCheckpoint = askForCheckpoint;
+        this.segments = recovery.segments();
+        this.segment = recovery.lastSegment();
+        this.offset = recovery.intactBytes();
+        host.background().execute(() -> write(LogBlock.getDefaultInstance(), RECOVERED));
+    }
+
+    /** Queues a record, which is durable once {@link #durableTicket} has reached the result. */
+    public long append(LogRecord record) {
+        int sizeBytes = record.getSerializedSize();
+        synchronized (this) {
+            queue.add(record);
+            queuedBytes.addAndGet(sizeBytes);
+            if (!writing) {
+                writing = true;
+                host.background().execute(this::writeNext);
+            }
+            return ++lastTicket;
+        }
+    }
+
+    public long durableTicket() {
+        return durableTicket;
+    }
+
+    /** Runs {@code listener} once, on any thread, when {@link #durableTicket} is past {@code ticket}. */
+    public void whenPast(long ticket, Runnable listener) {
+        synchronized (this) {
+            if (durableTicket <= ticket) {
+                listeners.add(listener);
+                return;
+            }
+        }
+        listener.run();
+    }
+
+    /** Whether the last write failed, as it does on a full disk. */
+    public boolean isStalled() {
+        return stalled;
+    }
+
+    /** Whether callers should stop adding entries for now. This is what bounds the queue. */
+    public boolean isBackedUp() {
+        return stalled || queuedBytes.get() > BACKLOG_BYTES;
+    }
+
+    /** Stops writing. What is still queued was never acknowledged, and is dropped. */
+    public void close() {
+        synchronized (writer) {
+            closed = true;
+            closeFile();
+        }
+    }
+
+    private void writeNext() {
+        LogBlock.Builder block = LogBlock.newBuilder();
+        long ticket;
+        synchronized (this) {
+            long sizeBytes = 0;
+            while (sizeBytes < BLOCK_BYTES && !queue.isEmpty()) {
+                LogRecord record = queue.remove();
+                block.addRecords(record);
+                sizeBytes += record.getSerializedSize();
+            }
+            queuedBytes.addAndGet(-sizeBytes);
+            ticket = lastTicket - queue.size();
+        }
+        write(block.build(), ticket);
+    }
+
+    private void write(LogBlock block, long ticket) {
+        synchronized (writer) {
+            if (closed) {
+                return;
+            }
+            try {
+                if (file == null) {
+                    file = host.disk().append(Segments.name(segment));
+                    file.truncate(offset);
+                }
+                byte[] bytes = Blocks.encode(block, segment, offset);
+                file.write(bytes);
+                file.sync().whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        written(block, bytes.length);
+                        publish(ticket);
+                    } else {
+                        retry(block, ticket, failure);
+                    }
+                });
+            } catch (IOException failure) {
+                retry(block, ticket, failure);
+            }
+        }
+    }
+
+    private void retry(LogBlock block, long ticket, Throwable failure) {
+        if (!stalled) {
+            LOG.error("The log cannot be written, so this server refuses writes until it can: {}", failure.toString());
+        }
+        stalled = true;
+        synchronized (writer) {
+            closeFile();
+        }
+        host.loops().getFirst().schedule(RETRY_NANOS, () -> host.background().execute(() -> write(block, ticket)));
+    }
+
+    private void written(LogBlock block, int sizeBytes) {
+        synchronized (writer) {
+            stalled = false;
+            offset += sizeBytes;
+            segments.resize(segment, offset);
+            boolean released = false;
+            for (LogRecord record : block.getRecordsList()) {
+                segments.note(segment, record);
+                released |= record.hasCheckpoint() || record.hasDropped();
+            }
+            if (released && !closed) {
+                deleteUnneeded();
+            }
+            if (offset >= segmentBytes) {
+                closeFile();
+                segment++;
+                offset = 0;
+                segments.laggards(segmentBytes).forEach(askForCheckpoint::accept);
+            }
+        }
+    }
+
+    private void publish(long ticket) {
+        List<Runnable> due;
+        synchronized (this) {
+            durableTicket = ticket;
+            due = List.copyOf(listeners);
+            listeners.clear();
+            writing = !queue.isEmpty();
+            if (writing) {
+                host.background().execute(this::writeNext);
+            }
+        }
+        due.forEach(Runnable::run);
+    }
+
+    private void deleteUnneeded() {
+        try {
+            segments.deleteUnneeded(host.disk());
+        } catch (IOException failure) {
+            LOG.warn("An old log segment cannot be deleted yet: {}", failure.toString());
+        }
+    }
+
+    private void closeFile() {
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException failure) {
+            LOG.warn("A log segment did not close cleanly: {}", failure.toString());
+        }
+        file = null;
+    }
+}

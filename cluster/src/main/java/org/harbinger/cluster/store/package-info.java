@@ -1,0 +1,2 @@
+/** The files of a server: its identity, one log shared by all groups, and snapshots. */
+package org.harbinger.cluster.store;

@@ -1,0 +1,160 @@
+package org.harbinger.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.harbinger.sim.Simulation;
+
+/**
+ * One seeded run: writes, confirmed reads, moves and handovers under {@link Faults}. Replicas must never differ, a
+ * confirmed read must see every write that was acknowledged or read before it began, and once the faults end every
+ * group must come to rest on exactly its servers with nothing lost and no operator's help.
+ */
+final class Burn {
+    private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+    /** How much a run did. */
+    record Result(long writes, long reads, long moves, long fingerprint) {}
+
+    /** What the clients and the map know of one group. */
+    private static final class Track {
+        long written;
+        long seen;
+        List<String> founders;
+        List<String> members;
+        List<String> target;
+        long movingUntilNanos;
+    }
+
+    private final TestCluster cluster;
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final List<Track> tracks = new ArrayList<>();
+    private long writes;
+    private long reads;
+    private long moves;
+
+    private Burn(long seed, int groups) {
+        cluster = new TestCluster(seed, 5, 1_024 << Math.floorMod(seed, 5));
+        simulation = cluster.simulation;
+        random = simulation.newRandom();
+        for (int group = 0; group < groups; group++) {
+            List<String> shuffled = new ArrayList<>(cluster.names);
+            Collections.shuffle(shuffled, random);
+            Track track = new Track();
+            track.members = List.copyOf(shuffled.subList(0, 3));
+            track.target = track.members;
+            track.founders = track.members;
+            tracks.add(track);
+            cluster.create(group, track.members.toArray(String[]::new));
+        }
+    }
+
+    static Result run(long seed, int groups, Duration length) {
+        return new Burn(seed, groups).run(length);
+    }
+
+    private Result run(Duration length) {
+        Faults faults = new Faults(cluster);
+        int actionsPerFault = 10 << random.nextInt(4);
+        while (simulation.nowNanos() < length.toNanos()) {
+            int group = random.nextInt(tracks.size());
+            String server = cluster.names.get(random.nextInt(cluster.names.size()));
+            if (random.nextInt(actionsPerFault) == 0) {
+                faults.strike();
+            } else if (cluster.machine(server).isUp()) {
+                act(server, group);
+            }
+            simulation.runFor(Duration.ofNanos(random.nextLong(400_000_000L >> random.nextInt(8))));
+        }
+        simulation.runFor(Faults.longest().plus(TIMEOUT));
+        IntStream.range(0, tracks.size()).forEach(this::checkRest);
+        return new Result(writes, reads, moves, simulation.fingerprint());
+    }
+
+    private void act(String server, int group) {
+        Track track = tracks.get(group);
+        int dice = random.nextInt(100);
+        if (dice < 50) {
+            long value = ++track.written;
+            cluster.on(server)
+                    .submit(group, cluster.names, Register.write(value, random.nextInt(200)), TIMEOUT)
+                    .thenRun(() -> {
+                        writes++;
+                        track.seen = Math.max(track.seen, value);
+                        cluster.names.forEach(reader -> read(reader, group));
+                    });
+        } else if (dice < 93) {
+            read(server, group);
+        } else if (dice < 95) {
+            cluster.on(server).moveLeader(group, cluster.names, track.members.get(random.nextInt(3)), TIMEOUT);
+        } else if (dice < 96) {
+            cluster.on(server).create(group, ByteString.EMPTY, track.founders, TIMEOUT);
+        } else if (simulation.nowNanos() >= track.movingUntilNanos) {
+            move(server, group);
+        }
+    }
+
+    private void read(String server, int group) {
+        Group replica = cluster.replica(server, group);
+        if (replica == null) {
+            return;
+        }
+        Track track = tracks.get(group);
+        long atLeast = track.seen;
+        replica.confirmRead().thenAccept(point -> {
+            reads++;
+            long value = ((Register) replica.machine()).value;
+            track.seen = Math.max(track.seen, value);
+            if (value < atLeast || Register.valueOf(point.stamp()) < atLeast) {
+                simulation.after(Duration.ZERO, () -> {
+                    throw new AssertionError(
+                            server + " read " + value + " after " + atLeast + " in " + group + ": " + cluster);
+                });
+            }
+        });
+    }
+
+    /** Replaces one server, as the map would: the intent is recorded first, and a move is repeated until it is done. */
+    private void move(String server, int group) {
+        Track track = tracks.get(group);
+        if (track.target.equals(track.members) && !track.members.contains(server)) {
+            List<String> target = new ArrayList<>(track.members);
+            target.set(random.nextInt(3), server);
+            track.target = target;
+            cluster.witnesses.put(
+                    (long) group,
+                    Stream.concat(track.members.stream(), Stream.of(server)).toList());
+        }
+        List<String> target = track.target;
+        track.movingUntilNanos = simulation.nowNanos() + TIMEOUT.plusSeconds(1).toNanos();
+        cluster.on(server).place(group, cluster.names, target, TIMEOUT).thenRun(() -> {
+            if (track.target.equals(target)) {
+                moves++;
+                track.members = target;
+                cluster.witnesses.put((long) group, target);
+            }
+        });
+    }
+
+    private void checkRest(int group) {
+        Track track = tracks.get(group);
+        cluster.runUntil(() -> cluster.leader(group).isPresent());
+        cluster.place("a", group, track.target.toArray(String[]::new));
+        for (String server : track.target) {
+            assertThat(cluster.read(server, group)).as(cluster::toString).isGreaterThanOrEqualTo(track.seen);
+        }
+        cluster.write("a", group, ++track.written);
+        cluster.runUntil(() -> cluster.names.stream()
+                .allMatch(server -> track.target.contains(server)
+                        ? cluster.register(server, group).value == track.written
+                        : cluster.replica(server, group) == null));
+    }
+}

@@ -1,0 +1,49 @@
+package org.harbinger.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
+import org.harbinger.sim.Halt;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@link Burn} on a fixed set of seeds. {@code -Dburn.seeds=10000} runs more, and {@code -Dburn.first} others. */
+class BurnTest {
+    private static final Duration LENGTH = Duration.ofSeconds(Long.getLong("burn.seconds", 120));
+    private static final int GROUPS = Integer.getInteger("burn.groups", 3);
+
+    @Test
+    void losesNoWriteAndServesNoStaleReadUnderRandomFaults() {
+        long first = Long.getLong("burn.first", 1);
+        long seeds = Long.getLong("burn.seeds", 100);
+        Queue<String> failures = new ConcurrentLinkedQueue<>();
+        List<Burn.Result> results = LongStream.range(first, first + seeds)
+                .parallel()
+                .mapToObj(seed -> runRecordingFailure(seed, failures))
+                .flatMap(Optional::stream)
+                .toList();
+
+        assertThat(failures).isEmpty();
+        assertThat(results.stream().mapToLong(Burn.Result::writes).sum()).isGreaterThan(100 * seeds);
+        assertThat(results.stream().mapToLong(Burn.Result::reads).sum()).isGreaterThan(100 * seeds);
+        assertThat(results.stream().mapToLong(Burn.Result::moves).sum()).isGreaterThan(seeds);
+    }
+
+    @Test
+    void repeatsASeedExactly() {
+        assertThat(Burn.run(7, GROUPS, LENGTH)).isEqualTo(Burn.run(7, GROUPS, LENGTH));
+    }
+
+    private static Optional<Burn.Result> runRecordingFailure(long seed, Queue<String> failures) {
+        try {
+            return Optional.of(Burn.run(seed, GROUPS, LENGTH));
+        } catch (RuntimeException | AssertionError | Halt failure) {
+            failures.add("seed " + seed + ": " + failure + ", from " + failure.getCause());
+            return Optional.empty();
+        }
+    }
+}
