@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
             SearchCommand.class,
             StatusCommand.class,
             ReplayCommand.class,
+            CompareCommand.class,
             BurnCommand.class,
             CommandLine.HelpCommand.class,
         })

@@ -3,19 +3,20 @@ package org.harbinger.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.harbinger.core.forecast.Fitter;
-import org.harbinger.field.scenario.Durations;
-import org.harbinger.field.scenario.Scenario;
-import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
-import org.harbinger.lab.load.ModelCache;
+import org.harbinger.lab.baseline.Baseline;
+import org.harbinger.lab.baseline.Baselines;
+import org.harbinger.lab.compare.BaselineReport;
+import org.harbinger.lab.compare.Comparison;
+import org.harbinger.lab.compare.Tuning;
+import org.harbinger.lab.harness.Harness;
+import org.harbinger.lab.load.CityModels;
 import org.harbinger.lab.replay.Replay;
 import org.harbinger.lab.report.Report;
 import org.harbinger.lab.report.ReportFiles;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -34,46 +35,35 @@ final class ReplayCommand implements Callable<Integer> {
     CommandSpec spec;
 
     @Mixin
-    WorldOptions worldOptions;
-
-    @Option(names = "--out", paramLabel = "DIR", required = true, description = "Where report.json and summary.txt go.")
-    Path out;
-
-    @Option(names = "--servers", description = "How many index servers to run.")
-    int servers = 3;
-
-    @Option(names = "--warm-up", description = "How long the cluster is under load before measuring starts.")
-    String warmUp = "1h";
+    ReplayOptions options;
 
     @Option(
-            names = "--sample",
-            paramLabel = "SHARE",
-            description =
-                    "The share of the clients whose answers are checked and scored. By default 40 clients or 5%%, whichever is more.")
-    @Nullable
-    Double sampleShare;
-
-    @Option(
-            names = "--model-cache",
-            paramLabel = "DIR",
-            description = "Keeps the models fitted from history, for later runs.")
-    @Nullable
-    Path modelCache;
-
-    @Option(names = "--effort", description = "How long to train each kind's model: quick or thorough.")
-    Fitter.Effort effort = Fitter.Effort.THOROUGH;
+            names = "--policy",
+            paramLabel = "NAME",
+            description = "Tunes and scores a baseline in place of the servers: poll, poll-tuned, cache, demand-poll,"
+                    + " demand-cache, band, rank, naive, never or oracle.")
+    String policy = Comparison.PRODUCT;
 
     @Override
     public Integer call() throws IOException {
-        Scenario scenario = worldOptions.scenario();
-        double share = sampleShare == null ? Replay.Setup.usualSampleShare(scenario) : sampleShare;
-        Replay.Setup setup = Replay.Setup.production(servers, Duration.ofMillis(Durations.parseMillis(warmUp)), share);
-        World world = worldOptions.world();
-        Files.createDirectories(out);
-        Replay replay = new Replay(world, new ModelCache(world, Timeline.virtual(scenario), effort, modelCache), setup);
-        Report report = replay.run();
+        Baseline baseline = policy.equals(Comparison.PRODUCT) ? null : Baseline.named(policy);
+        Replay.Setup setup = options.setup();
+        World world = options.worldOptions.world();
+        Files.createDirectories(options.out);
         PrintWriter console = spec.commandLine().getOut();
-        console.print(replay.describe(new ReportFiles(report)).write(out));
+        if (baseline != null) {
+            CityModels models = baseline.usesModels() ? options.models(world).models() : null;
+            Baselines baselines =
+                    new Baselines(new Harness(world, setup.sampleShare()), () -> Objects.requireNonNull(models));
+            var tuned = Tuning.inParallel(
+                    baselines, List.of(baseline), spec.commandLine().getErr()::println);
+            console.print(BaselineReport.write(world, baseline, tuned, options.out));
+            console.flush();
+            return ExitCode.OK;
+        }
+        Replay replay = new Replay(world, options.models(world), setup);
+        Report report = replay.run();
+        console.print(replay.describe(new ReportFiles(report)).write(options.out));
         console.flush();
         return report.failures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

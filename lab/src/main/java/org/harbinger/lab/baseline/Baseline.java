@@ -54,4 +54,9 @@ public enum Baseline {
     public boolean isRival() {
         return compareTo(DEMAND_CACHE) <= 0;
     }
+
+    /** Whether it answers from the product's forecasts. */
+    public boolean usesModels() {
+        return this == BAND || this == NEVER;
+    }
 }

@@ -19,28 +19,44 @@ public final class BaselineReport {
     private BaselineReport() {}
 
     /** Writes report.json and summary.txt, and returns the summary. {@code tuned} holds the baseline and {@code poll}. */
-    public static String write(World world, Baseline baseline, Map<Baseline, Tuned> tuned, Path folder) throws IOException {
+    public static String write(World world, Baseline baseline, Map<Baseline, Tuned> tuned, Path folder)
+            throws IOException {
         Standing standing = standing(baseline, tuned);
         Result result = Objects.requireNonNull(tuned.get(baseline)).result();
         List<ContactBook.Totals> totals =
                 result.costs().values().stream().map(Result.Cost::contacts).toList();
-        ObjectNode json = ReportFiles.JSON.createObjectNode()
+        ObjectNode json = ReportFiles.JSON
+                .createObjectNode()
                 .put("format", 1)
                 .put("scenario", world.scenario().name())
                 .put("seed", world.scenario().seed())
                 .put("traces", world.traces().recorded() ? "recorded" : "generated")
                 .put("policy", baseline.label());
         json.putObject("contacts")
-                .put("total", totals.stream().mapToLong(ContactBook.Totals::total).sum())
+                .put(
+                        "total",
+                        totals.stream().mapToLong(ContactBook.Totals::total).sum())
                 .put("per_sensor_hour", standing.contacts())
-                .put("most_in_any_hour", totals.stream().mapToInt(ContactBook.Totals::mostInAnyHour).max().orElse(0))
-                .put("peak_gateway_per_s", totals.stream().mapToLong(ContactBook.Totals::peakGatewayPerS).max().orElse(0));
+                .put(
+                        "most_in_any_hour",
+                        totals.stream()
+                                .mapToInt(ContactBook.Totals::mostInAnyHour)
+                                .max()
+                                .orElse(0))
+                .put(
+                        "peak_gateway_per_s",
+                        totals.stream()
+                                .mapToLong(ContactBook.Totals::peakGatewayPerS)
+                                .max()
+                                .orElse(0));
         ObjectNode quality = json.putObject("quality");
-        result.score().kinds().forEach((kind, score) -> quality.putObject(kind)
-                .put("missed", score.errors().missedShare())
-                .put("false", score.errors().falseShare())
-                .put("unchecked", score.unchecked().fraction())
-                .put("calibration_error", score.calibrationError()));
+        result.score()
+                .kinds()
+                .forEach((kind, score) -> quality.putObject(kind)
+                        .put("missed", score.errors().missedShare())
+                        .put("false", score.errors().falseShare())
+                        .put("unchecked", score.unchecked().fraction())
+                        .put("calibration_error", score.calibrationError()));
         json.putObject("gates").put("quality", standing.passes());
         json.set("tuning", standing.toJson());
         String summary = ComparisonTable.of(standing(Baseline.POLL, tuned), standing);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.harbinger.field.scenario.Event;
 import org.harbinger.lab.baseline.Baseline;
 import org.harbinger.lab.compare.Tuning.Tuned;
 import org.harbinger.lab.report.Report;
@@ -17,7 +18,8 @@ import org.harbinger.lab.score.Gates;
 
 /** The product's replay beside the tuned baselines, which must include {@code poll}. */
 public final class Comparison {
-    static final String PRODUCT = "harbinger";
+    /** The product's name among the policies. */
+    public static final String PRODUCT = "harbinger";
 
     private final Report report;
     private final Tuned poll;
@@ -27,36 +29,47 @@ public final class Comparison {
     public Comparison(Report report, Map<Baseline, Tuned> tuned) {
         this.report = report;
         this.poll = Objects.requireNonNull(tuned.get(Baseline.POLL));
-        tuned.forEach((baseline, runs) ->
-                baselines.put(baseline, standing(baseline.label(), baseline.knob().name(), runs.curves())));
+        tuned.forEach((baseline, runs) -> baselines.put(
+                baseline, standing(baseline.label(), baseline.knob().name(), runs.curves())));
         Map<String, Curve> own = new LinkedHashMap<>();
         for (String kind : poll.curves().keySet()) {
             double contacts = report.contacts().perSensorHourByKind().getOrDefault(kind, 0.0);
-            own.put(kind, new Curve(List.of(Point.of(0, contacts, kind, report.score(), poll.result().score()))));
+            own.put(
+                    kind,
+                    new Curve(List.of(Point.of(
+                            0, contacts, kind, report.score(), poll.result().score()))));
         }
         this.product = standing(PRODUCT, "none", own);
     }
 
-    /** Writes report.json, summary.txt, comparison.md and comparison.svg, and returns the text for people. */
-    public String write(Path folder) throws IOException {
+    /** Writes the product's files with the ratios and all five gates, and comparison.md and .svg. Returns the text. */
+    public String write(ReportFiles files, Path folder) throws IOException {
         Gates gates = Gates.of(report.score(), poll.result().score());
         Standing best = bestBaseline();
         List<Standing> policies =
                 Stream.concat(baselines.values().stream(), Stream.of(product)).toList();
-        ReportFiles files = new ReportFiles(report)
-                .put("gates", gates.passes())
+        files.put("gates", gates.passes())
                 .put("gate_failures", gates.failures())
                 .put("ratios.best_baseline", ratio(best.contacts(), product.contacts()));
         baselines.forEach((baseline, standing) -> files.put("baselines." + baseline.label(), standing.toJson())
                 .put("ratios." + baseline.label().replace('-', '_'), ratio(standing.contacts(), product.contacts())));
         for (String kind : poll.curves().keySet()) {
-            files.put("ratios.best_baseline_by_kind." + kind, ratio(best.on(kind).contacts(), product.on(kind).contacts()));
+            files.put(
+                    "ratios.best_baseline_by_kind." + kind,
+                    ratio(best.on(kind).contacts(), product.on(kind).contacts()));
+        }
+        if (!report.scenario().events(Event.Fault.class).isEmpty()) {
+            files.remark("Baselines", "they ran without the scenario's faults, which only makes the gates harder");
         }
         String summary = files.write(folder);
-        String table = ComparisonTable.of(policies, best, gates, report.failures().isEmpty());
+        String table =
+                ComparisonTable.of(policies, best, gates, report.failures().isEmpty());
         Files.writeString(folder.resolve("comparison.md"), table);
         String title = "%s, seed %d, %s traces"
-                .formatted(report.scenario().name(), report.scenario().seed(), report.recordedTraces() ? "recorded" : "generated");
+                .formatted(
+                        report.scenario().name(),
+                        report.scenario().seed(),
+                        report.recordedTraces() ? "recorded" : "generated");
         Files.writeString(folder.resolve("comparison.svg"), Plot.of(title, policies));
         return summary + "\n" + table;
     }

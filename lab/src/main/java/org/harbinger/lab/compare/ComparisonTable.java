@@ -1,5 +1,6 @@
 package org.harbinger.lab.compare;
 
+import com.google.errorprone.annotations.FormatMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -7,7 +8,6 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import com.google.errorprone.annotations.FormatMethod;
 import org.harbinger.lab.score.Gates;
 
 /** Policies' contacts and errors as a Markdown table that also lines up in a terminal. */
@@ -22,7 +22,10 @@ final class ComparisonTable {
         kinds = List.copyOf(any.curves().keySet());
         row("Policy", kind -> kind, lastColumns);
         String rule = "-".repeat(COLUMN_WIDTH - 1) + ":";
-        row("-".repeat(FIRST_COLUMN_WIDTH), _ -> rule, IntStream.range(0, lastColumns.length).mapToObj(_ -> rule).toArray(String[]::new));
+        row(
+                "-".repeat(FIRST_COLUMN_WIDTH),
+                _ -> rule,
+                IntStream.range(0, lastColumns.length).mapToObj(_ -> rule).toArray(String[]::new));
     }
 
     /** {@code policies} starts with {@code poll} and ends with the product. */
@@ -38,7 +41,8 @@ final class ComparisonTable {
         table.errors(product, "", "");
         table.text.append('\n');
         gates.failures()
-                .forEach((gate, why) -> table.text.append(format("- Gate %s: %s\n", gate, why.isEmpty() ? "passed" : "FAILED: " + String.join("; ", why))));
+                .forEach((gate, why) -> table.text.append(format(
+                        "- Gate %s: %s\n", gate, why.isEmpty() ? "passed" : "FAILED: " + String.join("; ", why))));
         if (!gates.allPass() || !promisesKept) {
             table.text.append("\nOur contacts do not count: the run failed a gate or a check.\n");
         }
@@ -57,13 +61,18 @@ final class ComparisonTable {
     private void contacts(Standing policy, String... more) {
         List<String> last = new ArrayList<>(List.of(marked(policy.contacts(), policy.passes())));
         last.addAll(List.of(more));
-        row(policy.name(), kind -> marked(policy.on(kind).contacts(), policy.on(kind).passes()), last.toArray(String[]::new));
+        row(
+                policy.name(),
+                kind -> marked(policy.on(kind).contacts(), policy.on(kind).passes()),
+                last.toArray(String[]::new));
     }
 
     private void errors(Standing policy, String... blanks) {
         row(
                 policy.name() + " missed/false %",
-                kind -> format("%.2f / %.2f", 100 * policy.on(kind).missed(), 100 * policy.on(kind).falseClaims()),
+                kind -> format(
+                        "%.2f / %.2f",
+                        100 * policy.on(kind).missed(), 100 * policy.on(kind).falseClaims()),
                 blanks);
     }
 

@@ -23,7 +23,8 @@ final class Plot {
     private static final Axis ERROR = new Axis(0.15, 6, List.of("0.25", "0.5", "1", "2", "4"));
     private static final String PRODUCT_COLOUR = "#d11141";
     private static final List<String> COLOURS = List.of(
-            "#222222", "#8a8a8a", "#e69f00", "#56b4e9", "#0059b3", "#009e73", "#9467bd", "#8c564b", "#b5a800", "#e377c2");
+            "#222222", "#8a8a8a", "#e69f00", "#56b4e9", "#0059b3", "#009e73", "#9467bd", "#8c564b", "#b5a800",
+            "#e377c2");
 
     private final StringBuilder svg = new StringBuilder();
     private final List<Standing> policies;
@@ -48,7 +49,9 @@ final class Plot {
                 "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 %d %d' width='%d' font-family='sans-serif' font-size='12'>",
                 WIDTH, height, WIDTH);
         plot.add("<rect width='100%%' height='100%%' fill='white'/>");
-        plot.add("<text x='%d' y='26' font-size='16' font-weight='bold'>Error against contacts: %s</text>", LEFT, escaped(title));
+        plot.add(
+                "<text x='%d' y='26' font-size='16' font-weight='bold'>Error against contacts: %s</text>",
+                LEFT, escaped(title));
         plot.add(
                 "<text x='%d' y='44' fill='#555'>Left is cheaper, and the shaded part passes the quality gate. Large dots are"
                         + " the tuned runs; points off the scale sit on its edge.</text>",
@@ -87,8 +90,12 @@ final class Plot {
             add("<text x='-9' y='%.1f' text-anchor='end'>%s</text>", y + 4, tick);
         }
         add("<rect width='%d' height='%d' fill='none' stroke='#999'/>", PANEL_WIDTH, PANEL_HEIGHT);
-        add("<text x='%d' y='%d' text-anchor='middle' fill='#555'>contacts a sensor-hour</text>", PANEL_WIDTH / 2, PANEL_HEIGHT + 33);
-        add("<text transform='translate(-42 %d) rotate(-90)' text-anchor='middle' fill='#555'>worst error / allowed error</text>", PANEL_HEIGHT / 2);
+        add(
+                "<text x='%d' y='%d' text-anchor='middle' fill='#555'>contacts a sensor-hour</text>",
+                PANEL_WIDTH / 2, PANEL_HEIGHT + 33);
+        add(
+                "<text transform='translate(-42 %d) rotate(-90)' text-anchor='middle' fill='#555'>worst error / allowed error</text>",
+                PANEL_HEIGHT / 2);
     }
 
     private void curves(String kind) {
@@ -102,8 +109,13 @@ final class Plot {
             Point best = curve.best();
             add(
                     "<circle cx='%.1f' cy='%.1f' r='%d' fill='%s' stroke='%s' stroke-width='2'><title>%s: %.2f</title></circle>",
-                    x(best.contacts()), y(best.strain()), isProduct(i) ? 6 : 4, best.passes() ? colour(i) : "white",
-                    colour(i), policies.get(i).name(), best.contacts());
+                    x(best.contacts()),
+                    y(best.strain()),
+                    isProduct(i) ? 6 : 4,
+                    best.passes() ? colour(i) : "white",
+                    colour(i),
+                    policies.get(i).name(),
+                    best.contacts());
             if (isProduct(i)) {
                 add(
                         "<text x='%.1f' y='%.1f' text-anchor='middle' font-weight='bold' fill='%s'>%.2f</text>",
@@ -129,7 +141,10 @@ final class Plot {
     }
 
     private static String escaped(String text) {
-        return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;").replaceAll("\\p{Cntrl}", " ");
+        return text.replace("&", "&amp;")
+                .replace("<", "&lt;")
+                .replace(">", "&gt;")
+                .replaceAll("\\p{Cntrl}", " ");
     }
 
     @FormatMethod

@@ -38,9 +38,8 @@ record Standing(String name, String knob, Map<String, Curve> curves, double cont
         ObjectNode json = ReportFiles.JSON.createObjectNode();
         json.put("per_sensor_hour", contacts).put("passes_quality", passes()).put("setting", knob);
         ObjectNode kinds = json.putObject("kinds");
-        curves.forEach((kind, curve) -> kinds.putObject(kind)
-                .putPOJO("best", curve.best())
-                .putPOJO("runs", curve.points()));
+        curves.forEach((kind, curve) ->
+                kinds.putObject(kind).putPOJO("best", curve.best()).putPOJO("runs", curve.points()));
         return json;
     }
 }

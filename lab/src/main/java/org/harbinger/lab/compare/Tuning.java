@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.harbinger.field.world.City;
@@ -20,6 +22,9 @@ import org.harbinger.lab.harness.Result;
 
 /** Tunes baselines kind by kind, many at once. The outcome does not depend on the number of threads. */
 public final class Tuning {
+    private static final long BYTES_A_RUN = 100L << 20;
+    private static final long BYTES_A_SENSOR = 2_000;
+
     private final Baselines baselines;
     private final Executor executor;
     private final Consumer<String> progress;
@@ -44,6 +49,21 @@ public final class Tuning {
                     .anyMatch(sensor -> city.kindName(sensor).equals(kind))) {
                 polls.put(kind, CompletableFuture.supplyAsync(() -> baselines.poll(kind), executor));
             }
+        }
+    }
+
+    /** Tunes on threads of its own: one for each core, or as many as the heap has room for. */
+    public static Map<Baseline, Tuned> inParallel(
+            Baselines baselines, Collection<Baseline> wanted, Consumer<String> progress) {
+        Runtime runtime = Runtime.getRuntime();
+        long runBytes = BYTES_A_RUN
+                + BYTES_A_SENSOR * baselines.harness().field().city().sensors();
+        int threads = Math.clamp(runtime.maxMemory() / runBytes, 1, runtime.availableProcessors());
+        ExecutorService pool = Executors.newFixedThreadPool(threads);
+        try {
+            return new Tuning(baselines, pool, progress).tune(wanted);
+        } finally {
+            pool.shutdownNow();
         }
     }
 

@@ -37,7 +37,8 @@ class BaselinesTest {
                 - {share: 0.3, kind: parking-bay, radius_m: [100], min: [1], mode: reliable, wait_ms: 0}
             """;
     private static final World WORLD = World.load(Scenario.parse(YAML, "bays"), null);
-    private static final CityModels MODELS = CityModels.train(WORLD, Timeline.virtual(WORLD.scenario()), Fitter.Effort.QUICK);
+    private static final CityModels MODELS =
+            CityModels.train(WORLD, Timeline.virtual(WORLD.scenario()), Fitter.Effort.QUICK);
     private static final Baselines BASELINES = new Baselines(new Harness(WORLD, 1), () -> MODELS);
 
     private static double missed(Result result) {
@@ -49,14 +50,16 @@ class BaselinesTest {
     void keepsEveryBudgetAtItsGreediest(Baseline baseline) {
         Result result = BASELINES.run(baseline, KIND, baseline.knob().least());
 
-        assertThat(result.costs().get(KIND).contacts().mostInAnyHour()).isBetween(baseline == Baseline.NEVER ? 0 : 3, 30);
+        assertThat(result.costs().get(KIND).contacts().mostInAnyHour())
+                .isBetween(baseline == Baseline.NEVER ? 0 : 3, 30);
         assertThat(result.perSensorHour() == 0).isEqualTo(baseline == Baseline.NEVER);
         assertThat(result.score().answered().fraction()).isEqualTo(1);
     }
 
     @Test
     void pollReadsEvery121SecondsOrAsFastAsItsGatewayAllows() {
-        World slow = World.of(Scenario.parse(YAML.replace("reads_per_s: 50", "reads_per_s: 2"), "slow"), WORLD.traces());
+        World slow =
+                World.of(Scenario.parse(YAML.replace("reads_per_s: 50", "reads_per_s: 2"), "slow"), WORLD.traces());
         Result fast = BASELINES.poll(KIND);
         Result limited = new Baselines(new Harness(slow, 1), () -> MODELS).poll(KIND);
 
@@ -67,11 +70,16 @@ class BaselinesTest {
 
     @Test
     void tunedBaselinesPassTheGateAndEachIdeaSavesContacts() {
-        List<Baseline> byCost = List.of(Baseline.ORACLE, Baseline.DEMAND_CACHE, Baseline.CACHE, Baseline.POLL_TUNED, Baseline.POLL);
+        List<Baseline> byCost =
+                List.of(Baseline.ORACLE, Baseline.DEMAND_CACHE, Baseline.CACHE, Baseline.POLL_TUNED, Baseline.POLL);
         Map<Baseline, Tuning.Tuned> tuned = new Tuning(BASELINES, Runnable::run, _ -> {}).tune(byCost);
-        List<Result> results = byCost.stream().map(baseline -> tuned.get(baseline).result()).toList();
+        List<Result> results =
+                byCost.stream().map(baseline -> tuned.get(baseline).result()).toList();
 
-        assertThat(results).allMatch(result -> Gates.quality(KIND, result.score(), results.getLast().score()).isEmpty());
+        assertThat(results)
+                .allMatch(result -> Gates.quality(
+                                KIND, result.score(), results.getLast().score())
+                        .isEmpty());
         assertThat(results).extracting(Result::perSensorHour).isSorted().doesNotHaveDuplicates();
     }
 }

@@ -18,14 +18,17 @@ class NearbyTest {
     void agreesWithAPlainScan(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<Sensor> sensors = IntStream.range(0, random.nextInt(1, 600))
-                .mapToObj(i -> Sensor.of("s" + i, "k", "g", random.nextGaussian(51.5, 0.01), random.nextGaussian(0, 0.02)))
+                .mapToObj(i ->
+                        Sensor.of("s" + i, "k", "g", random.nextGaussian(51.5, 0.01), random.nextGaussian(0, 0.02)))
                 .toList();
-        Area circle = new Area.Circle(random.nextGaussian(51.5, 0.02), random.nextGaussian(0, 0.04), random.nextDouble(6_000));
+        Area circle = new Area.Circle(
+                random.nextGaussian(51.5, 0.02), random.nextGaussian(0, 0.04), random.nextDouble(6_000));
         Shape shape = new Shape(circle);
         List<Integer> expected = IntStream.range(0, sensors.size())
                 .filter(i -> shape.contains(sensors.get(i).lat(), sensors.get(i).lon()))
                 .boxed()
-                .sorted(Comparator.comparingDouble(i -> shape.measure(sensors.get(i).lat(), sensors.get(i).lon())))
+                .sorted(Comparator.comparingDouble(
+                        i -> shape.measure(sensors.get(i).lat(), sensors.get(i).lon())))
                 .toList();
 
         Nearby nearby = new Nearby(sensors);
@@ -34,7 +37,8 @@ class NearbyTest {
         IntArrayList walked = new IntArrayList();
         nearby.walk(circle, sensor -> walked.add(sensor) && walked.size() < 20);
 
-        assertThat(scope.intStream().sorted().boxed().toList()).isEqualTo(expected.stream().sorted().toList());
+        assertThat(scope.intStream().sorted().boxed().toList())
+                .isEqualTo(expected.stream().sorted().toList());
         assertThat(walked.intStream().boxed().toList()).isEqualTo(expected.subList(0, Math.min(20, expected.size())));
     }
 }

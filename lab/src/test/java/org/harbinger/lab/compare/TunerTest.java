@@ -27,7 +27,8 @@ class TunerTest {
 
     @Test
     void goesToTheEndOfTheKnobIfEverythingOrNothingPasses() {
-        assertThat(Tuner.tune(PRICE, price -> point(price, 0.5)).best().setting()).isEqualTo(PRICE.most());
+        assertThat(Tuner.tune(PRICE, price -> point(price, 0.5)).best().setting())
+                .isEqualTo(PRICE.most());
 
         Point closest = Tuner.tune(PRICE, price -> point(price, 2 + price)).best();
         assertThat(closest.passes()).isFalse();

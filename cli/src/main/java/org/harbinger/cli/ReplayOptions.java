@@ -1,0 +1,59 @@
+package org.harbinger.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.field.scenario.Durations;
+import org.harbinger.field.scenario.Scenario;
+import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
+import org.harbinger.lab.load.ModelCache;
+import org.harbinger.lab.replay.Replay;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The arguments of a run on the virtual clock, shared by {@code replay} and {@code compare}. */
+@SuppressWarnings("NullAway.Init") // Set by picocli.
+final class ReplayOptions {
+    @Mixin
+    WorldOptions worldOptions;
+
+    @Option(names = "--out", paramLabel = "DIR", required = true, description = "Where report.json and summary.txt go.")
+    Path out;
+
+    @Option(names = "--servers", description = "How many index servers to run.")
+    int servers = 3;
+
+    @Option(names = "--warm-up", description = "How long the cluster is under load before measuring starts.")
+    String warmUp = "1h";
+
+    @Option(
+            names = "--sample",
+            paramLabel = "SHARE",
+            description =
+                    "The share of the clients whose answers are checked and scored. By default 40 clients or 5%%, whichever is more.")
+    @Nullable
+    Double sampleShare;
+
+    @Option(
+            names = "--model-cache",
+            paramLabel = "DIR",
+            description = "Keeps the models fitted from history, for later runs.")
+    @Nullable
+    Path modelCache;
+
+    @Option(names = "--effort", description = "How long to train each kind's model: quick or thorough.")
+    Fitter.Effort effort = Fitter.Effort.THOROUGH;
+
+    Replay.Setup setup() {
+        Scenario scenario = worldOptions.scenario();
+        double share = sampleShare == null ? Replay.Setup.usualSampleShare(scenario) : sampleShare;
+        return Replay.Setup.production(servers, Duration.ofMillis(Durations.parseMillis(warmUp)), share);
+    }
+
+    /** Fits the city's models, or finds them in the cache. */
+    ModelCache models(World world) {
+        return new ModelCache(world, Timeline.virtual(world.scenario()), effort, modelCache);
+    }
+}
