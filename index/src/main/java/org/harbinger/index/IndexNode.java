@@ -1,9 +1,14 @@
 package org.harbinger.index;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
+import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.index.admin.Admin;
+import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.map.Topology;
 import org.harbinger.runtime.Host;
@@ -17,11 +22,19 @@ public interface IndexNode {
     /**
      * Opens the host's disk, listens, and joins the cluster of its seeds as soon as there is one.
      *
-     * @throws IllegalArgumentException if the disk belongs to a server with another name
+     * @throws UncheckedIOException with a message for the operator, if the disk or the address cannot be used
      */
-    @SuppressWarnings("DoNotCallSuggester")
     static IndexNode start(Host host, NodeConfig config) {
-        throw new UnsupportedOperationException("the replication layer is not wired in yet");
+        return start(host, config, UnaryOperator.identity());
+    }
+
+    /** As {@link #start(Host, NodeConfig)}, with other sizes for the replicated log and snapshots. */
+    static IndexNode start(Host host, NodeConfig config, UnaryOperator<ClusterConfig> storage) {
+        try {
+            return new IndexServer(host, config, storage);
+        } catch (IOException unusable) {
+            throw new UncheckedIOException(unusable.getMessage(), unusable);
+        }
     }
 
     /**
@@ -33,12 +46,17 @@ public interface IndexNode {
     /** Completes once this server has first heard from the cluster and can serve. */
     CompletableFuture<Void> ready();
 
+    /** Whether it is {@link #ready} and every replica here has caught up, so that another server may be stopped. */
+    boolean isCaughtUp();
+
     /** Answers a query; the future completes on {@code loop}. */
     CompletableFuture<Answer> search(Query query, Loop loop);
 
     Registry registry();
 
     Admin admin();
+
+    ContactAudit audit();
 
     /** This server's cached map. */
     Topology topology();

@@ -3,13 +3,14 @@ package org.harbinger.index.directory;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sensors and their models, by id. Any thread may call it, on any server; futures complete on one of the host's loops.
+ * Sensors and their models, by id. Any thread may call it, on any server; futures complete on any of the host's threads.
  *
  * <p>Every call is linearizable, and a write is on a majority's disks when it completes. A call fails with a
  * {@link Refusal}: {@code UNAVAILABLE} after {@link #PATIENCE_NANOS}, when a write may or may not take effect and is
@@ -61,6 +62,12 @@ public interface Registry {
 
     /** Registers, changes or moves a sensor. Its budget and sequence number carry over, even from a removed one. */
     CompletableFuture<Saved> put(Sensor sensor);
+
+    /**
+     * Applies {@code change}, perhaps more than once, to a registered sensor. Unlike a get and a put, it cannot undo a
+     * change made in between. It must keep the id.
+     */
+    CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change);
 
     /** As {@link #put}, for each row. A row that contradicts an earlier one with the same id is refused. */
     CompletableFuture<BulkResult> putAll(List<Sensor> sensors);

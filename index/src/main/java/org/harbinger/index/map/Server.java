@@ -14,4 +14,12 @@ public record Server(String name, String address, String zone, String url, boole
     public boolean isAvailable() {
         return !draining && !down;
     }
+
+    public Server withDraining(boolean isDraining) {
+        return new Server(name, address, zone, url, isDraining, down);
+    }
+
+    public Server withDown(boolean isDown) {
+        return new Server(name, address, zone, url, draining, isDown);
+    }
 }

@@ -30,6 +30,9 @@ public final class Topology {
     /** What a server knows before it has joined a cluster. */
     public static final Topology EMPTY = new Topology();
 
+    /** The id of the group that holds the map itself. */
+    public static final long MAP_GROUP = 1;
+
     private final long version;
     private final NavigableMap<String, Entry> entries;
     private final ClusterEntry cluster;
@@ -40,6 +43,7 @@ public final class Topology {
     private final Map<String, ApiKey> keysByHash;
     private final Map<Long, GroupEntry> groups;
     private final Map<String, List<ShardRange>> shards;
+    private final List<GroupEntry> directoryGroups;
 
     private Topology() {
         version = 0;
@@ -52,6 +56,7 @@ public final class Topology {
         keysByHash = Map.of();
         groups = Map.of();
         shards = Map.of();
+        directoryGroups = List.of();
     }
 
     /** Applies {@code delta} to {@code old}, and shares with it each index that did not change. */
@@ -77,11 +82,30 @@ public final class Topology {
         boolean groupsChanged = touches(delta, ValueCase.GROUP);
         groups = groupsChanged ? index("group/", Entry::getGroup, GroupEntry::getId) : old.groups;
         shards = groupsChanged ? rangesByKind(groups.values()) : old.shards;
+        directoryGroups = groups.values().stream()
+                .filter(GroupEntry::hasDirectoryPartition)
+                .sorted(Comparator.comparingInt(GroupEntry::getDirectoryPartition))
+                .toList();
     }
 
     /** Rises with every change; 0 until this server has joined a cluster. */
     public long version() {
         return version;
+    }
+
+    /** Whether the directory and every kind's first shard have been created. */
+    public boolean isSetUp() {
+        return version > 0
+                && groups.values().stream()
+                        .allMatch(
+                                group -> group.getCreated() || group.getShard().getParent() != 0);
+    }
+
+    /** Refuses a request to a server that has no map yet. */
+    public void requireJoined() {
+        if (version == 0) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has not joined a cluster yet");
+        }
     }
 
     public Settings settings() {
@@ -106,6 +130,18 @@ public final class Topology {
         return servers.get(name);
     }
 
+    public Server requireServer(String name) {
+        Server server = servers.get(name);
+        if (server == null) {
+            throw new Refusal(Refusal.Code.NOT_FOUND, "server", "no server is called " + name);
+        }
+        return server;
+    }
+
+    public List<String> serverNames() {
+        return List.copyOf(servers.keySet());
+    }
+
     public Collection<Gateway> gateways() {
         return gateways.values();
     }
@@ -126,9 +162,8 @@ public final class Topology {
     public Kind requireKind(String name) {
         Kind kind = kinds.get(name);
         if (kind == null) {
-            throw version == 0
-                    ? new Refusal(Refusal.Code.UNAVAILABLE, "this server has not joined a cluster yet")
-                    : Refusal.invalid("kind", "must be one of " + String.join(", ", kinds.keySet()));
+            requireJoined();
+            throw Refusal.invalid("kind", "must be one of " + String.join(", ", kinds.keySet()));
         }
         return kind;
     }
@@ -181,15 +216,20 @@ public final class Topology {
         return shardsOf(kind).get(shardIndexOf(kind, cell));
     }
 
+    /** The group that holds each partition of the id directory. */
+    public List<GroupEntry> directoryGroups() {
+        return directoryGroups;
+    }
+
     /** Whether this map has ever held {@code id}, even if the group has been deleted since. */
     public boolean hasKnownGroup(long id) {
         return entries.containsKey("group/" + id);
     }
 
-    /** The entry that writing {@code entry} would replace. */
-    @Nullable
-    Entry current(Entry entry) {
-        return entries.get(Entries.keyOf(entry));
+    /** The version that last changed the entry that writing {@code entry} would replace; 0 if there is none. */
+    public long versionOf(Entry entry) {
+        Entry current = entries.get(Entries.keyOf(entry));
+        return current == null ? 0 : current.getVersion();
     }
 
     /** This map after {@code delta}, which must hold every change since this version. An older one is ignored. */

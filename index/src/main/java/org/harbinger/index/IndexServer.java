@@ -1,0 +1,130 @@
+package org.harbinger.index;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Query;
+import org.harbinger.cluster.Cluster;
+import org.harbinger.cluster.ClusterConfig;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.index.admin.Admin;
+import org.harbinger.index.admin.MapAdmin;
+import org.harbinger.index.audit.ContactAudit;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.directory.Directory;
+import org.harbinger.index.directory.DirectoryMachine;
+import org.harbinger.index.directory.Registry;
+import org.harbinger.index.directory.ShardCalls;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.MapWatch;
+import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.placement.Controller;
+import org.harbinger.index.placement.GroupRole;
+import org.harbinger.index.placement.Membership;
+import org.harbinger.index.placement.Reporter;
+import org.harbinger.index.shard.Shards;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
+
+/** Builds the parts of an index server and starts them in order. */
+final class IndexServer implements IndexNode {
+    /** The host keeps clusters apart: its credentials admit no other's frames or data folders. */
+    private static final String CLUSTER_ID = "harbinger";
+
+    private static final long FOUNDING_PATIENCE_NANOS = 600_000_000_000L;
+
+    private final Host host;
+    private final Replicas replicas;
+    private final MapCache map;
+    private final Shards shards;
+    private final Directory directory;
+    private final Admin admin;
+    private final Founder founder;
+    private final CompletableFuture<Void> started;
+    private final CompletableFuture<Void> ready;
+
+    IndexServer(Host host, NodeConfig config, UnaryOperator<ClusterConfig> storage) throws IOException {
+        Cluster cluster =
+                Cluster.open(host, storage.apply(ClusterConfig.of(CLUSTER_ID, config.name(), config.address())));
+        Rpc rpc = cluster.rpc();
+        Server self = new Server(config.name(), config.address(), config.zone(), config.url(), false, false);
+        this.host = host;
+        this.replicas = cluster.replicas();
+        this.map = new MapCache(host, rpc, replicas);
+        this.shards = new Shards(host, rpc, replicas, map::topology);
+        ShardCalls shardCalls = new ShardCalls(rpc, replicas, map, host.background());
+        Membership membership = new Membership(rpc, replicas, map, self, config.seeds());
+        MapWatch watch = new MapWatch(host, map, rpc, replicas, self);
+        Reporter reporter = new Reporter(host.clock(), rpc, replicas, map, watch);
+        Controller controller = new Controller(host.clock(), rpc, replicas, map, shardCalls);
+        this.directory = new Directory(host, rpc, replicas, map, shardCalls);
+        this.admin = new MapAdmin(host, cluster, map, watch, reporter, shardCalls, directory);
+        this.founder = new Founder(replicas, map, watch, config);
+        this.started = cluster.start(this::newMachine, membership);
+        this.ready = started.thenCompose(_ -> {
+                    watch.start();
+                    controller.start();
+                    return membership.join();
+                })
+                .thenRun(reporter::start)
+                .thenCompose(_ -> map.when(Topology::isSetUp));
+    }
+
+    @Override
+    public CompletableFuture<Void> createCluster(Founding founding) {
+        return started.thenCompose(
+                        _ -> new Patience(host, FOUNDING_PATIENCE_NANOS).retry(() -> founder.found(founding)))
+                .thenCompose(_ -> ready);
+    }
+
+    @Override
+    public CompletableFuture<Void> ready() {
+        return Futures.discard(ready);
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+        return ready.state() == Future.State.SUCCESS
+                && replicas.groups().stream().allMatch(Group::isSound);
+    }
+
+    @Override
+    public CompletableFuture<Answer> search(Query query, Loop loop) {
+        return shards.search(query, loop);
+    }
+
+    @Override
+    public Registry registry() {
+        return directory;
+    }
+
+    @Override
+    public Admin admin() {
+        return admin;
+    }
+
+    @Override
+    public ContactAudit audit() {
+        return shards.audit();
+    }
+
+    @Override
+    public Topology topology() {
+        return map.topology();
+    }
+
+    private StateMachine newMachine(Group group) {
+        return switch (GroupRole.fromDescriptor(group.descriptor())) {
+            case MAP -> map.newMachine();
+            case DIRECTORY -> new DirectoryMachine();
+            case SHARD -> shards.newMachine(group);
+        };
+    }
+}

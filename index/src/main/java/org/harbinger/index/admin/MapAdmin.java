@@ -1,0 +1,280 @@
+package org.harbinger.index.admin;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Refusal;
+import org.harbinger.cluster.Cluster;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.directory.Directory;
+import org.harbinger.index.directory.Registry;
+import org.harbinger.index.directory.ShardCalls;
+import org.harbinger.index.directory.wire.ShardRead;
+import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.MapWatch;
+import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Settings;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.placement.Layout;
+import org.harbinger.index.placement.Reporter;
+import org.harbinger.index.placement.wire.SplitReply;
+import org.harbinger.index.placement.wire.SplitRequest;
+import org.harbinger.runtime.Host;
+
+/** The {@link Admin} of one server. Most operations are one checked edit of the map. */
+public final class MapAdmin implements Admin {
+    private static final int MAX_KINDS = 1_000;
+    private static final Duration SPLIT_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Host host;
+    private final Rpc rpc;
+    private final MapCache map;
+    private final MapWatch watch;
+    private final Reporter reporter;
+    private final ShardCalls shards;
+    private final Recovery recovery;
+
+    public MapAdmin(
+            Host host,
+            Cluster cluster,
+            MapCache map,
+            MapWatch watch,
+            Reporter reporter,
+            ShardCalls shards,
+            Directory directory) {
+        this.host = host;
+        this.rpc = cluster.rpc();
+        this.map = map;
+        this.watch = watch;
+        this.reporter = reporter;
+        this.shards = shards;
+        this.recovery = new Recovery(host, cluster.replicas(), map, watch, reporter, shards, directory);
+    }
+
+    @Override
+    public CompletableFuture<Topology> currentTopology() {
+        return edit(_ -> List.of());
+    }
+
+    @Override
+    public CompletableFuture<Void> putKind(Kind kind) {
+        Predicate<GroupEntry> unready =
+                group -> !group.getCreated() && group.getShard().getKind().equals(kind.name());
+        return reporter.survey(map.topology().serverNames())
+                .thenCompose(reports -> edit(topology -> kindEntries(
+                        topology,
+                        kind,
+                        name -> reports.stream()
+                                .anyMatch(report -> report.getServer().equals(name)))))
+                .thenCompose(_ -> awaitNone(unready, "the kind's first shard is not created yet"));
+    }
+
+    @Override
+    public CompletableFuture<Void> putGateways(List<Gateway> gateways) {
+        return Futures.discard(edit(topology -> {
+            Set<String> ids = new HashSet<>();
+            gateways.forEach(
+                    gateway -> Refusal.require(ids.add(gateway.id()), "gateway", gateway.id() + " is given twice"));
+            return gateways.stream()
+                    .filter(gateway -> !gateway.equals(topology.gateway(gateway.id())))
+                    .map(Entries::of)
+                    .toList();
+        }));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deleteGateway(String id) {
+        return currentTopology()
+                .thenCompose(topology -> topology.gateway(id) == null ? Futures.done() : requireUnused(topology, id))
+                .thenCompose(_ -> delete(
+                        topology -> Stream.ofNullable(topology.gateway(id)).map(Entries::of)));
+    }
+
+    @Override
+    public CompletableFuture<Settings> changeSettings(UnaryOperator<Settings> change) {
+        return edit(topology -> List.of(
+                        Entries.of(Entries.withSettings(topology.cluster(), change.apply(topology.settings())))))
+                .thenApply(Topology::settings);
+    }
+
+    @Override
+    public CompletableFuture<Void> putKey(ApiKey key) {
+        return Futures.discard(edit(_ -> List.of(Entries.of(key))));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deleteKey(String name) {
+        return delete(topology ->
+                topology.keys().stream().filter(key -> key.name().equals(name)).map(Entries::of));
+    }
+
+    @Override
+    public CompletableFuture<Void> setOperatorTokenHash(String hash) {
+        return Futures.discard(edit(
+                topology -> List.of(Entries.of(topology.cluster().toBuilder().setOperatorTokenHash(hash)))));
+    }
+
+    @Override
+    public CompletableFuture<Void> drain(String name, boolean draining) {
+        return Futures.discard(edit(topology -> {
+            Server server = topology.requireServer(name);
+            long others = topology.servers().stream()
+                    .filter(other -> other.isAvailable() && !other.name().equals(name))
+                    .count();
+            if (draining && others < Layout.COPIES) {
+                throw conflict(
+                        "draining " + name + " would leave " + others + " servers for 3 copies; start another first");
+            }
+            return List.of(Entries.of(server.withDraining(draining)));
+        }));
+    }
+
+    @Override
+    public CompletableFuture<Void> removeServer(String name) {
+        return reporter.survey(List.of(name))
+                .thenCompose(reports -> Futures.discard(edit(topology -> {
+                    Server server = topology.requireServer(name);
+                    long replicas = topology.groups().stream()
+                            .filter(group -> group.getMembersList().contains(name)
+                                    || group.getWantedList().contains(name))
+                            .count();
+                    if (replicas > 0) {
+                        throw conflict(name + " still has " + replicas
+                                + " replicas; drain it, and wait until status shows none");
+                    }
+                    if (!reports.isEmpty()) {
+                        throw conflict(name + " is still running; stop it first");
+                    }
+                    return List.of(Entries.deleted(Entries.of(server)));
+                })));
+    }
+
+    @Override
+    public CompletableFuture<Integer> splitBusiest(int count) {
+        return patience()
+                .retry(() -> {
+                    Refusal.require(count >= 1, "count", "must be at least 1");
+                    return map.refresh().thenCompose(topology -> askToSplit(topology, count));
+                })
+                .thenCompose(children -> patience()
+                        .retry(map::refresh)
+                        .thenCompose(_ -> awaitNone(
+                                group -> children.contains(group.getId())
+                                        && group.getShard().getParent() != 0,
+                                "the split has begun, and will finish by itself"))
+                        .thenApply(_ -> (int) children.stream()
+                                .filter(child -> map.topology().group(child) != null)
+                                .count()));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        return reporter.survey(map.topology().serverNames())
+                .thenApplyAsync(reports -> new Diagnosis(map.topology(), reports).status(), host.background());
+    }
+
+    @Override
+    public CompletableFuture<List<String>> forceRecovery(List<String> lostServers) {
+        return Futures.attempt(() -> recovery.force(lostServers));
+    }
+
+    @Override
+    public CompletableFuture<Void> beginRestore(long highestSeq) {
+        return Futures.attempt(() -> recovery.distrustAll(highestSeq));
+    }
+
+    private static List<Entry> kindEntries(Topology topology, Kind kind, Predicate<String> alive) {
+        List<Entry> entries = new ArrayList<>(List.of(Entries.of(kind)));
+        Kind old = topology.kind(kind.name());
+        if (old == null) {
+            Refusal.require(topology.kinds().size() < MAX_KINDS, "kind", "cannot be added: the limit is " + MAX_KINDS);
+            Layout layout = new Layout(topology, Map.of(), alive);
+            layout.addKind(kind);
+            entries.addAll(layout.changes());
+        } else if (old.family() != kind.family() || old.min() != kind.min() || old.max() != kind.max()) {
+            throw conflict(
+                    "the family and range of " + kind.name() + " are fixed; add a new kind, and move sensors to it");
+        }
+        return entries;
+    }
+
+    private CompletableFuture<Void> requireUnused(Topology topology, String gateway) {
+        Patience patience = patience();
+        return Futures.gather(
+                        topology.kinds(),
+                        kind -> shards.readAll(
+                                kind.name(), ShardRead.newBuilder().setGateway(gateway), patience))
+                .thenAccept(replies -> replies.stream()
+                        .flatMap(reply -> reply.getSensorsList().stream())
+                        .forEach(sensor -> {
+                            throw conflict("gateway " + gateway + " still has sensors, such as "
+                                    + sensor.getRegistration().getId() + "; move or remove them, or pause the gateway");
+                        }));
+    }
+
+    private CompletableFuture<List<Long>> askToSplit(Topology topology, int count) {
+        String leader = watch.leader();
+        if (leader == null) {
+            throw Patience.notYet("the map has no leader");
+        }
+        SplitRequest request = SplitRequest.newBuilder()
+                .setCount(count)
+                .setMapVersion(topology.version())
+                .build();
+        return rpc.call(leader, Service.SPLIT_BUSIEST.number(), request.toByteString(), SPLIT_TIMEOUT)
+                .thenApply(reply -> Futures.parse(SplitReply.parser(), reply).getNewGroupsList());
+    }
+
+    private CompletableFuture<Void> awaitNone(Predicate<GroupEntry> unready, String why) {
+        return patience()
+                .retry(() -> map.topology().groups().stream().anyMatch(unready)
+                        ? CompletableFuture.failedFuture(Patience.notYet(why))
+                        : Futures.done());
+    }
+
+    /** Deletes the entries that {@code find} gives, and says whether there were any. */
+    private CompletableFuture<Boolean> delete(Function<Topology, Stream<Entry>> find) {
+        AtomicBoolean existed = new AtomicBoolean();
+        return edit(topology -> {
+                    List<Entry> doomed =
+                            find.apply(topology).map(Entries::deleted).toList();
+                    existed.compareAndSet(false, !doomed.isEmpty());
+                    return doomed;
+                })
+                .thenApply(_ -> existed.get());
+    }
+
+    private CompletableFuture<Topology> edit(Function<Topology, Collection<Entry>> change) {
+        return patience().retry(() -> {
+            map.topology().requireJoined();
+            return map.edit(change);
+        });
+    }
+
+    private Patience patience() {
+        return new Patience(host, Registry.PATIENCE_NANOS);
+    }
+
+    private static Refusal conflict(String message) {
+        return new Refusal(Refusal.Code.CONFLICT, message);
+    }
+}

@@ -1,0 +1,221 @@
+package org.harbinger.index.directory;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.harbinger.api.Names;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.directory.BulkRows.Outcome;
+import org.harbinger.index.directory.Resolver.Found;
+import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.directory.wire.ShardRead;
+import org.harbinger.index.directory.wire.ShardReply;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Topology;
+import org.harbinger.runtime.Host;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Registry} of one server. The server that takes a call does all of its work, in the background, so a bulk
+ * load reaches each shard in large batches and leaves the event loops to queries.
+ */
+public final class Directory implements Registry {
+    private static final int MAX_MODEL_BYTES = 16 << 10;
+    private static final int MAX_KIND_MODEL_BYTES = 4 << 20;
+
+    private final Host host;
+    private final MapCache map;
+    private final ShardCalls shards;
+    private final DirectoryCalls partitions;
+    private final Resolver resolver;
+    private final SensorWriter sensors;
+    private final ModelWriter models;
+    private final Reconciler reconciler;
+
+    /** Starts serving the directory's reads, and finishing the intents that others abandon. */
+    public Directory(Host host, Rpc rpc, Replicas replicas, MapCache map, ShardCalls shards) {
+        this.host = host;
+        this.map = map;
+        this.shards = shards;
+        this.partitions = new DirectoryCalls(rpc, replicas, map, host.background());
+        Handover handover = new Handover(partitions, shards, map);
+        this.resolver = new Resolver(partitions, shards, handover);
+        this.sensors = new SensorWriter(partitions, resolver, handover);
+        this.models = new ModelWriter(resolver, shards, map);
+        this.reconciler = new Reconciler(host, partitions, shards, handover, map);
+        new IntentSweeper(host, replicas, handover).start();
+    }
+
+    @Override
+    public CompletableFuture<Saved> put(Sensor sensor) {
+        return withSensors(List.of(sensor), sensors::put, BulkRows::only);
+    }
+
+    @Override
+    public CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change) {
+        return call(patience -> {
+            Names.requireId("id", id);
+            UnaryOperator<Sensor> checked = old -> {
+                Sensor changed = change.apply(old);
+                Refusal.require(changed.id().equals(id), "id", "cannot be changed");
+                check(changed, map.topology());
+                return changed;
+            };
+            return sensors.change(id, checked, patience);
+        });
+    }
+
+    @Override
+    public CompletableFuture<BulkResult> putAll(List<Sensor> rows) {
+        return withSensors(rows, sensors::put, BulkRows::result);
+    }
+
+    @Override
+    public CompletableFuture<BulkResult> checkAll(List<Sensor> rows) {
+        return withSensors(rows, sensors::check, BulkRows::result);
+    }
+
+    @Override
+    public CompletableFuture<Registered> get(String id) {
+        return getAll(List.of(id), true)
+                .thenApply(found -> found.stream().findFirst().orElseThrow(() -> Resolver.noSuchSensor(id)));
+    }
+
+    @Override
+    public CompletableFuture<List<Registered>> getAll(List<String> ids, boolean withModels) {
+        return call(patience -> {
+            BulkRows.requireBatch(ids.size());
+            ids.forEach(id -> Names.requireId("id", id));
+            return registered(ids, withModels, patience);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> delete(String id) {
+        return call(patience -> {
+            Names.requireId("id", id);
+            return sensors.remove(id, patience);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Page> list(@Nullable String cursor, int limit, boolean withModels) {
+        return call(patience -> {
+            Refusal.require(limit >= 1 && limit <= MAX_BATCH, "limit", "must be from 1 to " + MAX_BATCH);
+            ListCursor at = ListCursor.parse(cursor, map.topology());
+            return patience.retry(() -> partitions.page(at.partition(), at.row(), limit))
+                    .thenCompose(rows -> registered(
+                                    rows.stream().map(Row::getId).toList(), withModels, patience)
+                            .thenApply(found -> new Page(found, at.next(rows.size(), limit, map.topology()))));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Saved> putModel(ModelUpload upload) {
+        return withModels(List.of(upload), BulkRows::only);
+    }
+
+    @Override
+    public CompletableFuture<BulkResult> putModels(List<ModelUpload> uploads) {
+        return withModels(uploads, BulkRows::result);
+    }
+
+    @Override
+    public CompletableFuture<Void> putKindModel(String kind, ByteString model) {
+        return call(patience -> {
+            requireSize(model, MAX_KIND_MODEL_BYTES);
+            return models.putShared(kind, model, patience);
+        });
+    }
+
+    @Override
+    public CompletableFuture<ByteString> kindModel(String kind) {
+        return call(patience -> patience.retry(() -> map.refresh()
+                        .thenCompose(topology -> shards.read(
+                                topology.shardAt(topology.requireKind(kind).name(), 0)
+                                        .group(),
+                                ShardRead.newBuilder().setKindModel(true))))
+                .thenApply(ShardReply::getKindModel));
+    }
+
+    /** Makes the directory and the shards agree again, after either may have lost entries. Gives the rows relearnt. */
+    public CompletableFuture<Integer> reconcile() {
+        return reconciler.run();
+    }
+
+    private <R> CompletableFuture<R> withSensors(
+            List<Sensor> rows,
+            BiFunction<List<Sensor>, Patience, CompletableFuture<List<Saved>>> write,
+            BiFunction<BulkRows<Sensor>, List<Outcome>, R> report) {
+        return call(patience -> topologyFor(rows, patience)
+                .thenComposeAsync(
+                        topology -> {
+                            BulkRows<Sensor> bulk = new BulkRows<>(rows, Sensor::id, sensor -> check(sensor, topology));
+                            return write.apply(bulk.accepted(), patience)
+                                    .thenApply(saved -> report.apply(
+                                            bulk,
+                                            saved.stream().map(Outcome::of).toList()));
+                        },
+                        host.background()));
+    }
+
+    private <R> CompletableFuture<R> withModels(
+            List<ModelUpload> uploads, BiFunction<BulkRows<ModelUpload>, List<Outcome>, R> report) {
+        return call(patience -> {
+            BulkRows<ModelUpload> bulk = new BulkRows<>(uploads, ModelUpload::id, upload -> {
+                Names.requireId("id", upload.id());
+                requireSize(upload.model(), MAX_MODEL_BYTES);
+            });
+            return models.put(bulk.accepted(), patience).thenApply(done -> report.apply(bulk, done));
+        });
+    }
+
+    private CompletableFuture<List<Registered>> registered(List<String> ids, boolean withModels, Patience patience) {
+        return resolver.resolve(ids, withModels, patience)
+                .thenApply(found -> found.stream()
+                        .map(Found::sensor)
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+
+    /** The cached map, unless it lacks a kind or gateway of {@code rows}, which may have just been added elsewhere. */
+    private CompletableFuture<Topology> topologyFor(List<Sensor> rows, Patience patience) {
+        Topology cached = map.topology();
+        return rows.stream().allMatch(row -> cached.kind(row.kind()) != null && cached.gateway(row.gateway()) != null)
+                ? CompletableFuture.completedFuture(cached)
+                : patience.retry(map::refresh);
+    }
+
+    private <R> CompletableFuture<R> call(Function<Patience, CompletableFuture<R>> work) {
+        Patience patience = new Patience(host, PATIENCE_NANOS);
+        return Futures.done()
+                .thenComposeAsync(
+                        _ -> {
+                            map.topology().requireJoined();
+                            return work.apply(patience);
+                        },
+                        host.background());
+    }
+
+    private static void check(Sensor sensor, Topology topology) {
+        topology.requireKind(sensor.kind());
+        if (topology.gateway(sensor.gateway()) == null) {
+            throw Refusal.invalid("gateway", sensor.gateway() + " is not known; add the gateway first");
+        }
+    }
+
+    private static void requireSize(ByteString model, int maxBytes) {
+        if (model.size() > maxBytes) {
+            throw new Refusal(Refusal.Code.TOO_LARGE, "model", "model must be at most " + maxBytes + " bytes long");
+        }
+    }
+}

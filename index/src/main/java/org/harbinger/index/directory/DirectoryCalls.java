@@ -1,0 +1,115 @@
+package org.harbinger.index.directory;
+
+import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.GroupReads;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.directory.wire.DirectoryCommand;
+import org.harbinger.index.directory.wire.DirectoryRead;
+import org.harbinger.index.directory.wire.DirectoryResult;
+import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.directory.wire.Rows;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.shard.Checksum;
+
+/** Reads and changes directory rows in batches, whichever partitions they are in. Results arrive in the background. */
+final class DirectoryCalls {
+    /** Keeps each batch's turn on an event loop to about a millisecond. */
+    private static final int BATCH_ROWS = 1_000;
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final Replicas replicas;
+    private final MapCache map;
+    private final Executor background;
+    private final GroupReads<Rows> reads;
+
+    DirectoryCalls(Rpc rpc, Replicas replicas, MapCache map, Executor background) {
+        this.replicas = replicas;
+        this.map = map;
+        this.background = background;
+        this.reads = new GroupReads<>(
+                rpc,
+                replicas,
+                Service.READ_DIRECTORY,
+                Rows.parser(),
+                (machine, request) ->
+                        ((DirectoryMachine) machine).read(Futures.parse(DirectoryRead.parser(), request)));
+    }
+
+    /** The current row of each id. */
+    CompletableFuture<List<Row>> rows(List<String> ids, Patience patience) {
+        return scatter(
+                ids,
+                id -> id,
+                patience,
+                (partition, batch) -> read(
+                        partition, DirectoryRead.newBuilder().addAllIds(batch).build()));
+    }
+
+    /** Up to {@code limit} rows of a partition, in order of number. Tries once. */
+    CompletableFuture<List<Row>> page(int partition, int fromRow, int limit) {
+        return read(
+                partition,
+                DirectoryRead.newBuilder().setFromRow(fromRow).setLimit(limit).build());
+    }
+
+    /** Commits {@code step} for each row, and says for which it took effect. */
+    CompletableFuture<List<Boolean>> commit(DirectoryCommand.Step step, List<Row> rows, Patience patience) {
+        return scatter(rows, Row::getId, patience, (partition, batch) -> {
+            GroupEntry group = groupOf(partition);
+            ByteString command = DirectoryCommand.newBuilder()
+                    .setStep(step)
+                    .addAllRows(batch)
+                    .build()
+                    .toByteString();
+            return replicas.submit(group.getId(), group.getMembersList(), command, TIMEOUT)
+                    .thenApplyAsync(
+                            result -> Futures.parse(DirectoryResult.parser(), result)
+                                    .getAppliedList(),
+                            background);
+        });
+    }
+
+    private CompletableFuture<List<Row>> read(int partition, DirectoryRead read) {
+        GroupEntry group = groupOf(partition);
+        return reads.ask(group.getId(), group.getMembersList(), read).thenApplyAsync(Rows::getRowsList, background);
+    }
+
+    private <T, R> CompletableFuture<List<R>> scatter(
+            List<T> items,
+            Function<T, String> idOf,
+            Patience patience,
+            BiFunction<Integer, List<T>, CompletableFuture<List<R>>> call) {
+        int partitions = map.topology().directoryGroups().size();
+        return Futures.scatter(
+                items,
+                item -> partitionOf(idOf.apply(item), partitions),
+                BATCH_ROWS,
+                (partition, batch) -> patience.retry(() -> call.apply(partition.intValue(), batch)));
+    }
+
+    private GroupEntry groupOf(int partition) {
+        GroupEntry group = map.topology().directoryGroups().get(partition);
+        if (!group.getCreated()) {
+            throw Patience.notYet("the directory is still being set up");
+        }
+        return group;
+    }
+
+    /** Stored rows depend on this hash. */
+    private static long partitionOf(String id, int partitions) {
+        return Math.floorMod(Checksum.crc32c(id.getBytes(StandardCharsets.UTF_8)), partitions);
+    }
+}

@@ -1,0 +1,122 @@
+package org.harbinger.index.directory;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.directory.wire.DirectoryCommand;
+import org.harbinger.index.directory.wire.DirectoryRead;
+import org.harbinger.index.directory.wire.DirectoryResult;
+import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.directory.wire.Rows;
+
+/**
+ * One partition of the id directory. A row moves only like this, and each step names the epoch that it expects:
+ *
+ * <pre>
+ * settled at epoch e  --INTEND--&gt;  intent for e + 1  (--KEEP a tombstone, for a removal)  --FINISH--&gt;  settled at e + 1
+ * </pre>
+ *
+ * {@link Handover} does the work between the steps.
+ */
+public final class DirectoryMachine implements StateMachine {
+    private static final int FORMAT = 1;
+
+    private DirectoryTable table = new DirectoryTable();
+
+    @Override
+    public ByteString apply(long index, ByteString bytes) {
+        DirectoryCommand command = Futures.parse(DirectoryCommand.parser(), bytes);
+        DirectoryResult.Builder result = DirectoryResult.newBuilder();
+        for (Row asked : command.getRowsList()) {
+            Row row = table.get(asked.getId());
+            result.addApplied(
+                    switch (command.getStep()) {
+                        case STEP_INTEND -> intend(row, asked);
+                        case STEP_KEEP -> keep(row, asked);
+                        case STEP_FINISH -> finish(row, asked);
+                        case STEP_RELEARN -> relearn(row, asked);
+                        case STEP_UNSPECIFIED, UNRECOGNIZED ->
+                            throw new IllegalStateException("a directory command from a later version of Harbinger");
+                    });
+        }
+        return result.build().toByteString();
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        DirectoryTable.View rows = table.copy();
+        return out -> {
+            out.write(FORMAT);
+            for (int number = 0; number < rows.size(); number++) {
+                rows.row(number).writeDelimitedTo(out);
+            }
+        };
+    }
+
+    @Override
+    public void restore(InputStream in) throws IOException {
+        if (in.read() != FORMAT) {
+            throw new IOException("a directory snapshot from a later version of Harbinger");
+        }
+        table = new DirectoryTable();
+        for (Row row = Row.parseDelimitedFrom(in); row != null; row = Row.parseDelimitedFrom(in)) {
+            table.put(row);
+        }
+    }
+
+    Rows read(DirectoryRead read) {
+        Rows.Builder rows = Rows.newBuilder();
+        read.getIdsList().forEach(id -> rows.addRows(table.get(id)));
+        DirectoryTable.View all = table.view();
+        long end = Math.min(all.size(), (long) read.getFromRow() + read.getLimit());
+        for (int number = read.getFromRow(); number < end; number++) {
+            rows.addRows(all.row(number));
+        }
+        return rows.build();
+    }
+
+    List<Row> unfinished(int limit) {
+        return table.unfinished(limit);
+    }
+
+    private boolean intend(Row row, Row asked) {
+        if (row.getEpoch() != asked.getEpoch()) {
+            return false;
+        }
+        if (row.hasIntent()) {
+            return row.getIntent().equals(asked.getIntent());
+        }
+        return put(row.toBuilder().setIntent(asked.getIntent()));
+    }
+
+    private boolean keep(Row row, Row asked) {
+        return isUnderWay(row, asked)
+                && !row.hasTombstone()
+                && put(row.toBuilder().setTombstone(asked.getTombstone()));
+    }
+
+    private boolean finish(Row row, Row asked) {
+        Row.Builder next = row.toBuilder().setEpoch(row.getEpoch() + 1).clearIntent();
+        return isUnderWay(row, asked)
+                && put(
+                        row.getIntent().hasTarget()
+                                ? next.setHome(row.getIntent().getTarget()).clearTombstone()
+                                : next.clearHome());
+    }
+
+    private boolean relearn(Row row, Row asked) {
+        return asked.getEpoch() > row.getEpoch() + (row.hasIntent() ? 1 : 0) && put(asked.toBuilder());
+    }
+
+    private static boolean isUnderWay(Row row, Row asked) {
+        return row.hasIntent() && row.getEpoch() == asked.getEpoch();
+    }
+
+    private boolean put(Row.Builder row) {
+        table.put(row.build());
+        return true;
+    }
+}

@@ -1,0 +1,127 @@
+package org.harbinger.index.directory;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.harbinger.index.directory.wire.Home;
+import org.harbinger.index.directory.wire.Intent;
+import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.shard.wire.Carried;
+
+/**
+ * The rows of one directory partition, in columns. For one thread.
+ *
+ * <p>Rows are never deleted or reordered, so a row's number means the same on every replica and makes a cursor that
+ * never expires. Intents and tombstones, which few rows have, are kept aside.
+ */
+final class DirectoryTable {
+    private static final char NO_HOME = 0;
+
+    private final IdSet ids = new IdSet();
+    private final List<String> kindNames = new ArrayList<>();
+    private final Map<Integer, Intent> intents = new TreeMap<>();
+    private final Map<Integer, Carried> tombstones = new HashMap<>();
+    private int[] epochs = new int[0];
+    private long[] cells = new long[0];
+    /** A position in {@link #kindNames} plus one, or {@link #NO_HOME}. */
+    private char[] kinds = new char[0];
+
+    /** The columns, either live or copied. */
+    record View(
+            IdSet.View ids,
+            List<String> kindNames,
+            Map<Integer, Intent> intents,
+            Map<Integer, Carried> tombstones,
+            int[] epochs,
+            long[] cells,
+            char[] kinds) {
+        int size() {
+            return ids.size();
+        }
+
+        Row row(int number) {
+            Row.Builder row = Row.newBuilder().setIdBytes(ids.id(number)).setEpoch(epochs[number]);
+            if (kinds[number] != NO_HOME) {
+                row.setHome(Home.newBuilder()
+                        .setKind(kindNames.get(kinds[number] - 1))
+                        .setCell(cells[number]));
+            }
+            Intent intent = intents.get(number);
+            if (intent != null) {
+                row.setIntent(intent);
+            }
+            Carried tombstone = tombstones.get(number);
+            return (tombstone == null ? row : row.setTombstone(tombstone)).build();
+        }
+    }
+
+    /** A view that is good until the next {@link #put}. */
+    View view() {
+        return new View(ids.view(), kindNames, intents, tombstones, epochs, cells, kinds);
+    }
+
+    /** A view that never changes, for any thread. */
+    View copy() {
+        return new View(
+                ids.view(),
+                List.copyOf(kindNames),
+                new HashMap<>(intents),
+                new HashMap<>(tombstones),
+                epochs.clone(),
+                cells.clone(),
+                kinds.clone());
+    }
+
+    /** The row of {@code id}; one with epoch 0 and no home if the id is new. */
+    Row get(String id) {
+        int number = ids.find(ByteString.copyFromUtf8(id).toByteArray());
+        return number == IdSet.ABSENT ? Row.newBuilder().setId(id).build() : view().row(number);
+    }
+
+    void put(Row row) {
+        byte[] id = row.getIdBytes().toByteArray();
+        int number = ids.find(id);
+        if (number == IdSet.ABSENT) {
+            number = ids.add(id);
+            makeRoom();
+        }
+        epochs[number] = row.getEpoch();
+        cells[number] = row.getHome().getCell();
+        kinds[number] = row.hasHome() ? kindCode(row.getHome().getKind()) : NO_HOME;
+        if (row.hasIntent()) {
+            intents.put(number, row.getIntent());
+        } else {
+            intents.remove(number);
+        }
+        if (!row.hasTombstone()) {
+            tombstones.remove(number);
+        } else {
+            tombstones.put(number, row.getTombstone());
+        }
+    }
+
+    /** Up to {@code limit} rows whose change has begun and not finished, the oldest ids first. */
+    List<Row> unfinished(int limit) {
+        return intents.keySet().stream().limit(limit).map(view()::row).toList();
+    }
+
+    private void makeRoom() {
+        if (ids.size() > epochs.length) {
+            int length = IdSet.grown(ids.size());
+            epochs = Arrays.copyOf(epochs, length);
+            cells = Arrays.copyOf(cells, length);
+            kinds = Arrays.copyOf(kinds, length);
+        }
+    }
+
+    private char kindCode(String kind) {
+        if (!kindNames.contains(kind)) {
+            kindNames.add(kind);
+        }
+        return (char) (kindNames.indexOf(kind) + 1);
+    }
+}

@@ -1,0 +1,58 @@
+package org.harbinger.index.directory;
+
+import org.harbinger.api.Reading;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.directory.wire.Home;
+import org.harbinger.index.directory.wire.Intent;
+import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.LastReading;
+import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.SensorDetail;
+
+/** Turns sensors into what the directory and the shards store, and back. */
+final class Registrations {
+    private Registrations() {}
+
+    static Home home(String kind, double lat, double lon) {
+        return Home.newBuilder().setKind(kind).setCell(Cells.of(lat, lon)).build();
+    }
+
+    static Intent intentFor(Sensor sensor) {
+        return Intent.newBuilder()
+                .setTarget(home(sensor.kind(), sensor.lat(), sensor.lon()))
+                .setSensor(Registration.newBuilder()
+                        .setGateway(sensor.gateway())
+                        .setLat(sensor.lat())
+                        .setLon(sensor.lon())
+                        .setName(sensor.name())
+                        .setCapacity(sensor.capacity())
+                        .setReadsPerHour(sensor.readsPerHour())
+                        .setPaused(sensor.paused()))
+                .build();
+    }
+
+    static Registered registered(String kind, SensorDetail detail) {
+        Registration held = detail.getRegistration();
+        Carried state = held.getCarried();
+        LastReading last = state.getReading();
+        return new Registered(
+                new Sensor(
+                        held.getId(),
+                        kind,
+                        held.getGateway(),
+                        held.getLat(),
+                        held.getLon(),
+                        held.getName(),
+                        held.getCapacity(),
+                        held.getReadsPerHour(),
+                        held.getPaused()),
+                held.getVersion(),
+                state.hasReading() ? new Reading(last.getValue(), last.getSeq(), last.getTakenAtMs()) : null,
+                detail.getReadsAvailable(),
+                state.getMisses(),
+                state.getModelVersion(),
+                state.getModel());
+    }
+}

@@ -1,0 +1,85 @@
+package org.harbinger.index.directory;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.shard.wire.SensorDetail;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the current state of ids: the directory's row, settled, and what the shard at its home holds.
+ *
+ * <p>An intent that it meets is finished first. When the shard's version is not the row's, a change has usually come
+ * between the two reads, so it looks again. If the row then proves not to have changed, the shard lost entries in a
+ * forced recovery, and what it holds is all there is; registering the sensor again repairs that.
+ */
+final class Resolver {
+    private final DirectoryCalls directory;
+    private final ShardCalls shards;
+    private final Handover handover;
+
+    /** A row without an intent, and its sensor if it is registered. */
+    record Found(Row row, @Nullable Registered sensor) {}
+
+    Resolver(DirectoryCalls directory, ShardCalls shards, Handover handover) {
+        this.directory = directory;
+        this.shards = shards;
+        this.handover = handover;
+    }
+
+    static Refusal noSuchSensor(String id) {
+        return new Refusal(Refusal.Code.NOT_FOUND, "id", "no sensor has the id " + id);
+    }
+
+    CompletableFuture<List<Found>> resolve(List<String> ids, boolean withModels, Patience patience) {
+        Map<String, Found> doubted = new HashMap<>();
+        return patience.untilAll(
+                ids,
+                "the sensor keeps changing, or recovery is unfinished",
+                open -> directory
+                        .rows(open, patience)
+                        .thenCompose(rows -> handover.finish(
+                                        rows.stream().filter(Row::hasIntent).toList(), patience)
+                                .thenCompose(_ -> shards.details(
+                                        rows.stream().filter(Resolver::isAtHome).toList(), withModels, patience))
+                                .thenApply(details -> compare(rows, details.iterator(), doubted))));
+    }
+
+    private static List<Optional<Found>> compare(
+            List<Row> rows, Iterator<SensorDetail> details, Map<String, Found> doubted) {
+        List<Optional<Found>> results = new ArrayList<>(rows.size());
+        for (Row row : rows) {
+            if (!isAtHome(row)) {
+                results.add(row.hasIntent() ? Optional.empty() : Optional.of(new Found(row, null)));
+                continue;
+            }
+            SensorDetail detail = details.next();
+            Found found = new Found(
+                    row,
+                    detail.hasRegistration()
+                            ? Registrations.registered(row.getHome().getKind(), detail)
+                            : null);
+            long version = detail.getRegistration().getVersion();
+            if (version == row.getEpoch()) {
+                results.add(Optional.of(found));
+            } else {
+                Found earlier = version < row.getEpoch() ? doubted.put(row.getId(), found) : null;
+                results.add(Optional.ofNullable(earlier)
+                        .filter(before -> before.row().equals(row)));
+            }
+        }
+        return results;
+    }
+
+    private static boolean isAtHome(Row row) {
+        return row.hasHome() && !row.hasIntent();
+    }
+}

@@ -1,0 +1,139 @@
+package org.harbinger.index.directory;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.directory.Registry.Change;
+import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.directory.Registry.Saved;
+import org.harbinger.index.directory.Resolver.Found;
+import org.harbinger.index.directory.wire.DirectoryCommand.Step;
+import org.harbinger.index.directory.wire.Intent;
+import org.harbinger.index.directory.wire.Row;
+
+/**
+ * Registers, changes and removes sensors: reads each row, records an intent on the condition that the row has not
+ * changed since, and carries it out. A writer that loses that race reads again. Because of the condition, a copy of a
+ * write that the network delivers late cannot undo a later one.
+ */
+final class SensorWriter {
+    private static final String CONTENDED = "others keep changing the same sensor";
+
+    private final DirectoryCalls directory;
+    private final Resolver resolver;
+    private final Handover handover;
+
+    SensorWriter(DirectoryCalls directory, Resolver resolver, Handover handover) {
+        this.directory = directory;
+        this.resolver = resolver;
+        this.handover = handover;
+    }
+
+    /** Saves valid sensors with distinct ids. */
+    CompletableFuture<List<Saved>> put(List<Sensor> sensors, Patience patience) {
+        return patience.untilAll(
+                sensors,
+                CONTENDED,
+                open -> resolve(open, patience).thenCompose(found -> tryPut(open, found, patience)));
+    }
+
+    CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change, Patience patience) {
+        return patience.retry(() -> resolver.resolve(List.of(id), false, patience)
+                .thenCompose(found -> {
+                    Registered old = found.getFirst().sensor();
+                    if (old == null) {
+                        throw Resolver.noSuchSensor(id);
+                    }
+                    return tryPut(List.of(change.apply(old.sensor())), found, patience)
+                            .thenApply(saved -> saved.getFirst().orElseThrow(() -> Patience.notYet(CONTENDED)));
+                }));
+    }
+
+    /** What {@link #put} would do. */
+    CompletableFuture<List<Saved>> check(List<Sensor> sensors, Patience patience) {
+        return resolve(sensors, patience)
+                .thenApply(found -> IntStream.range(0, sensors.size())
+                        .mapToObj(i -> outcomeOf(sensors.get(i), found.get(i)))
+                        .toList());
+    }
+
+    /** Removes a sensor, and says whether it was registered at some time during the call. */
+    CompletableFuture<Boolean> remove(String id, Patience patience) {
+        AtomicBoolean existed = new AtomicBoolean();
+        return patience.retry(() -> resolver.resolve(List.of(id), false, patience)
+                .thenCompose(all -> {
+                    Found found = all.getFirst();
+                    existed.compareAndSet(false, found.sensor() != null);
+                    List<Row> intents =
+                            found.row().hasHome() ? List.of(withIntent(found, Intent.getDefaultInstance())) : List.of();
+                    return carryOut(intents, patience).thenApply(overtaken -> {
+                        if (!overtaken.isEmpty()) {
+                            throw Patience.notYet(CONTENDED);
+                        }
+                        return existed.get();
+                    });
+                }));
+    }
+
+    /** Saves each sensor over what was found for it; gives no result where that has changed since. */
+    private CompletableFuture<List<Optional<Saved>>> tryPut(
+            List<Sensor> sensors, List<Found> found, Patience patience) {
+        List<Row> intents = new ArrayList<>();
+        for (int i = 0; i < sensors.size(); i++) {
+            if (changeOf(sensors.get(i), found.get(i)) != Change.UNCHANGED) {
+                intents.add(withIntent(found.get(i), Registrations.intentFor(sensors.get(i))));
+            }
+        }
+        return carryOut(intents, patience)
+                .thenApply(overtaken -> IntStream.range(0, sensors.size())
+                        .mapToObj(i -> Optional.of(outcomeOf(sensors.get(i), found.get(i)))
+                                .filter(_ -> !overtaken.contains(sensors.get(i).id())))
+                        .toList());
+    }
+
+    /** Records and finishes each row's intent, and gives the ids of those rows that had changed first. */
+    private CompletableFuture<Set<String>> carryOut(List<Row> rows, Patience patience) {
+        return directory.commit(Step.STEP_INTEND, rows, patience).thenCompose(applied -> {
+            List<Row> recorded = new ArrayList<>();
+            Set<String> overtaken = new HashSet<>();
+            for (int i = 0; i < rows.size(); i++) {
+                if (applied.get(i)) {
+                    recorded.add(rows.get(i));
+                } else {
+                    overtaken.add(rows.get(i).getId());
+                }
+            }
+            return handover.finish(recorded, patience).thenApply(_ -> overtaken);
+        });
+    }
+
+    private CompletableFuture<List<Found>> resolve(List<Sensor> sensors, Patience patience) {
+        return resolver.resolve(sensors.stream().map(Sensor::id).toList(), false, patience);
+    }
+
+    private static Row withIntent(Found found, Intent intent) {
+        return found.row().toBuilder().setIntent(intent).build();
+    }
+
+    private static Saved outcomeOf(Sensor sensor, Found found) {
+        Change change = changeOf(sensor, found);
+        return new Saved(change, found.row().getEpoch() + (change == Change.UNCHANGED ? 0L : 1L));
+    }
+
+    private static Change changeOf(Sensor sensor, Found found) {
+        if (found.sensor() == null) {
+            return Change.CREATED;
+        }
+        boolean same = found.sensor().sensor().equals(sensor)
+                && found.sensor().version() == found.row().getEpoch();
+        return same ? Change.UNCHANGED : Change.UPDATED;
+    }
+}

@@ -1,0 +1,190 @@
+package org.harbinger.index.directory;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.GroupReads;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.directory.wire.Home;
+import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.directory.wire.ShardRead;
+import org.harbinger.index.directory.wire.ShardReply;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.shard.wire.Applied;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.RowResult;
+import org.harbinger.index.shard.wire.RowStatus;
+import org.harbinger.index.shard.wire.SensorDetail;
+import org.harbinger.index.shard.wire.ShardInfo;
+
+/**
+ * Carries commands and look-ups to shards, by the cached map. Each reply says what the shard really covers, so a stale
+ * map or a split costs only a repeat. Thread-safe; results arrive in the background.
+ */
+public final class ShardCalls {
+    private static final int BATCH_ROWS = 1_000;
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final long NO_GROUP = 0;
+    private static final String SPLITTING = "a shard is being created or split";
+
+    private final Replicas replicas;
+    private final MapCache map;
+    private final Executor background;
+    private final GroupReads<ShardReply> reads;
+
+    public ShardCalls(Rpc rpc, Replicas replicas, MapCache map, Executor background) {
+        this.replicas = replicas;
+        this.map = map;
+        this.background = background;
+        this.reads = new GroupReads<>(rpc, replicas, Service.READ_SHARD, ShardReply.parser(), ShardInspector::answer);
+    }
+
+    /** Commits one command at one group. Tries once. */
+    public CompletableFuture<Applied> submit(long group, Command.Builder command) {
+        return replicas.submit(
+                        group, map.topology().membersOf(group), command.build().toByteString(), TIMEOUT)
+                .thenApplyAsync(result -> Futures.parse(Applied.parser(), result), background);
+    }
+
+    /** Reads one group, linearizably. Tries once. */
+    public CompletableFuture<ShardReply> read(long group, ShardRead.Builder read) {
+        return reads.ask(group, map.topology().membersOf(group), read.build())
+                .thenApplyAsync(Function.identity(), background);
+    }
+
+    /** Commits {@code command} at every shard of a kind, and at both halves of any that splits meanwhile. */
+    public CompletableFuture<List<Applied>> submitToAll(String kind, Command.Builder command, Patience patience) {
+        return cover(kind, 0, new ArrayList<>(), patience, group -> submit(group, command), Applied::getInfo);
+    }
+
+    /** Reads shards of a kind in order of cell, until they have covered every cell. */
+    public CompletableFuture<List<ShardReply>> readAll(String kind, ShardRead.Builder read, Patience patience) {
+        return cover(kind, 0, new ArrayList<>(), patience, group -> read(group, read), ShardReply::getInfo);
+    }
+
+    /** Commits a row for each item, at the shard that owns its home. */
+    <T> CompletableFuture<List<RowResult>> write(
+            List<T> items, Function<T, Home> homeOf, Function<List<T>, Command.Builder> command, Patience patience) {
+        return patience.untilAll(items, SPLITTING, open -> tryWrite(open, homeOf, command));
+    }
+
+    /** As {@link #write}, but once, with no result for a row that its shard cannot take now. */
+    <T> CompletableFuture<List<Optional<RowResult>>> tryWrite(
+            List<T> items, Function<T, Home> homeOf, Function<List<T>, Command.Builder> command) {
+        Topology topology = map.topology();
+        List<ShardEntry> sealed = topology.groups().stream()
+                .filter(group -> group.getCreated() && group.getShard().getParent() != 0)
+                .map(GroupEntry::getShard)
+                .toList();
+        return route(
+                items,
+                item -> isInAny(homeOf.apply(item), sealed) ? NO_GROUP : ownerOf(homeOf.apply(item), topology),
+                (group, batch) -> submit(group, command.apply(batch))
+                        .thenApply(applied -> applied.getRowsList().stream()
+                                .map(row -> Optional.of(row)
+                                        .filter(_ -> row.getStatus() != RowStatus.ROW_STATUS_WRONG_SHARD))
+                                .toList()));
+    }
+
+    /** What the shard at each row's home holds for its id: the default instance if nothing. */
+    CompletableFuture<List<SensorDetail>> details(List<Row> rows, boolean withModels, Patience patience) {
+        return patience.untilAll(rows, SPLITTING, open -> {
+            Topology topology = map.topology();
+            return route(open, row -> ownerOf(row.getHome(), topology), (group, batch) -> {
+                ShardRead.Builder read = ShardRead.newBuilder().setWithModels(withModels);
+                batch.forEach(row -> read.addIds(row.getId()));
+                return read(group, read).thenApply(reply -> match(batch, reply));
+            });
+        });
+    }
+
+    private <T, R> CompletableFuture<List<Optional<R>>> route(
+            List<T> items,
+            Function<T, Long> groupOf,
+            BiFunction<Long, List<T>, CompletableFuture<List<Optional<R>>>> call) {
+        return Futures.scatter(
+                items,
+                groupOf::apply,
+                BATCH_ROWS,
+                (group, batch) -> group == NO_GROUP
+                        ? CompletableFuture.completedFuture(Collections.nCopies(batch.size(), Optional.<R>empty()))
+                        : call.apply(group, batch));
+    }
+
+    private <R> CompletableFuture<List<R>> cover(
+            String kind,
+            long fromCell,
+            List<R> replies,
+            Patience patience,
+            Function<Long, CompletableFuture<R>> call,
+            Function<R, ShardInfo> infoOf) {
+        if (fromCell >= Cells.END) {
+            return CompletableFuture.completedFuture(replies);
+        }
+        Home home = Home.newBuilder().setKind(kind).setCell(fromCell).build();
+        return patience.retry(() -> {
+                    long group = ownerOf(home, map.topology());
+                    if (group == NO_GROUP) {
+                        throw Patience.notYet(SPLITTING);
+                    }
+                    return call.apply(group).thenApply(reply -> {
+                        if (infoOf.apply(reply).getWritableToCell() <= fromCell) {
+                            throw Patience.notYet(SPLITTING);
+                        }
+                        return reply;
+                    });
+                })
+                .thenCompose(reply -> {
+                    replies.add(reply);
+                    return cover(kind, infoOf.apply(reply).getWritableToCell(), replies, patience, call, infoOf);
+                });
+    }
+
+    private static List<Optional<SensorDetail>> match(List<Row> rows, ShardReply reply) {
+        Map<String, SensorDetail> byId = new HashMap<>();
+        reply.getSensorsList()
+                .forEach(sensor -> byId.put(sensor.getRegistration().getId(), sensor));
+        ShardInfo info = reply.getInfo();
+        return rows.stream()
+                .map(row -> Optional.of(byId.getOrDefault(row.getId(), SensorDetail.getDefaultInstance()))
+                        .filter(_ -> info.getFromCell() <= row.getHome().getCell()
+                                && row.getHome().getCell() < info.getToCell()))
+                .toList();
+    }
+
+    private static long ownerOf(Home home, Topology topology) {
+        if (topology.shardsOf(home.getKind()).isEmpty()) {
+            return NO_GROUP;
+        }
+        GroupEntry group =
+                topology.group(topology.shardAt(home.getKind(), home.getCell()).group());
+        return group != null && group.getCreated() ? group.getId() : NO_GROUP;
+    }
+
+    private static boolean isInAny(Home home, List<ShardEntry> ranges) {
+        for (ShardEntry range : ranges) {
+            if (range.getFromCell() <= home.getCell()
+                    && home.getCell() < range.getToCell()
+                    && range.getKind().equals(home.getKind())) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,53 @@
+package org.harbinger.index.directory;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.directory.wire.ShardRead;
+import org.harbinger.index.directory.wire.ShardReply;
+import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.index.shard.wire.SensorDetail;
+
+/** Answers a {@link ShardRead} from a replica, on its loop. */
+final class ShardInspector {
+    /** The part that is split off travels as one command, which has a size limit. */
+    private static final int MOST_SPLIT_OFF = 30_000;
+
+    private ShardInspector() {}
+
+    static ShardReply answer(StateMachine machine, ByteString request) {
+        ShardMachine shard = (ShardMachine) machine;
+        ShardRead read = Futures.parse(ShardRead.parser(), request);
+        ShardReply.Builder reply = ShardReply.newBuilder().setInfo(shard.info());
+        String gateway = read.getGateway();
+        List<String> ids = read.getAllSensors() || !gateway.isEmpty() ? shard.ids() : read.getIdsList();
+        for (String id : ids) {
+            SensorDetail sensor = shard.detail(id, read.getWithModels());
+            if (sensor != null && gateway.isEmpty()) {
+                reply.addSensors(sensor);
+            } else if (sensor != null && gateway.equals(sensor.getRegistration().getGateway())) {
+                return reply.addSensors(sensor).build();
+            }
+        }
+        if (read.getKindModel()) {
+            reply.setKindModel(shard.kindModel());
+        }
+        if (read.getCut()) {
+            reply.setCut(cut(shard.cells()));
+        }
+        return reply.build();
+    }
+
+    /** The cell nearest above the middle that leaves sensors on both sides; 0 if they are all in one cell. */
+    static long cut(long[] cells) {
+        Arrays.sort(cells);
+        for (int rank = Math.max(cells.length / 2, cells.length - MOST_SPLIT_OFF); rank < cells.length; rank++) {
+            if (cells[rank] > cells[0]) {
+                return cells[rank];
+            }
+        }
+        return 0;
+    }
+}

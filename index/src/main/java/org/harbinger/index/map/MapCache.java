@@ -1,0 +1,163 @@
+package org.harbinger.index.map;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.GroupReads;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.map.wire.Change;
+import org.harbinger.index.map.wire.ChangeResult;
+import org.harbinger.index.map.wire.Delta;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.Watch;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This server's copy of the map, which only moves forward, and the way to read or change the real one. Thread-safe.
+ * The copy is also on disk, so a server can restart and answer queries while the map's group is down.
+ */
+public final class MapCache {
+    private static final Logger LOG = LoggerFactory.getLogger(MapCache.class);
+    private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(5);
+    private static final long SAVE_DELAY_NANOS = 500_000_000;
+
+    private final Host host;
+    private final Loop loop;
+    private final Rpc rpc;
+    private final Replicas replicas;
+    private final GroupReads<Delta> reads;
+    private final List<Consumer<Delta>> listeners = new CopyOnWriteArrayList<>();
+    private volatile Topology topology;
+    /** Whether a save is planned or under way; owned by the loop. */
+    private boolean saving;
+
+    public MapCache(Host host, Rpc rpc, Replicas replicas) throws IOException {
+        this.host = host;
+        this.loop = host.loops().getFirst();
+        this.rpc = rpc;
+        this.replicas = replicas;
+        this.topology = MapFile.load(host.disk());
+        this.reads = new GroupReads<>(rpc, replicas, Service.READ_MAP, Delta.parser(), MapCache::changesSince);
+        listeners.add(delta -> saveSoon());
+    }
+
+    public Topology topology() {
+        return topology;
+    }
+
+    /** The loop on which listeners run. */
+    public Loop loop() {
+        return loop;
+    }
+
+    /** Has {@code listener} told of each change, in order, after {@link #topology} shows it. */
+    public void listen(Consumer<Delta> listener) {
+        listeners.add(listener);
+    }
+
+    /** Completes on {@link #loop} as soon as this copy passes {@code test}, which may be never. */
+    public CompletableFuture<Void> when(Predicate<Topology> test) {
+        CompletableFuture<Void> passed = new CompletableFuture<>();
+        Runnable check = () -> {
+            if (test.test(topology)) {
+                passed.complete(null);
+            }
+        };
+        Consumer<Delta> listener = delta -> check.run();
+        listeners.add(listener);
+        loop.execute(check);
+        return passed.whenComplete((result, failure) -> listeners.remove(listener));
+    }
+
+    /** The machine of this server's replica of the map. What it applies is committed, so it feeds this copy. */
+    public StateMachine newMachine() {
+        return new MapMachine(applied -> adopt(applied.since(topology.version())));
+    }
+
+    /** Brings this copy up to date with every change acknowledged before the call. Tries once. */
+    public CompletableFuture<Topology> refresh() {
+        Watch since = Watch.newBuilder().setVersion(topology.version()).build();
+        return reads.ask(Topology.MAP_GROUP, hints(), since).thenApply(this::adopt);
+    }
+
+    /**
+     * Writes the entries that {@code change} derives from the current map, and gives the map with them. Tries once:
+     * if one of them is changed meanwhile, it fails in a way that {@link Patience} repeats.
+     */
+    public CompletableFuture<Topology> edit(Function<Topology, Collection<Entry>> change) {
+        return refresh().thenCompose(seen -> write(seen, change.apply(seen)));
+    }
+
+    /** Writes {@code entries} if none has changed since {@code seen}; otherwise as {@link #edit}. */
+    public CompletableFuture<Topology> write(Topology seen, Collection<Entry> entries) {
+        if (entries.isEmpty()) {
+            return CompletableFuture.completedFuture(seen);
+        }
+        Change.Builder change = Change.newBuilder();
+        entries.forEach(entry -> change.addEntries(entry.toBuilder().setVersion(seen.versionOf(entry))));
+        return replicas.submit(Topology.MAP_GROUP, hints(), change.build().toByteString(), SUBMIT_TIMEOUT)
+                .thenCompose(
+                        result -> Futures.parse(ChangeResult.parser(), result).getApplied()
+                                ? refresh()
+                                : CompletableFuture.failedFuture(Patience.notYet("the map was changed meanwhile")));
+    }
+
+    /** Takes changes that another copy has. They must be all of those since some version that this copy has had. */
+    public synchronized Topology adopt(Delta delta) {
+        if (delta.getVersion() > topology.version()) {
+            topology = topology.with(delta);
+            loop.execute(() -> listeners.forEach(listener -> listener.accept(delta)));
+        }
+        return topology;
+    }
+
+    /** The servers that may hold the map: its members or, for a server that has yet to hear of them, its seeds. */
+    List<String> hints() {
+        List<String> members = topology.membersOf(Topology.MAP_GROUP);
+        return members.isEmpty() ? new ArrayList<>(rpc.addresses().keySet()) : members;
+    }
+
+    private static Delta changesSince(StateMachine machine, ByteString watch) {
+        return ((MapMachine) machine)
+                .topology()
+                .since(Futures.parse(Watch.parser(), watch).getVersion());
+    }
+
+    private void saveSoon() {
+        if (saving) {
+            return;
+        }
+        saving = true;
+        Futures.after(loop, SAVE_DELAY_NANOS)
+                .thenApply(due -> topology)
+                .thenComposeAsync(due -> MapFile.save(host.disk(), due).thenApply(saved -> due), host.background())
+                .whenCompleteAsync(
+                        (saved, failure) -> {
+                            saving = false;
+                            if (failure != null) {
+                                LOG.warn(
+                                        "Cannot save the map: {}",
+                                        Futures.cause(failure).toString());
+                            } else if (saved.version() < topology.version()) {
+                                saveSoon();
+                            }
+                        },
+                        loop);
+    }
+}

@@ -1,0 +1,70 @@
+package org.harbinger.index.map;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.function.Consumer;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.map.wire.Change;
+import org.harbinger.index.map.wire.ChangeResult;
+import org.harbinger.index.map.wire.Delta;
+import org.harbinger.index.map.wire.Entry;
+
+/**
+ * The map group's state: a table whose only command is a compare-and-set of several entries. What the entries mean is
+ * their authors' business. A repeated or late command finds its entries changed, and does nothing.
+ */
+final class MapMachine implements StateMachine {
+    /** More changes than a map can have had, so that a recovered one is newer than every cache. */
+    private static final long RECOVERY_LEAP = 1L << 32;
+
+    private final Consumer<Topology> onChange;
+    private Topology topology = Topology.EMPTY;
+
+    MapMachine(Consumer<Topology> onChange) {
+        this.onChange = onChange;
+    }
+
+    Topology topology() {
+        return topology;
+    }
+
+    @Override
+    public ByteString apply(long index, ByteString command) {
+        Change change = Futures.parse(Change.parser(), command);
+        boolean applies =
+                change.getEntriesList().stream().allMatch(entry -> entry.getVersion() == topology.versionOf(entry));
+        if (change.hasRecovered()) {
+            Topology newest = topology.with(change.getRecovered());
+            write(newest.since(0).getEntriesList(), newest.version() + RECOVERY_LEAP);
+        } else if (applies) {
+            write(change.getEntriesList(), topology.version() + 1);
+        }
+        return ChangeResult.newBuilder()
+                .setApplied(applies)
+                .setVersion(topology.version())
+                .build()
+                .toByteString();
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        Topology captured = topology;
+        return out -> captured.since(0).writeTo(out);
+    }
+
+    @Override
+    public void restore(InputStream in) throws IOException {
+        topology = Topology.EMPTY.with(Delta.parseFrom(in));
+        onChange.accept(topology);
+    }
+
+    private void write(List<Entry> entries, long version) {
+        Delta.Builder delta = Delta.newBuilder().setVersion(version);
+        entries.forEach(entry -> delta.addEntries(entry.toBuilder().setVersion(version)));
+        topology = topology.with(delta.build());
+        onChange.accept(topology);
+    }
+}

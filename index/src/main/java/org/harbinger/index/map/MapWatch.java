@@ -1,0 +1,149 @@
+package org.harbinger.index.map;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.map.wire.Watch;
+import org.harbinger.index.map.wire.WatchReply;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a {@link MapCache} current, and knows who leads the map.
+ *
+ * <p>A server without a sound replica of the map keeps one long poll open at the map's leader, which answers with the
+ * entries that changed as soon as there are any. So a quiet cluster costs each server one small call every two seconds
+ * whatever its size. Any server answers a poll from its own copy and names the leader, so one that is new, or has been
+ * away while the map moved, finds its way from any server that it knows.
+ */
+public final class MapWatch {
+    private static final long HOLD_NANOS = 2_000_000_000;
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    /** Lets a burst of changes share one reply. */
+    private static final long GAP_NANOS = 50_000_000;
+
+    private static final long SEARCH_GAP_NANOS = 250_000_000;
+    private static final long IDLE_GAP_NANOS = 1_000_000_000;
+
+    private final MapCache map;
+    private final Rpc rpc;
+    private final Replicas replicas;
+    private final Server self;
+    private final Loop loop;
+    private final RandomGenerator random;
+    /** Polls that wait for a change; owned by the loop. */
+    private final List<CompletableFuture<Void>> held = new ArrayList<>();
+
+    private volatile @Nullable String reportedLeader;
+
+    public MapWatch(Host host, MapCache map, Rpc rpc, Replicas replicas, Server self) {
+        this.map = map;
+        this.rpc = rpc;
+        this.replicas = replicas;
+        this.self = self;
+        this.loop = map.loop();
+        this.random = host.newRandom();
+        rpc.register(Service.WATCH_MAP.number(), (from, request) -> answer(Futures.parse(Watch.parser(), request)));
+        map.listen(delta -> releaseHeld());
+    }
+
+    public void start() {
+        loop.execute(this::poll);
+    }
+
+    /** The server that is believed to lead the map. Any thread may ask. */
+    public @Nullable String leader() {
+        String local = localLeader();
+        return local == null ? reportedLeader : local;
+    }
+
+    /** Asks {@code server} what it knows right now, and adopts whatever is newer. */
+    public CompletableFuture<WatchReply> consult(String server) {
+        return ask(server, false);
+    }
+
+    private @Nullable String localLeader() {
+        Group replica = replicas.local(Topology.MAP_GROUP);
+        return replica != null && replica.isSound() ? replica.leader() : null;
+    }
+
+    private void poll() {
+        String leader = reportedLeader;
+        if (localLeader() != null) {
+            reportedLeader = null;
+            loop.schedule(IDLE_GAP_NANOS, this::poll);
+            return;
+        }
+        String server = leader == null ? anyServer() : leader;
+        ask(server, leader != null)
+                .whenCompleteAsync(
+                        (reply, failure) -> {
+                            boolean named =
+                                    failure == null && !reply.getLeader().isEmpty();
+                            reportedLeader = named && !reply.getLeader().equals(self.name()) ? reply.getLeader() : null;
+                            loop.schedule(server.equals(reportedLeader) ? GAP_NANOS : SEARCH_GAP_NANOS, this::poll);
+                        },
+                        loop);
+    }
+
+    /** Usually one of the map's members, but sometimes any server, since all of those may be gone. */
+    private String anyServer() {
+        List<String> servers = random.nextInt(3) > 0
+                ? map.hints()
+                : List.copyOf(rpc.addresses().keySet());
+        return servers.get(random.nextInt(servers.size()));
+    }
+
+    private CompletableFuture<WatchReply> ask(String server, boolean wait) {
+        Watch watch = Watch.newBuilder()
+                .setVersion(map.topology().version())
+                .setWait(wait)
+                .build();
+        return rpc.call(server, Service.WATCH_MAP.number(), watch.toByteString(), TIMEOUT)
+                .thenApply(bytes -> {
+                    WatchReply reply = Futures.parse(WatchReply.parser(), bytes);
+                    map.adopt(reply.getDelta());
+                    return reply;
+                });
+    }
+
+    private CompletableFuture<ByteString> answer(Watch watch) {
+        CompletableFuture<Void> due = new CompletableFuture<>();
+        loop.execute(() -> {
+            if (watch.getWait()
+                    && map.topology().version() <= watch.getVersion()
+                    && self.name().equals(leader())) {
+                if (held.isEmpty()) {
+                    loop.schedule(HOLD_NANOS, this::releaseHeld);
+                }
+                held.add(due);
+            } else {
+                due.complete(null);
+            }
+        });
+        return due.thenApply(now -> {
+            String leader = leader();
+            return WatchReply.newBuilder()
+                    .setDelta(map.topology().since(watch.getVersion()))
+                    .setLeader(leader == null ? "" : leader)
+                    .setServer(Entries.of(self).getServer())
+                    .build()
+                    .toByteString();
+        });
+    }
+
+    private void releaseHeld() {
+        List<CompletableFuture<Void>> due = List.copyOf(held);
+        held.clear();
+        due.forEach(poll -> poll.complete(null));
+    }
+}

@@ -1,0 +1,290 @@
+package org.harbinger.index.placement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Settings;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.placement.wire.Heartbeat;
+
+/**
+ * One round of placement: improves a {@link Layout} by as much as may be under way at once. It has no state and does
+ * no I/O, so a new map leader carries on just where the last one stopped.
+ *
+ * <p>In order of urgency it restores missing copies, splits large or busy shards, spreads each group over zones, and
+ * evens out replicas and then leaders. A move is made only if it narrows a gap by more than a tenth of the average
+ * burden, so rounds reach a fixed point and noise in the load moves nothing.
+ */
+final class Balancer {
+    /** The most copies that one server sends and receives at once: the limit on the rate of rebuilding. */
+    static final int MAX_TRANSFERS = 3;
+
+    private static final double SPLIT_SIZE_FACTOR = 1.4;
+    /** Halving a shard smaller than this part of the usual size mostly makes each query touch more shards. */
+    private static final double SMALLEST_BUSY_SPLIT = 0.25;
+
+    private static final double TOLERANCE = 0.1;
+    private static final int MAX_LEADER_MOVES = 8;
+
+    private final Layout layout;
+    /** Groups that are splitting or being split off, whose servers are left alone unless they fail. */
+    private final Set<Long> splitting = new HashSet<>();
+
+    Balancer(Layout layout) {
+        this.layout = layout;
+        for (GroupEntry group : layout.groups()) {
+            if (group.getShard().getParent() != 0) {
+                splitting.add(group.getId());
+                splitting.add(group.getShard().getParent());
+            }
+        }
+    }
+
+    /** Whether a server leads a shard that is too large. */
+    static boolean wantsSplit(Heartbeat heartbeat, Settings settings) {
+        return heartbeat.getReplicasList().stream()
+                .anyMatch(replica -> replica.getLeading() && isOversized(replica.getSensors(), settings));
+    }
+
+    private static boolean isOversized(int sensors, Settings settings) {
+        return sensors > settings.shardSensors() * SPLIT_SIZE_FACTOR;
+    }
+
+    /** Restores copies, and splits shards other than {@code uncuttable}. */
+    void repair(Set<Long> uncuttable) {
+        layout.groups().forEach(this::startAgainIfStuck);
+        layout.groups().forEach(this::restoreCopies);
+        layout.groups().stream()
+                .filter(group -> !uncuttable.contains(group.getId()) && shouldSplit(group))
+                .forEach(this::split);
+    }
+
+    /** Makes the moves that can wait. */
+    void evenOut() {
+        if (layout.groups().stream().anyMatch(this::isBeingSplit)
+                || layout.available().isEmpty()) {
+            return; // Sizes are changing fast, as in a bulk load; moves made now would be undone.
+        }
+        layout.groups().forEach(this::spreadOverZones);
+        evenOutReplicas();
+        evenOutLeaders();
+    }
+
+    /** Begins to split the {@code count} busiest shards that can be, and gives the new groups. */
+    List<Long> splitBusiest(int count) {
+        List<GroupEntry> busiestFirst = layout.groups().stream()
+                .filter(this::canSplit)
+                .sorted(Comparator.comparing(
+                        layout::load,
+                        Comparator.comparingDouble(GroupLoad::queriesPerSecond)
+                                .thenComparingInt(GroupLoad::sensors)
+                                .reversed()))
+                .toList();
+        return busiestFirst.stream().limit(count).map(this::split).toList();
+    }
+
+    private boolean canSplit(GroupEntry group) {
+        GroupLoad load = layout.load(group);
+        return group.hasShard()
+                && !splitting.contains(group.getId())
+                && group.getCreated()
+                && !layout.available().isEmpty()
+                && load.hasLeader()
+                && load.toCell() == group.getShard().getToCell()
+                && load.sensors() >= 2;
+    }
+
+    /** Adds the group that will take the upper half of {@code parent}, and gives its id. */
+    private long split(GroupEntry parent) {
+        long child = layout.add(GroupEntry.newBuilder()
+                .setShard(ShardEntry.newBuilder()
+                        .setKind(parent.getShard().getKind())
+                        .setParent(parent.getId())));
+        splitting.add(parent.getId());
+        splitting.add(child);
+        return child;
+    }
+
+    private boolean shouldSplit(GroupEntry group) {
+        Settings settings = layout.topology().settings();
+        GroupLoad load = layout.load(group);
+        boolean busy = load.queriesPerSecond() > settings.shardQueriesPerSecond()
+                && load.sensors() > settings.shardSensors() * SMALLEST_BUSY_SPLIT
+                && layout.available().size() > Layout.COPIES;
+        return canSplit(group) && (busy || isOversized(load.sensors(), settings));
+    }
+
+    private boolean isBeingSplit(GroupEntry group) {
+        return splitting.contains(group.getId())
+                && layout.load(group).hasLeader()
+                && group.getShard().getParent() == 0;
+    }
+
+    /** Creating a group needs every one of its servers. */
+    private void startAgainIfStuck(GroupEntry group) {
+        if (!group.getCreated()
+                && !layout.available().containsAll(group.getWantedList())
+                && !layout.available().isEmpty()) {
+            layout.replace(group);
+        }
+    }
+
+    /** Replaces one copy on a server that is down or draining, or adds one that is missing. */
+    private void restoreCopies(GroupEntry group) {
+        List<String> servers = new ArrayList<>(group.getWantedList());
+        String leaving = servers.stream()
+                .filter(server -> !layout.isAvailable(server))
+                .min(Comparator.comparing(server -> !isDown(server)))
+                .orElse(null);
+        if (!group.getCreated() || (leaving == null && servers.size() >= Layout.COPIES)) {
+            return;
+        }
+        GroupLoad load = layout.load(group);
+        if (leaving != null
+                && isDown(leaving)
+                && isSettled(group)
+                && load.hasLeader()
+                && !load.voters().contains(leaving)) {
+            servers.remove(leaving); // A forced recovery has gone on without it.
+            layout.want(group, servers.isEmpty() ? load.voters() : servers);
+        } else if (isSettled(group) || (leaving != null && isDown(leaving))) {
+            servers.remove(leaving);
+            // If the target of a move has failed, the server that it was to relieve still has a copy.
+            List<String> stillHolding = group.getMembersList().stream()
+                    .filter(server -> !isDown(server))
+                    .toList();
+            layout.bestAddition(servers, stillHolding)
+                    .filter(_ -> !isSettled(group))
+                    .ifPresentOrElse(server -> wantWith(group, servers, server), () -> addBest(group, servers));
+        }
+    }
+
+    private void spreadOverZones(GroupEntry group) {
+        List<String> servers = new ArrayList<>(group.getWantedList());
+        String crowded = Collections.max(
+                servers,
+                Comparator.<String>comparingLong(server -> layout.zoneMates(server, servers))
+                        .thenComparingDouble(layout::burden));
+        long mates = layout.zoneMates(crowded, servers);
+        if (mates > 0 && isHealthy(group)) {
+            servers.remove(crowded);
+            if (layout.bestAddition(servers, layout.available())
+                    .filter(server -> layout.zoneMates(server, servers) < mates)
+                    .isPresent()) {
+                addBest(group, servers);
+            }
+        }
+    }
+
+    /** Has {@code group} on {@code servers} and one more, unless that would pass the limit on transfers. */
+    private void addBest(GroupEntry group, List<String> servers) {
+        List<String> free = layout.available().stream().filter(this::hasRoom).toList();
+        layout.bestAddition(servers, layout.available())
+                .ifPresent(ideal -> layout.bestAddition(servers, free)
+                        .filter(server -> layout.zoneMates(server, servers) == layout.zoneMates(ideal, servers))
+                        .filter(_ -> canSend(group))
+                        .ifPresent(server -> wantWith(group, servers, server)));
+    }
+
+    private void wantWith(GroupEntry group, List<String> servers, String server) {
+        servers.add(server);
+        layout.want(group, servers);
+    }
+
+    /** Gives each light server one replica from a heavy one. */
+    private void evenOutReplicas() {
+        List<String> lightestFirst = new ArrayList<>(layout.available());
+        lightestFirst.sort(Comparator.comparingDouble(layout::burden));
+        double average =
+                lightestFirst.stream().mapToDouble(layout::burden).average().orElse(0);
+        double heaviest = layout.burden(lightestFirst.getLast());
+        List<GroupEntry> movable =
+                new ArrayList<>(layout.groups().stream().filter(this::isHealthy).toList());
+        for (String target : lightestFirst) {
+            if (hasRoom(target) && layout.burden(target) + TOLERANCE * average < heaviest) {
+                moveOneTo(target, movable, TOLERANCE * average);
+            }
+        }
+    }
+
+    private void moveOneTo(String target, List<GroupEntry> movable, double tolerance) {
+        GroupEntry best = null;
+        List<String> bestServers = List.of();
+        double bestGain = 0;
+        for (GroupEntry group : movable) {
+            List<String> servers = group.getWantedList();
+            for (String source : servers) {
+                double weight = layout.weight(group);
+                double spare = layout.burden(source) - layout.burden(target) - weight;
+                // The fall in the sum of squared burdens.
+                double gain = weight * spare;
+                if (spare > tolerance && gain > bestGain && !servers.contains(target) && canSend(group)) {
+                    List<String> moved = new ArrayList<>(servers);
+                    moved.remove(source);
+                    moved.add(target);
+                    if (layout.zoneMates(target, moved) <= layout.zoneMates(source, servers)) {
+                        best = group;
+                        bestServers = moved;
+                        bestGain = gain;
+                    }
+                }
+            }
+        }
+        if (best != null) {
+            movable.remove(best);
+            layout.want(best, bestServers);
+        }
+    }
+
+    private void evenOutLeaders() {
+        double tolerance = TOLERANCE
+                * layout.available().stream()
+                        .mapToDouble(layout::leadBurden)
+                        .average()
+                        .orElse(0);
+        int moves = 0;
+        for (GroupEntry group : layout.groups()) {
+            List<String> servers = new ArrayList<>(group.getWantedList());
+            String lightest = Collections.min(servers, Comparator.comparingDouble(layout::leadBurden));
+            double spare = layout.leadBurden(servers.getFirst()) - layout.leadBurden(lightest) - layout.weight(group);
+            if (spare > tolerance && moves < MAX_LEADER_MOVES && isHealthy(group)) {
+                Collections.swap(servers, 0, servers.indexOf(lightest));
+                layout.want(group, servers);
+                moves++;
+            }
+        }
+    }
+
+    private boolean isDown(String name) {
+        Server server = layout.topology().server(name);
+        return server == null || server.down();
+    }
+
+    private boolean hasRoom(String server) {
+        return layout.transfers(server) < MAX_TRANSFERS;
+    }
+
+    private boolean canSend(GroupEntry group) {
+        GroupLoad load = layout.load(group);
+        return load.hasLeader() && hasRoom(load.leader());
+    }
+
+    static boolean isSettled(GroupEntry group) {
+        return Set.copyOf(group.getMembersList()).equals(Set.copyOf(group.getWantedList()));
+    }
+
+    /** Whether the group is where it should be with every copy sound, so that it can spare one for a moment. */
+    private boolean isHealthy(GroupEntry group) {
+        GroupLoad load = layout.load(group);
+        return group.getCreated()
+                && isSettled(group)
+                && load.hasLeader()
+                && load.copies().containsAll(group.getMembersList())
+                && group.getMembersList().stream().allMatch(layout::isAvailable);
+    }
+}

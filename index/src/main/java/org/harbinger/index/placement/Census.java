@@ -1,0 +1,79 @@
+package org.harbinger.index.placement;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.placement.wire.Heartbeat;
+import org.harbinger.runtime.Clock;
+
+/**
+ * The heartbeats that the map's leader has received in one unbroken spell of leading. Silence counts only from the
+ * start of the spell, so a leader that is new, or was paused, declares nobody dead at once. For one thread.
+ */
+final class Census {
+    /** How long a heartbeat stays true: three periods. */
+    static final long FRESH_NANOS = 3_000_000_000L;
+
+    private final Clock clock;
+    private final long startNanos;
+    private final Map<String, Heard> heard = new TreeMap<>();
+
+    private record Heard(Heartbeat heartbeat, long atNanos) {}
+
+    Census(Clock clock) {
+        this.clock = clock;
+        this.startNanos = clock.monotonicNanos();
+    }
+
+    void note(Heartbeat heartbeat) {
+        heard.put(heartbeat.getServer(), new Heard(heartbeat, clock.monotonicNanos()));
+    }
+
+    /** Whether every server has been heard, or has had the time to be. */
+    boolean isComplete(Topology topology) {
+        return clock.monotonicNanos() - startNanos > FRESH_NANOS
+                || topology.servers().stream().allMatch(server -> server.down() || heard.containsKey(server.name()));
+    }
+
+    Map<Long, GroupLoad> loads() {
+        return GroupLoad.byGroup(heard.values().stream()
+                .map(Heard::heartbeat)
+                .filter(heartbeat -> isAlive(heartbeat.getServer()))
+                .toList());
+    }
+
+    Layout layout(Topology topology) {
+        return new Layout(topology, loads(), this::canTakeReplicas);
+    }
+
+    /** The entries of the servers that have fallen silent for too long, or have come back. */
+    List<Entry> deathsAndReturns(Topology topology) {
+        long limitNanos = topology.settings().deadAfterSeconds() * 1_000_000_000L;
+        List<Entry> changes = new ArrayList<>();
+        for (Server server : topology.servers()) {
+            if (server.down() ? isAlive(server.name()) : silenceNanos(server.name()) > limitNanos) {
+                changes.add(Entries.of(server.withDown(!server.down())));
+            }
+        }
+        return changes;
+    }
+
+    private boolean canTakeReplicas(String server) {
+        Heard last = heard.get(server);
+        return last != null && isAlive(server) && !last.heartbeat().getDiskFull();
+    }
+
+    private boolean isAlive(String server) {
+        return heard.containsKey(server) && silenceNanos(server) < FRESH_NANOS;
+    }
+
+    private long silenceNanos(String server) {
+        Heard last = heard.get(server);
+        return clock.monotonicNanos() - (last == null ? startNanos : last.atNanos());
+    }
+}

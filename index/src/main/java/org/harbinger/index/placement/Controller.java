@@ -1,0 +1,218 @@
+package org.harbinger.index.placement;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.harbinger.cluster.ClusterException;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.directory.ShardCalls;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.placement.wire.Heartbeat;
+import org.harbinger.index.placement.wire.SplitReply;
+import org.harbinger.index.placement.wire.SplitRequest;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Runs on every server, and acts on the one that leads the map. Each round it has the {@link Balancer} write where
+ * groups should be into the map, and starts a task for each group that is not there yet.
+ *
+ * <p>Everything that matters is in the map before it is done, and every task is safe to repeat, so a crash or a change
+ * of leader at any point costs only time. All state belongs to the map's loop.
+ */
+public final class Controller {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+    private static final long PERIOD_NANOS = 1_000_000_000;
+    private static final long SOON_NANOS = 20_000_000;
+    private static final long UNCUTTABLE_NANOS = 600_000_000_000L;
+    /** A new leader of a shard has no verified readings, so leaders move a few at a time. */
+    private static final int LEADER_MOVES_PER_PERIOD = 8;
+
+    private static final long PLANNING = 0;
+
+    private final Clock clock;
+    private final Loop loop;
+    private final Replicas replicas;
+    private final MapCache map;
+    private final GroupTasks tasks;
+    private final Split splits;
+    /** The groups with a task under way, and {@link #PLANNING}. */
+    private final Set<Long> busy = new HashSet<>();
+    /** Shards whose sensors are all in one cell, with when that was found. */
+    private final Map<Long, Long> uncuttable = new HashMap<>();
+    /** Null unless this server leads the map. */
+    private @Nullable Census census;
+
+    private long lastRoundNanos;
+    private boolean roundIsDue;
+    private int leaderMovesLeft;
+
+    public Controller(Clock clock, Rpc rpc, Replicas replicas, MapCache map, ShardCalls shards) {
+        this.clock = clock;
+        this.loop = map.loop();
+        this.replicas = replicas;
+        this.map = map;
+        this.tasks = new GroupTasks(replicas, map, shards);
+        this.splits = new Split(tasks, map, shards);
+        rpc.register(Service.HEARTBEAT.number(), (_, bytes) -> {
+            Heartbeat heartbeat = Futures.parse(Heartbeat.parser(), bytes);
+            loop.execute(() -> hear(heartbeat));
+            return CompletableFuture.completedFuture(ByteString.EMPTY);
+        });
+        rpc.register(
+                Service.SPLIT_BUSIEST.number(),
+                (_, bytes) -> Futures.done()
+                        .thenComposeAsync(_ -> splitBusiest(Futures.parse(SplitRequest.parser(), bytes)), loop));
+    }
+
+    public void start() {
+        map.listen(_ -> roundSoon());
+        loop.repeat(PERIOD_NANOS, () -> {
+            leaderMovesLeft = LEADER_MOVES_PER_PERIOD;
+            round(true);
+        });
+    }
+
+    private void hear(Heartbeat heartbeat) {
+        if (census != null) {
+            census.note(heartbeat);
+            if (Balancer.wantsSplit(heartbeat, map.topology().settings())) {
+                roundSoon();
+            }
+        }
+    }
+
+    private void roundSoon() {
+        if (!roundIsDue) {
+            roundIsDue = true;
+            loop.schedule(SOON_NANOS, () -> {
+                roundIsDue = false;
+                round(false);
+            });
+        }
+    }
+
+    private void round(boolean periodic) {
+        Group replica = replicas.local(Topology.MAP_GROUP);
+        long nowNanos = clock.monotonicNanos();
+        boolean wasPaused = nowNanos - lastRoundNanos > Census.FRESH_NANOS;
+        lastRoundNanos = nowNanos;
+        if (replica == null || !replica.isLeading()) {
+            census = null;
+            return;
+        }
+        Census current = census == null || wasPaused ? new Census(clock) : census;
+        census = current;
+        Topology topology = map.topology();
+        Map<Long, GroupLoad> loads = current.loads();
+        for (GroupEntry group : topology.groups()) {
+            tend(topology, group, loads.getOrDefault(group.getId(), GroupLoad.UNKNOWN));
+        }
+        if (current.isComplete(topology)) {
+            uncuttable.values().removeIf(foundNanos -> nowNanos - foundNanos > UNCUTTABLE_NANOS);
+            run(PLANNING, () -> map.write(topology, plan(current, topology, periodic)));
+        }
+    }
+
+    private List<Entry> plan(Census heard, Topology topology, boolean periodic) {
+        List<Entry> servers = heard.deathsAndReturns(topology);
+        servers.forEach(entry -> LOG.info(
+                "Server {} is {}",
+                entry.getServer().getName(),
+                entry.getServer().getDown() ? "down" : "back"));
+        if (!servers.isEmpty()) {
+            return servers;
+        }
+        Layout layout = heard.layout(topology);
+        Balancer balancer = new Balancer(layout);
+        balancer.repair(uncuttable.keySet());
+        if (periodic) {
+            balancer.evenOut();
+        }
+        return layout.changes();
+    }
+
+    private void tend(Topology topology, GroupEntry group, GroupLoad load) {
+        long id = group.getId();
+        boolean votersDiffer = load.hasLeader() && !Set.copyOf(load.voters()).equals(Set.copyOf(group.getWantedList()));
+        if (group.getShard().getParent() != 0 && !group.getCreated()) {
+            run(id, () -> splits.prepare(topology, group).thenAcceptAsync(cut -> noteCut(group, cut), loop));
+        } else if (!group.getCreated()) {
+            run(id, () -> tasks.create(topology, group));
+        } else if (group.getShard().getParent() != 0 && (Balancer.isSettled(group) || !load.hasLeader())) {
+            run(id, () -> splits.finish(group));
+        } else if (load.hasLeader() && (votersDiffer || !Balancer.isSettled(group))) {
+            run(id, () -> tasks.place(id));
+        } else if (load.hasLeader()
+                && !load.leader().equals(group.getWanted(0))
+                && load.copies().contains(group.getWanted(0))
+                && leaderMovesLeft > 0) {
+            leaderMovesLeft--;
+            run(id, () -> tasks.moveLeader(group));
+        }
+    }
+
+    private void noteCut(GroupEntry child, boolean cut) {
+        if (!cut) {
+            uncuttable.put(child.getShard().getParent(), clock.monotonicNanos());
+        }
+    }
+
+    /** Starts {@code task} unless one is under way for {@code key}. A later round repeats a task that fails. */
+    private void run(long key, Supplier<CompletableFuture<?>> task) {
+        if (!busy.add(key)) {
+            return;
+        }
+        task.get()
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            busy.remove(key);
+                            if (failure != null) {
+                                boolean routine =
+                                        ClusterException.of(failure).reason() != ClusterException.Reason.FAILED;
+                                LOG.atLevel(routine ? Level.DEBUG : Level.WARN)
+                                        .log(
+                                                "Placing group {} will be tried again: {}",
+                                                key,
+                                                Futures.cause(failure).toString());
+                            } else if (key != PLANNING
+                                    && isUnfinished(map.topology().group(key))) {
+                                roundSoon();
+                            }
+                        },
+                        loop);
+    }
+
+    private static boolean isUnfinished(@Nullable GroupEntry group) {
+        return group != null && group.getShard().getParent() != 0;
+    }
+
+    private CompletableFuture<ByteString> splitBusiest(SplitRequest request) {
+        Topology topology = map.topology();
+        if (census == null || !census.isComplete(topology) || topology.version() != request.getMapVersion()) {
+            throw Patience.notYet("the map has changed, or has a new leader");
+        }
+        Layout layout = census.layout(topology);
+        SplitReply reply = SplitReply.newBuilder()
+                .addAllNewGroups(new Balancer(layout).splitBusiest(request.getCount()))
+                .build();
+        return map.write(topology, layout.changes()).thenApply(_ -> reply.toByteString());
+    }
+}

@@ -1,0 +1,92 @@
+package org.harbinger.index.placement;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Kind;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.directory.ShardCalls;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.KindSpec;
+import org.harbinger.index.shard.wire.Open;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates groups and moves their replicas, as the map asks. Each call tries once and is safe to repeat. */
+public final class GroupTasks {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupTasks.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final Replicas replicas;
+    private final MapCache map;
+    private final ShardCalls shards;
+
+    GroupTasks(Replicas replicas, MapCache map, ShardCalls shards) {
+        this.replicas = replicas;
+        this.map = map;
+        this.shards = shards;
+    }
+
+    /** The command that gives an empty group its kind and range, and leaves any other as it is. */
+    public static Command.Builder open(Topology topology, ShardEntry shard) {
+        Kind kind = topology.requireKind(shard.getKind());
+        return Command.newBuilder()
+                .setOpen(Open.newBuilder()
+                        .setFromCell(shard.getFromCell())
+                        .setToCell(shard.getToCell())
+                        .setKind(KindSpec.newBuilder()
+                                .setName(kind.name())
+                                .setUnit(kind.unit())
+                                .setFamily(kind.family().ordinal())
+                                .setMin(kind.min())
+                                .setMax(kind.max())));
+    }
+
+    /** Creates a directory partition, or a shard that starts empty. */
+    CompletableFuture<Topology> create(Topology seen, GroupEntry group) {
+        return createReplicas(group)
+                .thenCompose(_ -> group.hasShard()
+                        ? Futures.discard(shards.submit(group.getId(), open(seen, group.getShard())))
+                        : Futures.done())
+                .thenCompose(_ ->
+                        map.write(seen, List.of(Entries.of(group.toBuilder().setCreated(true)))));
+    }
+
+    CompletableFuture<Void> createReplicas(GroupEntry group) {
+        return replicas.create(group.getId(), GroupRole.of(group).descriptor(), group.getWantedList(), TIMEOUT);
+    }
+
+    /** Moves a group to its wanted servers. The map is read afresh, since a deposed leader's copy may be stale. */
+    CompletableFuture<Void> place(long id) {
+        return map.refresh().thenCompose(seen -> {
+            GroupEntry group = seen.group(id);
+            if (group == null) {
+                return Futures.done();
+            }
+            List<String> wanted = group.getWantedList();
+            return replicas.place(id, group.getMembersList(), wanted, TIMEOUT)
+                    .thenCompose(_ -> Balancer.isSettled(group) ? Futures.done() : record(seen, group));
+        });
+    }
+
+    CompletableFuture<Void> moveLeader(GroupEntry group) {
+        return replicas.moveLeader(group.getId(), group.getMembersList(), group.getWanted(0), TIMEOUT);
+    }
+
+    private CompletableFuture<Void> record(Topology seen, GroupEntry group) {
+        return map.write(
+                        seen,
+                        List.of(Entries.of(group.toBuilder().clearMembers().addAllMembers(group.getWantedList()))))
+                .thenRun(() -> LOG.info(
+                        "Group {} has moved from {} to {}",
+                        group.getId(),
+                        group.getMembersList(),
+                        group.getWantedList()));
+    }
+}

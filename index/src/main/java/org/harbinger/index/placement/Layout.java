@@ -1,0 +1,212 @@
+package org.harbinger.index.placement;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.harbinger.api.Kind;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
+
+/**
+ * A draft of where groups should be, which keeps count of what that asks of each server. For one thread.
+ *
+ * <p>A group weighs a little for existing, 1 for each shard's worth of sensors, and 1 for each average shard's worth of
+ * queries, so memory and CPU count about equally. A server's burden is the weight of the replicas that it should hold.
+ */
+public final class Layout {
+    public static final int COPIES = 3;
+
+    private static final double EMPTY_WEIGHT = 0.25;
+    /** Below this a shard's queries are noise, and should move nothing. */
+    private static final double NOTICEABLE_QUERIES_PER_SECOND = 20;
+
+    private final Topology topology;
+    private final Map<Long, GroupLoad> loads;
+    private final double usualQueriesPerSecond;
+    private final Map<Long, GroupEntry> groups = new TreeMap<>();
+    private final Map<Long, Entry> changed = new TreeMap<>();
+    private final Map<String, Double> burdens = new HashMap<>();
+    private final Map<String, Double> leadBurdens = new HashMap<>();
+    private final Map<String, Integer> transfers = new HashMap<>();
+    private final List<String> available;
+    private long nextId = Topology.MAP_GROUP;
+
+    /** Starts from the map. Only servers that are {@code alive} are given anything new. */
+    public Layout(Topology topology, Map<Long, GroupLoad> loads, Predicate<String> alive) {
+        this.topology = topology;
+        this.loads = loads;
+        this.usualQueriesPerSecond = Math.max(
+                NOTICEABLE_QUERIES_PER_SECOND,
+                loads.values().stream()
+                        .mapToDouble(GroupLoad::queriesPerSecond)
+                        .average()
+                        .orElse(0));
+        this.available = topology.servers().stream()
+                .filter(Server::isAvailable)
+                .map(Server::name)
+                .filter(alive)
+                .toList();
+        for (GroupEntry group : topology.groups()) {
+            groups.put(group.getId(), group);
+            count(group, 1);
+        }
+    }
+
+    /** The entries that turn the map into this draft. */
+    public List<Entry> changes() {
+        return List.copyOf(changed.values());
+    }
+
+    /** Adds a group that is yet to be created, on the least burdened servers, and gives its id. */
+    public long add(GroupEntry.Builder group) {
+        if (available.isEmpty()) {
+            throw Patience.notYet("no server can take a new group");
+        }
+        while (topology.hasKnownGroup(nextId)) {
+            nextId++;
+        }
+        List<String> servers = new ArrayList<>();
+        for (int copy = 0; copy < Math.min(COPIES, available.size()); copy++) {
+            servers.add(bestAddition(servers, available).orElseThrow());
+        }
+        servers.sort(Comparator.comparingDouble(this::leadBurden));
+        put(group.setId(nextId).addAllMembers(servers).addAllWanted(servers).build());
+        return nextId++;
+    }
+
+    /** Adds the one shard that a new kind starts with. */
+    public void addKind(Kind kind) {
+        add(GroupEntry.newBuilder()
+                .setShard(ShardEntry.newBuilder().setKind(kind.name()).setToCell(Cells.END)));
+    }
+
+    /** Gives up a group that holds nothing. */
+    public void abandon(GroupEntry group) {
+        groups.remove(group.getId());
+        count(group, -1);
+        changed.put(group.getId(), Entries.deleted(Entries.of(group.toBuilder())));
+    }
+
+    /** Gives up a group that holds nothing, or whose replicas are all lost, for an empty one in the same role. */
+    public long replace(GroupEntry group) {
+        abandon(group);
+        return add(group.toBuilder().clearMembers().clearWanted().clearCreated());
+    }
+
+    void want(GroupEntry group, List<String> servers) {
+        Set<String> members = new LinkedHashSet<>(group.getMembersList());
+        members.addAll(group.getWantedList());
+        put(group.toBuilder()
+                .clearMembers()
+                .addAllMembers(members)
+                .clearWanted()
+                .addAllWanted(servers)
+                .build());
+    }
+
+    /** The one of {@code candidates} that best joins {@code servers}: in another zone if possible, then least burdened. */
+    Optional<String> bestAddition(List<String> servers, Collection<String> candidates) {
+        return candidates.stream()
+                .filter(candidate -> !servers.contains(candidate))
+                .min(Comparator.<String>comparingLong(candidate -> zoneMates(candidate, servers))
+                        .thenComparingDouble(this::burden));
+    }
+
+    /** How many others of {@code servers} are in {@code server}'s zone. */
+    long zoneMates(String server, List<String> servers) {
+        String zone = zoneOf(server);
+        return servers.stream()
+                .filter(other -> !zone.isEmpty()
+                        && !other.equals(server)
+                        && zoneOf(other).equals(zone))
+                .count();
+    }
+
+    Topology topology() {
+        return topology;
+    }
+
+    List<GroupEntry> groups() {
+        return List.copyOf(groups.values());
+    }
+
+    List<String> available() {
+        return available;
+    }
+
+    boolean isAvailable(String name) {
+        Server server = topology.server(name);
+        return server != null && server.isAvailable();
+    }
+
+    GroupLoad load(GroupEntry group) {
+        return loads.getOrDefault(group.getId(), GroupLoad.UNKNOWN);
+    }
+
+    double weight(GroupEntry group) {
+        if (!group.getCreated() || group.getShard().getParent() != 0) {
+            return 1;
+        }
+        GroupLoad load = load(group);
+        return EMPTY_WEIGHT
+                + (double) load.sensors() / topology.settings().shardSensors()
+                + load.queriesPerSecond() / usualQueriesPerSecond;
+    }
+
+    double burden(String server) {
+        return burdens.getOrDefault(server, 0.0);
+    }
+
+    /** The weight of the groups that a server should lead. */
+    double leadBurden(String server) {
+        return leadBurdens.getOrDefault(server, 0.0);
+    }
+
+    /** How many copies a server is sending or receiving. */
+    int transfers(String server) {
+        return transfers.getOrDefault(server, 0);
+    }
+
+    private String zoneOf(String name) {
+        Server server = topology.server(name);
+        return server == null ? "" : server.zone();
+    }
+
+    private void put(GroupEntry group) {
+        GroupEntry old = groups.put(group.getId(), group);
+        if (old != null) {
+            count(old, -1);
+        }
+        count(group, 1);
+        changed.put(group.getId(), Entries.of(group.toBuilder()));
+    }
+
+    private void count(GroupEntry group, int sign) {
+        double weight = sign * weight(group);
+        for (String server : group.getWantedList()) {
+            burdens.merge(server, weight, Double::sum);
+            // A group without a leader copies nothing, and must not hold up those that can.
+            if (!group.getMembersList().contains(server) && load(group).hasLeader()) {
+                transfers.merge(server, sign, Integer::sum);
+                transfers.merge(load(group).leader(), sign, Integer::sum);
+            }
+        }
+        if (group.getWantedCount() > 0) {
+            leadBurdens.merge(group.getWanted(0), weight, Double::sum);
+        }
+    }
+}

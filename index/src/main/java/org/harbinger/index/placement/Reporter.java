@@ -1,0 +1,130 @@
+package org.harbinger.index.placement;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.GroupStatus;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.MapWatch;
+import org.harbinger.index.placement.wire.Heartbeat;
+import org.harbinger.index.placement.wire.ReplicaReport;
+import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.index.shard.wire.ShardInfo;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Loop;
+
+/**
+ * Describes this server's replicas: to the map's leader every second, and to any server that asks. While one of its
+ * shards is too large it reports more often, since a bulk load can double a shard in a second.
+ */
+public final class Reporter {
+    private static final long PERIOD_NANOS = 1_000_000_000;
+    private static final long URGENT_PERIOD_NANOS = 100_000_000;
+    private static final double LOAD_MEMORY_SECONDS = 30;
+    private static final Duration SURVEY_TIMEOUT = Duration.ofMillis(1_500);
+
+    private final Clock clock;
+    private final Loop loop;
+    private final Rpc rpc;
+    private final Replicas replicas;
+    private final MapCache map;
+    private final MapWatch watch;
+    /** By group; owned by the loop. */
+    private Map<Long, Rate> rates = new HashMap<>();
+
+    /** An exponential average of how fast a count grows. */
+    private record Rate(long count, long atNanos, double perSecond) {
+        Rate at(long newCount, long nowNanos) {
+            double seconds = (nowNanos - atNanos) / 1e9;
+            double kept = StrictMath.exp(-seconds / LOAD_MEMORY_SECONDS);
+            return seconds <= 0
+                    ? this
+                    : new Rate(
+                            newCount,
+                            nowNanos,
+                            kept * perSecond + (1 - kept) * Math.max(0, newCount - count) / seconds);
+        }
+    }
+
+    public Reporter(Clock clock, Rpc rpc, Replicas replicas, MapCache map, MapWatch watch) {
+        this.clock = clock;
+        this.loop = map.loop();
+        this.rpc = rpc;
+        this.replicas = replicas;
+        this.map = map;
+        this.watch = watch;
+        rpc.register(
+                Service.REPORT.number(), (_, _) -> CompletableFuture.supplyAsync(() -> report().toByteString(), loop));
+    }
+
+    /** Starts the heartbeats. */
+    public void start() {
+        loop.execute(this::beat);
+    }
+
+    /** Asks each of {@code servers} for a report now, and gives those that come in time. Any thread. */
+    public CompletableFuture<List<Heartbeat>> survey(List<String> servers) {
+        return Futures.gather(
+                servers,
+                server -> rpc.call(
+                                server,
+                                Service.REPORT.number(),
+                                Heartbeat.getDefaultInstance().toByteString(),
+                                SURVEY_TIMEOUT)
+                        .handle((bytes, failure) ->
+                                failure == null ? List.of(Futures.parse(Heartbeat.parser(), bytes)) : List.of()));
+    }
+
+    private void beat() {
+        Heartbeat heartbeat = report();
+        String leader = watch.leader();
+        if (leader != null) {
+            rpc.send(leader, Service.HEARTBEAT.number(), heartbeat.toByteString());
+        }
+        loop.schedule(
+                Balancer.wantsSplit(heartbeat, map.topology().settings()) ? URGENT_PERIOD_NANOS : PERIOD_NANOS,
+                this::beat);
+    }
+
+    private Heartbeat report() {
+        Heartbeat.Builder heartbeat =
+                Heartbeat.newBuilder().setServer(rpc.self()).setDiskFull(replicas.isDiskFull());
+        Map<Long, Rate> newRates = new HashMap<>();
+        long nowNanos = clock.monotonicNanos();
+        for (Group group : replicas.groups()) {
+            ReplicaReport.Builder report = describe(group);
+            if (group.machine() instanceof ShardMachine shard) {
+                long served = shard.queriesServed();
+                Rate rate = rates.getOrDefault(group.id(), new Rate(served, nowNanos, 0))
+                        .at(served, nowNanos);
+                newRates.put(group.id(), rate);
+                ShardInfo info = shard.info();
+                report.setSensors(info.getSensors()).setToCell(info.getToCell()).setQueriesPerS((float)
+                        rate.perSecond());
+            }
+            heartbeat.addReplicas(report);
+        }
+        rates = newRates;
+        return heartbeat.build();
+    }
+
+    private static ReplicaReport.Builder describe(Group group) {
+        GroupStatus status = group.status();
+        ReplicaReport.Builder report = ReplicaReport.newBuilder()
+                .setGroup(group.id())
+                .setSound(group.isSound())
+                .setWaiting(Objects.requireNonNullElse(status.waiting(), ""));
+        if (group.isLeading()) {
+            report.setLeading(true).addAllVoters(status.voters()).addAllLagging(status.lagging());
+        }
+        return report;
+    }
+}

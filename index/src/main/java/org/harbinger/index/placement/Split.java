@@ -1,0 +1,145 @@
+package org.harbinger.index.placement;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.directory.ShardCalls;
+import org.harbinger.index.directory.wire.ShardRead;
+import org.harbinger.index.directory.wire.ShardReply;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.shard.wire.Activate;
+import org.harbinger.index.shard.wire.Adopt;
+import org.harbinger.index.shard.wire.Applied;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Drop;
+import org.harbinger.index.shard.wire.Seal;
+import org.harbinger.index.shard.wire.ShardInfo;
+import org.harbinger.index.shard.wire.Successor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the upper part of a shard, the parent, to a new group, the child.
+ *
+ * <ol>
+ *   <li>The child is created empty, and its range is fixed in the map. Until then the split may be abandoned; from then
+ *       on it only goes forward.
+ *   <li>The parent seals the range: it still answers for it, but changes and probes nothing there.
+ *   <li>The child adopts the sealed state, the parent drops it, and only then is the child activated. So no sensor ever
+ *       has two live ledgers, and a query finds it throughout.
+ *   <li>The map gives the range to the child.
+ * </ol>
+ *
+ * Every step is safe to repeat, so an interrupted split is simply run again.
+ */
+public final class Split {
+    private static final Logger LOG = LoggerFactory.getLogger(Split.class);
+
+    private final GroupTasks tasks;
+    private final MapCache map;
+    private final ShardCalls shards;
+
+    Split(GroupTasks tasks, MapCache map, ShardCalls shards) {
+        this.tasks = tasks;
+        this.map = map;
+        this.shards = shards;
+    }
+
+    public static Command.Builder seal(GroupEntry child) {
+        return Command.newBuilder()
+                .setSeal(Seal.newBuilder().setAtCell(child.getShard().getFromCell()));
+    }
+
+    public static Command.Builder drop(GroupEntry child) {
+        return Command.newBuilder()
+                .setDrop(Drop.newBuilder()
+                        .setSuccessor(Successor.newBuilder()
+                                .setFromCell(child.getShard().getFromCell())
+                                .setToCell(child.getShard().getToCell())
+                                .setGroup(child.getId())
+                                .addAllServers(child.getMembersList())));
+    }
+
+    public static Command.Builder activate() {
+        return Command.newBuilder().setActivate(Activate.getDefaultInstance());
+    }
+
+    /** Does the first step, or abandons the child and gives false if the parent's sensors are all in one cell. */
+    CompletableFuture<Boolean> prepare(Topology seen, GroupEntry child) {
+        GroupEntry parent = seen.group(child.getShard().getParent());
+        if (parent == null) {
+            return abandon(seen, child);
+        }
+        return shards.read(parent.getId(), ShardRead.newBuilder().setCut(true)).thenCompose(reply -> {
+            long toCell = parent.getShard().getToCell();
+            long cut = cutOf(reply, toCell);
+            GroupEntry.Builder ready = child.toBuilder().setCreated(true);
+            ready.getShardBuilder().setFromCell(cut).setToCell(toCell);
+            return cut == 0
+                    ? abandon(seen, child)
+                    : tasks.createReplicas(child)
+                            .thenCompose(_ -> map.write(seen, List.of(Entries.of(ready))))
+                            .thenApply(_ -> true);
+        });
+    }
+
+    /** Does the other steps. */
+    CompletableFuture<Topology> finish(GroupEntry child) {
+        long parent = child.getShard().getParent();
+        return shards.submit(parent, seal(child))
+                .thenCompose(atParent -> shards.submit(child.getId(), fill(child, atParent)))
+                .thenCompose(_ -> shards.submit(parent, drop(child)))
+                .thenCompose(_ -> shards.submit(child.getId(), activate()))
+                .thenCompose(active -> map.edit(seen -> handOver(seen, child.getId()))
+                        .thenApply(topology -> {
+                            LOG.info(
+                                    "Shard {} of {} gave {} sensors to new shard {}",
+                                    parent,
+                                    child.getShard().getKind(),
+                                    active.getInfo().getSensors(),
+                                    child.getId());
+                            return topology;
+                        }));
+    }
+
+    /** A parent that is sealed already, for a child that was then lost with all its replicas, keeps that cut. */
+    private static long cutOf(ShardReply parent, long toCell) {
+        ShardInfo info = parent.getInfo();
+        return info.getWritableToCell() < toCell ? info.getWritableToCell() : parent.getCut();
+    }
+
+    private Command.Builder fill(GroupEntry child, Applied atParent) {
+        if (!atParent.getState().isEmpty()) {
+            return Command.newBuilder().setAdopt(Adopt.newBuilder().setState(atParent.getState()));
+        }
+        if (atParent.getInfo().getToCell() > child.getShard().getFromCell()) {
+            throw Patience.notYet("the parent is not ready to be sealed");
+        }
+        // The range was dropped, so the child has adopted it and ignores this, unless a forced recovery emptied it.
+        return GroupTasks.open(map.topology(), child.getShard());
+    }
+
+    private static List<Entry> handOver(Topology seen, long childId) {
+        GroupEntry child = seen.group(childId);
+        GroupEntry parent = child == null ? null : seen.group(child.getShard().getParent());
+        if (child == null || parent == null) {
+            return List.of();
+        }
+        ShardEntry range = child.getShard();
+        return List.of(
+                Entries.of(child.toBuilder().setShard(range.toBuilder().clearParent())),
+                Entries.of(parent.toBuilder()
+                        .setShard(parent.getShard().toBuilder().setToCell(range.getFromCell()))));
+    }
+
+    private CompletableFuture<Boolean> abandon(Topology seen, GroupEntry child) {
+        return Futures.discard(map.write(seen, List.of(Entries.deleted(Entries.of(child.toBuilder())))))
+                .thenApply(_ -> false);
+    }
+}

@@ -1,0 +1,243 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.harbinger.cluster.ClusterConfig;
+import org.harbinger.index.admin.Admin;
+import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.index.directory.Registry;
+import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.map.Settings;
+import org.harbinger.protocol.Radio;
+import org.harbinger.protocol.Relay;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Role;
+import org.harbinger.sim.Machine;
+import org.harbinger.sim.Simulation;
+
+/** Whole index servers in a simulation, with small shards and logs, and two gateways whose sensors all read 7. */
+public final class TestCluster {
+    public static final String KIND = "bike-dock";
+    public static final int SHARD_SENSORS = 50;
+    public static final List<String> GATEWAYS = List.of("north", "south");
+
+    public final Simulation sim;
+    /** Every transmission, by sensor. */
+    public final Map<String, List<Transmission>> transmissions = new TreeMap<>();
+
+    private final Map<String, Machine> machines = new TreeMap<>();
+    private final Map<String, Host> hosts = new HashMap<>();
+    private final Map<String, IndexNode> nodes = new HashMap<>();
+    private final Map<String, String> seeds = new TreeMap<>();
+
+    public record Transmission(long nanos, long seq) {}
+
+    /** Creates a cluster of servers {@code s0}, {@code s1} and so on. */
+    public TestCluster(long seed, int servers) {
+        this(new Simulation(seed), servers);
+    }
+
+    public TestCluster(Simulation sim, int servers) {
+        this.sim = sim;
+        IntStream.range(0, Math.min(3, servers)).forEach(n -> seeds.put("s" + n, "s" + n + ":1"));
+        IntStream.range(0, servers).forEach(n -> start("s" + n));
+        await(node("s0").createCluster(new Founding("hash", Settings.DEFAULT.withShardSensors(SHARD_SENSORS), 2)));
+        machines.keySet().forEach(name -> await(node(name).ready()));
+        GATEWAYS.forEach(this::startGateway);
+        await(admin().putGateways(GATEWAYS.stream()
+                .map(id -> new Gateway(id, id + ":1", 1_000, false))
+                .toList()));
+    }
+
+    /** A sensor somewhere in a square of about 10 km. */
+    public static Sensor sensor(String id, Random random) {
+        return Sensor.of(
+                id,
+                KIND,
+                GATEWAYS.get(random.nextInt(2)),
+                51.45 + random.nextDouble(0.1),
+                -0.2 + random.nextDouble(0.15));
+    }
+
+    /** Registers sensors {@code d0}, {@code d1} and so on. */
+    public List<Sensor> register(int count) {
+        Random random = new Random(count);
+        List<Sensor> sensors =
+                IntStream.range(0, count).mapToObj(n -> sensor("d" + n, random)).toList();
+        assertThat(await(registry().putAll(sensors)).refused()).isEmpty();
+        return sensors;
+    }
+
+    /** Starts a server, new or stopped. */
+    public void start(String name) {
+        Host host = machines.computeIfAbsent(name, _ -> sim.addMachine(name, Role.SERVER, 2))
+                .boot();
+        hosts.put(name, host);
+        nodes.put(
+                name,
+                IndexNode.start(
+                        host,
+                        new NodeConfig(name, name + ":1", "", "", seeds),
+                        usual -> new ClusterConfig(
+                                usual.clusterId(),
+                                name,
+                                usual.address(),
+                                16 << 10,
+                                64 << 10,
+                                usual.copyBytesPerSecond())));
+    }
+
+    public Machine machine(String name) {
+        return machines.get(name);
+    }
+
+    public IndexNode node(String name) {
+        return nodes.get(name);
+    }
+
+    /** The servers that are running and not paused. */
+    public List<String> running() {
+        return machines.values().stream()
+                .filter(machine -> machine.isUp() && !machine.isPaused())
+                .map(Machine::name)
+                .toList();
+    }
+
+    public IndexNode node() {
+        return node(running().getFirst());
+    }
+
+    public Registry registry() {
+        return node().registry();
+    }
+
+    public Admin admin() {
+        return node().admin();
+    }
+
+    public <T> T await(CompletableFuture<T> result) {
+        return sim.await(result, Duration.ofMinutes(2));
+    }
+
+    /** The refusal that {@code result} fails with. */
+    public Refusal refusal(CompletableFuture<?> result) {
+        Throwable failure =
+                await(result.handle((_, thrown) -> thrown instanceof CompletionException ? thrown.getCause() : thrown));
+        assertThat(failure).isInstanceOf(Refusal.class);
+        return (Refusal) failure;
+    }
+
+    public void runSeconds(int seconds) {
+        sim.runFor(Duration.ofSeconds(seconds));
+    }
+
+    public ClusterStatus status() {
+        return await(admin().status());
+    }
+
+    /** Runs until no group has anything wrong with it, three seconds running. */
+    public ClusterStatus settle() {
+        int healthySeconds = 0;
+        for (int second = 0; second < 120 && healthySeconds < 3; second++) {
+            runSeconds(1);
+            healthySeconds = status().problems().isEmpty() ? healthySeconds + 1 : 0;
+        }
+        ClusterStatus status = status();
+        assertThat(status.problems()).as("%s in %s", status.groups(), sim).isEmpty();
+        return status;
+    }
+
+    public Answer search(String server, Query query) {
+        return await(startSearch(server, query));
+    }
+
+    public CompletableFuture<Answer> startSearch(String server, Query query) {
+        var loop = hosts.get(server).loops().getFirst();
+        return CompletableFuture.supplyAsync(() -> node(server).search(query, loop), loop)
+                .thenCompose(Function.identity());
+    }
+
+    public static Query everything() {
+        return Query.of(KIND, Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE).withWaitMillis(0);
+    }
+
+    /** Asks for a verified reading of one sensor, as far as its budget allows. */
+    public Answer demand(Sensor sensor) {
+        Area spot = new Area.Circle(sensor.lat(), sensor.lon(), 1);
+        return search(
+                running().getLast(),
+                Query.of(sensor.kind(), spot, Range.atLeast(5), Mode.RELIABLE).withThresholds(1, 0));
+    }
+
+    public static List<String> ids(Answer answer) {
+        return IntStream.range(0, answer.rows().size())
+                .mapToObj(answer.rows()::id)
+                .toList();
+    }
+
+    /** Every page of the registry. */
+    public List<Registered> listAll() {
+        List<Registered> all = new ArrayList<>();
+        String cursor = null;
+        do {
+            Registry.Page page = await(registry().list(cursor, 70, true));
+            all.addAll(page.sensors());
+            cursor = page.next();
+        } while (cursor != null);
+        return all;
+    }
+
+    /** Checks that the registry, and a search from each running server, show exactly {@code sensors}. */
+    public void assertHolds(List<Sensor> sensors) {
+        assertThat(listAll()).extracting(Registered::sensor).containsExactlyInAnyOrderElementsOf(sensors);
+        for (String server : running()) {
+            Answer answer = search(server, everything());
+            assertThat(answer.complete()).as("a whole answer from %s", server).isTrue();
+            assertThat(ids(answer))
+                    .containsExactlyInAnyOrderElementsOf(
+                            sensors.stream().map(Sensor::id).toList());
+        }
+    }
+
+    private void startGateway(String id) {
+        Host host = sim.addMachine(id, Role.GATEWAY, 1).boot();
+        Radio radio = new Radio() {
+            @Override
+            public boolean reaches(String sensor) {
+                return true;
+            }
+
+            @Override
+            public void transmit(String sensor, long seq, Consumer<Reply> done) {
+                transmissions
+                        .computeIfAbsent(sensor, _ -> new ArrayList<>())
+                        .add(new Transmission(sim.nowNanos(), seq));
+                host.loops().getFirst().schedule(100_000_000, () -> done.accept(Reply.fresh(7)));
+            }
+        };
+        host.network()
+                .listen(
+                        id + ":1",
+                        new Relay(id, 1_000, radio, host.clock(), host.loops().getFirst(), host.newRandom()));
+    }
+}

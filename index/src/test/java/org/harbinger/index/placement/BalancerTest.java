@@ -1,0 +1,170 @@
+package org.harbinger.index.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Delta;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
+import org.junit.jupiter.api.Test;
+
+/** Runs rounds of placement on a map alone, with every move finishing before the next round. */
+class BalancerTest {
+    private static final long FIRST_SHARD = 1;
+
+    private Topology topology = Topology.EMPTY;
+    private final Map<Long, Integer> sensors = new TreeMap<>();
+    private final Map<Long, Double> queries = new TreeMap<>();
+
+    @Property(tries = 25, seed = "7")
+    void shouldSettleEvenlyAcrossZones(@ForAll @IntRange(min = 1, max = 8) int serversInZone, @ForAll long seed) {
+        topology = Topology.EMPTY; // One instance serves every try.
+        addServers(3 * serversInZone, 3);
+        addShards(100, new Random(seed), List.of("s0", "s1", "s2"));
+
+        settle();
+
+        Layout layout = layout();
+        double average = layout.available().stream()
+                .mapToDouble(layout::burden)
+                .average()
+                .orElseThrow();
+        assertThat(layout.available())
+                .allSatisfy(server -> assertThat(layout.burden(server)).isBetween(0.7 * average, 1.3 * average));
+        assertThat(topology.groups())
+                .allSatisfy(group -> assertThat(group.getWantedList())
+                        .extracting(server -> topology.server(server).zone())
+                        .hasSize(3)
+                        .doesNotHaveDuplicates());
+    }
+
+    @Test
+    void shouldSpreadLeadersWhenEveryServerHoldsEverything() {
+        addServers(3, 1);
+        addShards(90, new Random(1), List.of("s0", "s1", "s2"));
+
+        settle();
+
+        for (String server : List.of("s0", "s1", "s2")) {
+            assertThat(topology.groups().stream()
+                            .filter(group -> group.getWanted(0).equals(server)))
+                    .hasSizeBetween(22, 38);
+        }
+    }
+
+    @Test
+    void shouldRebuildADeadServersReplicasAFewAtATime() {
+        addServers(5, 5);
+        addShards(60, new Random(1), List.of("s0", "s1", "s2"));
+        settle();
+        write(List.of(Entries.of(new Server("s1", "", "zone1", "", false, true))));
+
+        assertThat(round()).isBetween(1, 4 * Balancer.MAX_TRANSFERS / 2);
+        settle();
+
+        assertThat(topology.groups())
+                .allSatisfy(
+                        group -> assertThat(group.getWantedList()).hasSize(3).doesNotContain("s1"));
+    }
+
+    @Test
+    void shouldKeepADeadMemberWhenNoServerCanReplaceIt() {
+        addServers(3, 3);
+        addShards(10, new Random(1), List.of("s0", "s1", "s2"));
+        write(List.of(Entries.of(new Server("s1", "", "zone1", "", false, true))));
+
+        assertThat(round()).isZero();
+    }
+
+    @Test
+    void shouldSplitALargeShardOnceAndABusyOneOnlyIfThatSpreadsItsLoad() {
+        addServers(3, 3);
+        addShards(3, new Random(1), List.of("s0", "s1", "s2"));
+        sensors.put(FIRST_SHARD, 36_000);
+        queries.put(FIRST_SHARD + 1, 9_000.0);
+
+        settle();
+        assertThat(parents()).containsExactly(FIRST_SHARD);
+
+        addServers(6, 3);
+        settle();
+        assertThat(parents()).containsExactly(FIRST_SHARD, FIRST_SHARD + 1);
+    }
+
+    private List<Long> parents() {
+        return topology.groups().stream()
+                .map(group -> group.getShard().getParent())
+                .filter(parent -> parent != 0)
+                .toList();
+    }
+
+    private void addServers(int count, int zones) {
+        write(IntStream.range(0, count)
+                .mapToObj(n -> Entries.of(new Server("s" + n, "", "zone" + n * zones / count, "", false, false)))
+                .toList());
+    }
+
+    private void addShards(int count, Random random, List<String> servers) {
+        for (long id = FIRST_SHARD; id < FIRST_SHARD + count; id++) {
+            sensors.put(id, random.nextInt(17_000, 34_000));
+            queries.put(id, 100 * random.nextExponential());
+            write(List.of(Entries.of(GroupEntry.newBuilder()
+                    .setId(id)
+                    .setCreated(true)
+                    .setShard(ShardEntry.newBuilder().setKind("bike-dock"))
+                    .addAllMembers(servers)
+                    .addAllWanted(servers))));
+        }
+    }
+
+    private void settle() {
+        for (int rounds = 0; round() > 0; rounds++) {
+            assertThat(rounds).as("rounds without reaching a fixed point").isLessThan(300);
+        }
+    }
+
+    private int round() {
+        Layout layout = layout();
+        Balancer balancer = new Balancer(layout);
+        balancer.repair(Set.of());
+        balancer.evenOut();
+        write(layout.changes().stream()
+                .map(Entry::getGroup)
+                .map(group -> Entries.of(
+                        group.toBuilder().setCreated(true).clearMembers().addAllMembers(group.getWantedList())))
+                .toList());
+        return layout.changes().size();
+    }
+
+    private Layout layout() {
+        Map<Long, GroupLoad> loads = new TreeMap<>();
+        sensors.forEach((id, count) -> {
+            List<String> live = topology.membersOf(id).stream()
+                    .filter(server -> !topology.server(server).down())
+                    .toList();
+            loads.put(
+                    id,
+                    new GroupLoad(live.getFirst(), topology.membersOf(id), List.of(), live, count, 0, queries.get(id)));
+        });
+        return new Layout(topology, loads, server -> true);
+    }
+
+    private void write(List<Entry> entries) {
+        topology = topology.with(Delta.newBuilder()
+                .setVersion(topology.version() + 1)
+                .addAllEntries(entries)
+                .build());
+    }
+}
