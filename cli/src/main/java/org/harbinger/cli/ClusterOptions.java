@@ -1,5 +1,6 @@
 package org.harbinger.cli;
 
+import picocli.CommandLine;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +22,13 @@ final class ClusterOptions {
     @Option(
             names = "--url",
             split = ",",
+            scope = CommandLine.ScopeType.INHERIT,
             paramLabel = "URL",
             defaultValue = "${env:HARBINGER_URL:-http://127.0.0.1:8080}",
             description = "One or more servers; HARBINGER_URL sets the default.")
     List<String> urls = new ArrayList<>();
 
-    @Option(names = "--trust", paramLabel = "PEM", description = "The certificates to trust for HTTPS.")
+    @Option(names = "--trust", scope = CommandLine.ScopeType.INHERIT, paramLabel = "PEM", description = "The certificates to trust for HTTPS.")
     @Nullable
     Path trusted;
 
@@ -57,5 +59,11 @@ final class ClusterOptions {
     /** Makes one call of the API as the operator. */
     JsonNode call(String method, String target, @Nullable Object body) {
         return asOperator(operator -> operator.call(method, target, body).join());
+    }
+
+    /** Deletes what is at {@code target}, and says whether there was such a {@code thing}. */
+    void remove(String target, String thing) {
+        boolean existed = call("DELETE", target, null).path("existed").asBoolean();
+        System.out.println((existed ? "Removed the " : "There is no ") + thing + ".");
     }
 }

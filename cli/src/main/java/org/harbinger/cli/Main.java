@@ -38,6 +38,13 @@ import picocli.CommandLine.ScopeType;
             ReplayCommand.class,
             CompareCommand.class,
             BurnCommand.class,
+            SensorsCommand.class,
+            GatewaysCommand.class,
+            KindsCommand.class,
+            KeysCommand.class,
+            ReplaceTokenCommand.class,
+            SettingsCommand.class,
+            ServersCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -14,12 +14,19 @@ final class Table {
     }
 
     /** One row for each of {@code objects}, and one column for each of {@code fields}. */
-    static Table of(JsonNode objects, String... fields) {
+    static Table of(Iterable<JsonNode> objects, String... fields) {
         Table table = new Table(fields);
         for (JsonNode object : objects) {
             table.add(
                     Arrays.stream(fields).map(field -> text(object.path(field))).toArray());
         }
+        return table;
+    }
+
+    /** One row for each field of {@code object}. */
+    static Table ofFields(JsonNode object) {
+        Table table = new Table("name", "value");
+        object.forEachEntry((name, value) -> table.add(name, text(value)));
         return table;
     }
 

@@ -5,7 +5,7 @@ package org.harbinger.server.http;
  *
  * <p>Counting requests under way cannot show overload, since a healthy one may wait seconds for a sensor. How late the
  * loop's own timer fires can. While it has been late for {@link #GRACE_NANOS}, which a pause or a burst does not cause,
- * the number of requests let in between two ticks shrinks; whenever it is on time, that number grows. So the loop stays
+ * the number of requests let in between two ticks shrinks to what would have been on time; whenever it is on time, that number grows. So the loop stays
  * busy with work that it finishes soon, and the excess is refused before it costs anything.
  */
 final class Admission {
@@ -47,7 +47,7 @@ final class Admission {
         if (lateNanos > LATE_NANOS) {
             lateForNanos += Math.min(lateNanos, GRACE_NANOS / 4); // One long pause is no overload.
             if (lateForNanos >= GRACE_NANOS) {
-                allowance = Math.max(MIN_ALLOWANCE, Math.min(allowance, admittedSinceTick) * 3 / 4);
+                allowance = (int) Math.max(MIN_ALLOWANCE, admittedSinceTick * LATE_NANOS / lateNanos);
             }
         } else {
             // Work arrives in waves, so a tick on time between late ones forgives only its own length.

@@ -1,0 +1,54 @@
+package org.harbinger.cli;
+
+import picocli.CommandLine.Command;
+import org.harbinger.api.Gateway;
+import tools.jackson.databind.JsonNode;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import org.harbinger.wire.Url;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "gateways", description = "Lists, adds, pauses and removes gateways.", footer = "  harbinger gateways")
+final class GatewaysCommand implements Runnable {
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Override
+    public void run() {
+        JsonNode gateways = cluster.call("GET", "/v1/gateways", null).path("gateways");
+        Table.of(gateways, "id", "address", "reads_per_s", "paused").print();
+    }
+
+    @Command(
+            description = "Adds or replaces a gateway.",
+            footer = "  harbinger gateways put north --address 10.0.0.7:7500 --reads-per-s 50")
+    void put(
+            @Parameters(paramLabel = "ID") String id,
+            @Option(names = "--address", required = true, paramLabel = "HOST:PORT") String address,
+            @Option(names = "--reads-per-s", required = true, paramLabel = "N", description = "What it can relay.") Double readsPerSecond) {
+        cluster.call("PUT", pathOf(id), new Gateway(id, address, readsPerSecond, false));
+        System.out.println("Saved " + id + ".");
+    }
+
+    @Command(description = "Stops all reads through a gateway.", footer = "  harbinger gateways pause north")
+    void pause(@Parameters(paramLabel = "ID") String id) {
+        cluster.call("PATCH", pathOf(id), Map.of("paused", true));
+        System.out.println("Paused " + id + ". Its sensors stay in answers, by forecast.");
+    }
+
+    @Command(description = "Undoes a pause.", footer = "  harbinger gateways resume north")
+    void resume(@Parameters(paramLabel = "ID") String id) {
+        cluster.call("PATCH", pathOf(id), Map.of("paused", false));
+        System.out.println("Resumed " + id + ".");
+    }
+
+    @Command(description = "Removes a gateway that no sensor uses.", footer = "  harbinger gateways remove north")
+    void remove(@Parameters(paramLabel = "ID") String id) {
+        cluster.remove(pathOf(id), "gateway " + id);
+    }
+
+    private static String pathOf(String id) {
+        return "/v1/gateways/" + Url.encode(id);
+    }
+}

@@ -1,0 +1,37 @@
+package org.harbinger.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+import org.harbinger.runtime.PrivateFiles;
+import org.harbinger.server.Secrets;
+@Command(
+        name = "replace-token",
+        description = "Replaces the operator's token. The old one stops working on every server within a second.",
+        footer = "  harbinger replace-token --out new.token && export HARBINGER_TOKEN=$(cat new.token)")
+final class ReplaceTokenCommand implements Callable<Integer> {
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--out", paramLabel = "FILE", description = "A new file for the token, readable by its owner only.")
+    Path file = Path.of("operator.token");
+
+    @Override
+    public Integer call() throws IOException {
+        if (Files.exists(file)) {
+            throw new IOException(file + " exists, and may hold a token that is in use; name a new file with --out");
+        }
+        // Saved first: if the reply is lost, the token that may now be in force is not.
+        String token = Secrets.newOperatorToken();
+        PrivateFiles.write(file, token + "\n");
+        System.out.println("Wrote the new token to " + file + ". If the next step is cut short, keep both tokens.");
+        cluster.call("PUT", "/v1/operator-token", Map.of("token", token));
+        System.out.println("The new token is in force.");
+        return 0;
+    }
+}

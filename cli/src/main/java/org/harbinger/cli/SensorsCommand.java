@@ -1,0 +1,87 @@
+package org.harbinger.cli;
+
+import java.util.ArrayList;
+import picocli.CommandLine.Command;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import org.harbinger.client.Operator;
+import picocli.CommandLine.Option;
+import org.harbinger.api.Sensor;
+import org.harbinger.wire.Url;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "sensors",
+        description = "Registers, inspects, pauses and removes single sensors, and lists the silent ones.",
+        footer = "  harbinger sensors show d17")
+final class SensorsCommand {
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Command(description = "Shows a sensor, its last reading and its budget.", footer = "  harbinger sensors show d17")
+    void show(@Parameters(paramLabel = "ID") String id) {
+        Table.ofFields(cluster.call("GET", pathOf(id), null)).print();
+    }
+
+    @Command(
+            description = "Registers, moves or replaces a sensor.",
+            footer = "  harbinger sensors put d17 --kind bike-dock --gateway north --lat 51.5 --lon -0.12")
+    void put(
+            @Parameters(paramLabel = "ID") String id,
+            @Option(names = "--kind", required = true, paramLabel = "KIND") String kind,
+            @Option(names = "--gateway", required = true, paramLabel = "ID") String gateway,
+            @Option(names = "--lat", required = true, paramLabel = "DEGREES") Double lat,
+            @Option(names = "--lon", required = true, paramLabel = "DEGREES") Double lon,
+            @Option(names = "--name", defaultValue = "", paramLabel = "TEXT") String name,
+            @Option(names = "--capacity", paramLabel = "N", description = "The most that a count can reach, if known.") int capacity) {
+        Sensor sensor = new Sensor(id, kind, gateway, lat, lon, name, capacity, Sensor.MAX_READS_PER_HOUR, false);
+        report(cluster.call("PUT", pathOf(id), sensor));
+    }
+
+    @Command(description = "Stops all reads of a sensor. It stays in answers, by forecast.", footer = "  harbinger sensors pause d17")
+    void pause(@Parameters(paramLabel = "ID") String id) {
+        report(cluster.call("PATCH", pathOf(id), Map.of("paused", true)));
+    }
+
+    @Command(description = "Undoes a pause.", footer = "  harbinger sensors resume d17")
+    void resume(@Parameters(paramLabel = "ID") String id) {
+        report(cluster.call("PATCH", pathOf(id), Map.of("paused", false)));
+    }
+
+    @Command(description = "Sets a sensor's reads an hour, from 1 to 30.", footer = "  harbinger sensors budget d17 6")
+    void budget(@Parameters(paramLabel = "ID") String id, @Parameters(paramLabel = "READS") Integer readsPerHour) {
+        report(cluster.call("PATCH", pathOf(id), Map.of("reads_per_hour", readsPerHour)));
+    }
+
+    @Command(description = "Removes a sensor.", footer = "  harbinger sensors remove d17")
+    void remove(@Parameters(paramLabel = "ID") String id) {
+        cluster.remove(pathOf(id), "sensor " + id);
+    }
+
+    @Command(description = "Lists the sensors that have stopped answering.", footer = "  harbinger sensors silent")
+    void silent(
+            @Option(names = "--misses", defaultValue = "3", paramLabel = "N", description = "Unanswered contacts in a row.") int misses) {
+        List<JsonNode> silent = cluster.asOperator(operator -> {
+            List<JsonNode> found = new ArrayList<>();
+            String first = "/v1/sensors?limit=" + Operator.BATCH_ROWS + "&min_misses=" + misses;
+            for (String target = first; target != null; ) {
+                JsonNode page = operator.call("GET", target, null).join();
+                page.path("sensors").forEach(found::add);
+                JsonNode cursor = page.path("next_cursor");
+                target = cursor.isString() ? first + "&cursor=" + Url.encode(cursor.asString()) : null;
+            }
+            return found;
+        });
+        Table.of(silent, "id", "kind", "gateway", "misses", "reading").print();
+    }
+
+    private static void report(JsonNode written) {
+        System.out.printf("%s (version %s)%n", written.path("change").asString(), written.path("version"));
+    }
+
+    private static String pathOf(String id) {
+        return "/v1/sensors/" + Url.encode(id);
+    }
+}

@@ -1,0 +1,45 @@
+package org.harbinger.cli;
+
+import picocli.CommandLine.Command;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import org.harbinger.wire.Url;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "servers",
+        description = "Drains and removes index servers, and goes on without lost ones. A server joins by starting.",
+        footer = "  harbinger servers drain s3")
+final class ServersCommand {
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Command(description = "Moves every replica off a server.", footer = "  harbinger servers drain s3")
+    void drain(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--cancel", description = "Call the drain off.") boolean cancel) {
+        cluster.call("PATCH", pathOf(name), Map.of("draining", !cancel));
+        System.out.println(name + (cancel ? " may hold replicas again." : " is draining; `status` shows how far."));
+    }
+
+    @Command(description = "Forgets a server that holds no replicas.", footer = "  harbinger servers remove s3")
+    void remove(@Parameters(paramLabel = "NAME") String name) {
+        cluster.remove(pathOf(name), "server " + name);
+    }
+
+    @Command(
+            description = "Goes on without servers that are lost for good, when groups have no majority left."
+                    + " Stop them first. Writes that only they held are lost, and the affected budgets count as spent.",
+            footer = "  harbinger servers recover --lost s2,s3")
+    void recover(@Option(names = "--lost", required = true, split = ",", paramLabel = "NAME") List<String> lost) {
+        cluster.call("POST", "/v1/recoveries", Map.of("lost_servers", lost))
+                .path("done")
+                .forEach(line -> System.out.println(line.asString()));
+    }
+
+    private static String pathOf(String name) {
+        return "/v1/servers/" + Url.encode(name);
+    }
+}

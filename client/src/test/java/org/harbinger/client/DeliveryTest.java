@@ -1,0 +1,102 @@
+package org.harbinger.client;
+
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import java.util.ArrayList;
+import org.harbinger.api.Counts;
+import org.junit.jupiter.params.provider.CsvSource;
+import net.jqwik.api.ForAll;
+import org.harbinger.api.Label;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Mode;
+import org.junit.jupiter.params.ParameterizedTest;
+import net.jqwik.api.Property;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Reading;
+import org.harbinger.api.Rows;
+import java.util.SplittableRandom;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import net.jqwik.api.constraints.IntRange;
+
+class DeliveryTest {
+    private static final Query QUERY = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
+
+    private final Delivery delivery = new Delivery();
+
+    @Test
+    void demotesARowThatRanOutOnTheWay() {
+        Answer inTime = delivery.deliver(delivery.begin(), QUERY, verified(7, 1), () -> 99);
+        Answer late = delivery.deliver(delivery.begin(), QUERY, verified(7, 1), () -> 100);
+
+        assertThat(inTime.counts()).isEqualTo(new Counts(1, 0, 0, 0));
+        assertThat(late.counts()).isEqualTo(new Counts(0, 1, 0, 0)).isEqualTo(late.rows().counts());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, VERIFIED_MATCH", "4, PREDICTED_MATCH"})
+    void anOvertakenAnswerShowsTheLaterReadingAndStaysVerifiedOnlyIfThatMatches(double later, Label label) {
+        long slow = delivery.begin();
+        delivery.deliver(delivery.begin(), QUERY, verified(later, 2), () -> 0);
+
+        Answer overtaken = delivery.deliver(slow, QUERY, verified(7, 1), () -> 0);
+
+        assertThat(overtaken.rows().reading(0)).isEqualTo(new Reading(later, 2, 0));
+        assertThat(overtaken.rows().label(0)).isEqualTo(label);
+        assertThat(overtaken.counts()).isEqualTo(overtaken.rows().counts());
+    }
+
+    /** A linearizable server, requests that overlap and fail at random, and a memory that may be far too small. */
+    @Property(tries = 300, seed = "5")
+    void sequenceNumbersNeverGoBack(@ForAll long seed, @ForAll @IntRange(max = 10) int memory) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Delivery small = new Delivery(memory);
+        long[] committed = {1, 1, 1, 1, 1, 1, 1, 1};
+        long[] highestShown = new long[committed.length];
+        List<Map.Entry<Long, Answer>> underWay = new ArrayList<>();
+        for (int step = 0; step < 300; step++) {
+            committed[random.nextInt(committed.length)]++;
+            if (underWay.isEmpty() || random.nextBoolean()) {
+                Rows rows = new Rows(0);
+                random.ints(3, 0, committed.length).distinct().forEach(sensor -> add(rows, sensor, 7, committed[sensor]));
+                underWay.add(Map.entry(small.begin(), answerOf(rows)));
+                continue;
+            }
+            Map.Entry<Long, Answer> next = underWay.remove(random.nextInt(underWay.size()));
+            if (random.nextInt(10) == 0) {
+                small.abandon(next.getKey());
+                continue;
+            }
+            Rows rows = small.deliver(next.getKey(), QUERY, next.getValue(), () -> 0).rows();
+            for (int row = 0; row < rows.size(); row++) {
+                int sensor = Integer.parseInt(rows.id(row));
+                if (rows.hasReading(row)) {
+                    assertThat(rows.seq(row)).isGreaterThanOrEqualTo(highestShown[sensor]);
+                    highestShown[sensor] = rows.seq(row);
+                } else {
+                    assertThat(memory).as("a reading is withheld only for lack of memory").isLessThan(committed.length);
+                    assertThat(rows.label(row)).isNotEqualTo(Label.VERIFIED_MATCH);
+                }
+            }
+        }
+    }
+
+    private static Answer verified(double value, long seq) {
+        Rows rows = new Rows(1);
+        add(rows, 0, value, seq);
+        return answerOf(rows);
+    }
+
+    private static void add(Rows rows, int sensor, double value, long seq) {
+        int row = rows.add(Integer.toString(sensor).getBytes(StandardCharsets.UTF_8), Label.VERIFIED_MATCH, 0.95f);
+        rows.setReading(row, value, seq, 0);
+        rows.setVerifiedUntilNanos(row, 100);
+    }
+
+    private static Answer answerOf(Rows rows) {
+        return new Answer(rows.counts(), 0, rows, true, List.of(), null, 0);
+    }
+}

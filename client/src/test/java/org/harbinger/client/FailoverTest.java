@@ -1,0 +1,128 @@
+package org.harbinger.client;
+
+import org.junit.jupiter.api.AfterEach;
+import org.harbinger.api.Area;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.harbinger.wire.Format;
+import java.io.IOException;
+import java.util.List;
+import org.harbinger.api.Mode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Refusal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import org.harbinger.client.ScriptedServer.Script;
+
+@Timeout(60)
+class FailoverTest {
+    private static final Query QUERY = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
+
+    private final List<ScriptedServer> servers = new ArrayList<>();
+
+    @AfterEach
+    void stopServers() {
+        servers.forEach(ScriptedServer::close);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INCOMPLETE", "PAUSED", "STUCK", "HANGS_UP", "GARBAGE", "UNAVAILABLE", "OVERLOADED"})
+    void oneBadServerFailsNoQuery(Script bad) throws IOException {
+        try (HarbingerClient client = clientOf(bad, Script.WHOLE).build()) {
+            for (int i = 0; i < 2; i++) {
+                assertThat(client.search(QUERY).join().complete()).isTrue();
+            }
+            assertThat(servers.getFirst().requests).hasPositiveValue();
+        }
+    }
+
+    @Test
+    void aDeadServerFailsNoQuery() throws IOException {
+        try (HarbingerClient client = clientOf(Script.WHOLE, Script.WHOLE).build()) {
+            for (int i = 0; i < 8; i++) {
+                if (i == 4) {
+                    servers.removeFirst().close();
+                }
+                assertThat(client.search(QUERY).join().complete()).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void aPausedServerIsLeftAloneOnceNoticed() throws IOException {
+        try (HarbingerClient client = clientOf(Script.PAUSED, Script.WHOLE).build()) {
+            for (int i = 0; i < 10; i++) {
+                client.search(QUERY.withWaitMillis(4000)).join();
+            }
+            assertThat(servers.getFirst().requests).hasValueLessThan(3);
+        }
+    }
+
+    @Test
+    void anIncompleteAnswerIsTriedElsewhereOnceAndThenDelivered() throws IOException {
+        try (HarbingerClient client = patient(Script.INCOMPLETE, Script.INCOMPLETE, Script.INCOMPLETE)) {
+            assertThat(client.search(QUERY.withWaitMillis(4000)).join().complete()).isFalse();
+            assertThat(requests()).isEqualTo(2);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OVERLOADED, OVER_QUOTA, 2", "REFUSES, INVALID, 1"})
+    void refusalsAreNotMultiplied(Script script, Refusal.Code code, int attempts) throws IOException {
+        try (HarbingerClient client = patient(script, script, script)) {
+            assertRefused(client.search(QUERY.withWaitMillis(4000)), code);
+            assertThat(requests()).isEqualTo(attempts);
+        }
+    }
+
+    @Test
+    void aWriteIsNeverUnderWayOnTwoServersAndClosingFailsIt() throws IOException {
+        CompletableFuture<?> writes;
+        try (HarbingerClient client = clientOf(Script.PAUSED, Script.WHOLE).build()) {
+            Operator operator = client.operator("token");
+            writes = CompletableFuture.allOf(operator.deleteSensor("a"), operator.deleteSensor("b"));
+            for (int i = 0; i < 2; i++) {
+                client.search(QUERY).join(); // One of these finds the paused server out.
+            }
+            assertThat(writes).isNotDone();
+        }
+        assertRefused(writes, Refusal.Code.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"localhost:8080", "ftp://127.0.0.1", "http://", "http://127.0.0.1/v1"})
+    void refusesWhatIsNoServersUrl(String url) {
+        assertThatIllegalArgumentException().isThrownBy(() -> HarbingerClient.to(url)).withMessageContaining(url);
+    }
+
+    private static void assertRefused(CompletableFuture<?> future, Refusal.Code code) {
+        assertThatThrownBy(future::join)
+                .cause()
+                .isInstanceOfSatisfying(Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(code));
+    }
+
+    private int requests() {
+        return servers.stream().mapToInt(server -> server.requests.get()).sum();
+    }
+
+    /** Never takes a server for stalled, however slow the machine, so that attempts can be counted. */
+    private HarbingerClient patient(Script... scripts) throws IOException {
+        return clientOf(scripts).patience(Duration.ofMinutes(1)).build();
+    }
+
+    private HarbingerClient.Builder clientOf(Script... scripts) throws IOException {
+        for (Script script : scripts) {
+            servers.add(new ScriptedServer(script));
+        }
+        return HarbingerClient.to(servers.stream().map(ScriptedServer::url).toList()).format(Format.JSON);
+    }
+}

@@ -1,0 +1,74 @@
+package org.harbinger.client;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A server on loopback that misbehaves in one chosen way. */
+final class ScriptedServer implements AutoCloseable {
+    enum Script {
+        WHOLE,
+        INCOMPLETE,
+        /** Takes connections and says nothing, as a stopped process does. */
+        PAUSED,
+        /** Answers health checks, but no search. */
+        STUCK,
+        HANGS_UP,
+        GARBAGE,
+        UNAVAILABLE,
+        OVERLOADED,
+        REFUSES
+    }
+
+    final AtomicInteger requests = new AtomicInteger();
+    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Script script;
+
+    ScriptedServer(Script script) throws IOException {
+        this.script = script;
+        server.setExecutor(threads);
+        server.createContext("/", this::handle);
+        server.start();
+    }
+
+    String url() {
+        return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private void handle(HttpExchange exchange) throws IOException {
+        if (!exchange.getRequestURI().getPath().equals("/healthz")) {
+            requests.incrementAndGet();
+        } else if (script != Script.PAUSED) {
+            reply(exchange, 200, "ok");
+            return;
+        }
+        switch (script) {
+            case WHOLE, INCOMPLETE -> reply(exchange, 200, "{\"counts\":{},\"complete\":" + (script == Script.WHOLE) + "}");
+            case PAUSED, STUCK -> {}
+            case HANGS_UP -> exchange.close();
+            case GARBAGE -> reply(exchange, 200, "{\"candidates\":[");
+            case UNAVAILABLE -> reply(exchange, 503, "<html>from a proxy</html>");
+            case OVERLOADED -> reply(exchange, 429, "{\"detail\":\"overloaded\"}");
+            case REFUSES -> reply(exchange, 400, "{\"detail\":\"kind is unknown\",\"parameter\":\"kind\"}");
+        }
+    }
+
+    private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+        exchange.sendResponseHeaders(status, body.length());
+        exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+        exchange.close();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        threads.close();
+    }
+}

@@ -1,0 +1,220 @@
+package org.harbinger.server.http;
+
+import org.junit.jupiter.api.AfterAll;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeAll;
+import java.util.concurrent.BlockingQueue;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import org.harbinger.runtime.Credentials;
+import java.util.zip.GZIPInputStream;
+import org.harbinger.runtime.HostPort;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.io.InputStream;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.nio.file.Path;
+import org.harbinger.wire.Problem;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.api.Refusal;
+import org.harbinger.runtime.Role;
+import java.net.Socket;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import java.net.URI;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.harbinger.server.http.Route.Access.ANYONE;
+import static org.harbinger.server.http.Route.Access.APP;
+import static org.harbinger.server.http.Route.Access.OPERATOR;
+
+import java.net.SocketException;
+import java.net.URLConnection;
+
+/** Speaks raw HTTP to a front with one loop, so that anything that held the loop would show. */
+@Timeout(60)
+class HttpFrontTest {
+    private static final String CLOSE = "Connection: close\r\n\r\n";
+    private static final BlockingQueue<Integer> SERVED = new LinkedBlockingQueue<>();
+    private static final AtomicInteger PIECES = new AtomicInteger();
+
+    private static RealHost host;
+    private static HttpFront front;
+    private static int port;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws IOException {
+        Credentials.create(folder);
+        host = RealHost.startWithoutDisk(1, Credentials.load(folder, Role.SERVER));
+        List<Route> routes = List.of(
+                Route.of("GET /echo/{word}", APP, Request::pathValue),
+                Route.of("PUT /size", APP, request -> request.body().length).withBodyUpTo(100),
+                Route.of("PUT /locked", OPERATOR, _ -> "unlocked"),
+                Route.of("GET /bug", ANYONE, _ -> Map.of().entrySet().iterator().next()),
+                Route.of("GET /large", APP, _ -> Reply.of("text/plain", new byte[1 << 20])),
+                Route.of("GET /endless", APP, _ -> Reply.of(HttpResponseStatus.OK, "text/plain", new Pieces(1 << 10, false))),
+                Route.of("GET /expiring", APP, _ -> Reply.of(HttpResponseStatus.OK, "text/plain", new Pieces(8 << 20, true))));
+        HttpFront.Guard guard = (access, _) -> {
+            if (access == OPERATOR) {
+                throw new Refusal(Refusal.Code.UNAUTHORIZED, "no");
+            }
+        };
+        front = new HttpFront(host, routes, guard, (_, status, _) -> SERVED.add(status));
+        port = front.listen(HostPort.parse("127.0.0.1:0"), null);
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        front.close();
+        host.close();
+    }
+
+    /** Pieces without end, or a single one that has just expired. */
+    private record Pieces(int bytes, boolean isDone) implements Content {
+        @Override
+        public ByteBuf nextPiece(ByteBufAllocator allocator) {
+            PIECES.incrementAndGet();
+            return allocator.buffer(bytes).writeZero(bytes);
+        }
+
+        @Override
+        public OptionalLong expiresNanos() {
+            return OptionalLong.of(System.nanoTime());
+        }
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrderEvenAfterARefusedBody() throws IOException {
+        String replies = talk("GET /echo/a%2Fb HTTP/1.1\r\n\r\n"
+                + "PUT /locked HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc"
+                + "PUT /size HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n5\r\ncdefg\r\n0\r\n\r\n"
+                + "GET /echo/z HTTP/1.1\r\n" + CLOSE);
+        assertThat(replies).containsSubsequence("\"a/b\"", "401 Unauthorized", "www-authenticate", "\r\n\r\n7\n", "\"z\"");
+    }
+
+    @Test
+    void refusesWhatIsTooLargeOrMalformedInRfc9457Form() throws IOException {
+        String tooMuch = "x".repeat(9000);
+        Map<String, String> statuses = Map.of(
+                "PUT /size HTTP/1.1\r\nContent-Length: 9000\r\n" + CLOSE + tooMuch, "413",
+                "PUT /size HTTP/1.1\r\nTransfer-Encoding: chunked\r\n" + CLOSE + "2328\r\n" + tooMuch + "\r\n0\r\n\r\n", "413",
+                "PUT /size HTTP/1.1\r\nContent-Length: 9000\r\nExpect: 100-continue\r\n\r\n", "413",
+                "PUT /size HTTP/1.1\r\nContent-Length: -1\r\n\r\n", "400",
+                "GET /echo/" + tooMuch + " HTTP/1.1\r\n\r\n", "414",
+                "GET /echo/a HTTP/1.1\r\nX: " + tooMuch + "\r\n\r\n", "431",
+                "GET /echo/a?x=1 HTTP/1.1\r\n" + CLOSE, "400",
+                "GET /echo/%FF HTTP/1.1\r\n" + CLOSE, "400",
+                "GET /nowhere HTTP/1.1\r\n" + CLOSE, "404",
+                "POST /size HTTP/1.1\r\n" + CLOSE, "405");
+        for (Map.Entry<String, String> entry : statuses.entrySet()) {
+            assertThat(talk(entry.getKey()))
+                    .startsWith("HTTP/1.1 " + entry.getValue())
+                    .contains(Problem.MEDIA_TYPE, "\"status\":" + entry.getValue());
+        }
+    }
+
+    @Test
+    void hidesTheDetailsOfABug() throws IOException {
+        assertThat(talk("GET /bug HTTP/1.1\r\n" + CLOSE)).startsWith("HTTP/1.1 500").doesNotContain("Exception");
+    }
+
+    @Test
+    void invitesABodyOnlyFromWhoeverMaySendIt() throws IOException {
+        String expect = " HTTP/1.1\r\nContent-Length: 1\r\nExpect: 100-continue\r\n" + CLOSE;
+        assertThat(talk("PUT /size" + expect + "x")).containsSubsequence("100 Continue", "200 OK");
+        assertThat(talk("PUT /locked" + expect)).startsWith("HTTP/1.1 401");
+    }
+
+    @Test
+    void opensAppRoutesToEveryOriginAndNoOthers() throws IOException {
+        String anyOrigin = "access-control-allow-origin: *";
+        assertThat(talk("OPTIONS /echo/a HTTP/1.1\r\n" + CLOSE)).contains("204", anyOrigin, "x-api-key");
+        assertThat(talk("GET /echo/a?bad=1 HTTP/1.1\r\n" + CLOSE)).contains(anyOrigin);
+        assertThat(talk("OPTIONS /locked HTTP/1.1\r\n" + CLOSE)).contains("405").doesNotContain(anyOrigin);
+    }
+
+    @Test
+    void sendsALargeReplyWholeInEveryDialect() throws IOException {
+        URI large = URI.create("http://127.0.0.1:" + port + "/large");
+        URLConnection connection = large.toURL().openConnection();
+        connection.setRequestProperty("Accept-Encoding", "gzip");
+        try (InputStream in = new GZIPInputStream(connection.getInputStream())) {
+            assertThat(in.readAllBytes()).hasSize(1 << 20);
+        }
+        assertThat(talk("GET /large HTTP/1.0\r\n\r\n")).endsWith("\r\n\r\n" + "\0".repeat(1 << 20));
+        assertThat(talk("HEAD /large HTTP/1.1\r\n" + CLOSE)).startsWith("HTTP/1.1 200").doesNotContain("\0");
+    }
+
+    @Test
+    void aReaderThatStopsHoldsLittleAndDelaysNoOne() throws IOException {
+        PIECES.set(0);
+        try (Socket stalled = send("GET /endless HTTP/1.1\r\n\r\n")) {
+            assertThat(stalled.getInputStream().read()).isEqualTo('H');
+            for (int i = 0; i < 500; i++) {
+                assertThat(talk("GET /echo/small HTTP/1.1\r\n" + CLOSE)).endsWith("\"small\"\n");
+            }
+            assertThat(PIECES).hasValueLessThan(1000);
+        }
+    }
+
+    @Test
+    void cutsAReaderThatWouldGetAnExpiredTail() throws IOException {
+        PIECES.set(0);
+        try (Socket slow = send("GET /expiring HTTP/1.1\r\n\r\n")) {
+            while (PIECES.get() == 0) {
+                talk("GET /echo/a HTTP/1.1\r\n" + CLOSE);
+            }
+            talk("GET /echo/a HTTP/1.1\r\n" + CLOSE); // The loop has now run its due timers.
+            assertThatThrownBy(() -> slow.getInputStream().readAllBytes()).isInstanceOf(SocketException.class);
+        }
+    }
+
+    @Test
+    void damagedRequestsNeverCauseAServerError() throws IOException {
+        String good = String.join("\r\n",
+                "PUT /size HTTP/1.1", "Transfer-Encoding: chunked", "Expect: 100-continue", "", "2", "ab", "0", "",
+                "PUT /size HTTP/1.1", "Content-Length: 2", "", "abGET /echo/%41 HTTP/1.1", "Accept-Encoding: gzip;q=1", "", "");
+        SERVED.clear();
+        SplittableRandom random = new SplittableRandom(7);
+        for (int i = 0; i < 1500; i++) {
+            StringBuilder damaged = new StringBuilder(good);
+            damaged.setCharAt(random.nextInt(good.length()), (char) random.nextInt(256));
+            damaged.deleteCharAt(random.nextInt(good.length()));
+            try (Socket socket = send(damaged.toString())) {
+                socket.shutdownOutput();
+                socket.getInputStream().readAllBytes();
+            }
+        }
+        assertThat(List.copyOf(SERVED)).contains(400, 404).doesNotContain(500);
+        assertThat(talk("GET /echo/alive HTTP/1.1\r\n" + CLOSE)).contains("alive");
+    }
+
+    @Test
+    void saysWhenItsPortIsTaken() {
+        try (HttpFront second = new HttpFront(host, List.of(), (_, _) -> {}, (_, _, _) -> {})) {
+            assertThatIOException()
+                    .isThrownBy(() -> second.listen(new HostPort("127.0.0.1", port), null))
+                    .withMessageContainingAll("127.0.0.1:" + port, "in use");
+        }
+    }
+
+    private static Socket send(String request) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+        return socket;
+    }
+
+    private static String talk(String request) throws IOException {
+        try (Socket socket = send(request)) {
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
+    }
+}

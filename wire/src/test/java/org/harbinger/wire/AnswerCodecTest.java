@@ -1,0 +1,155 @@
+package org.harbinger.wire;
+
+import org.harbinger.api.Answer;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import net.jqwik.api.ForAll;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import org.harbinger.api.Label;
+import java.util.List;
+import org.harbinger.api.Mode;
+import org.junit.jupiter.params.ParameterizedTest;
+import net.jqwik.api.Property;
+import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.harbinger.wire.Samples.QUERY;
+import static org.harbinger.wire.Samples.SECOND_NANOS;
+
+import java.util.PrimitiveIterator;
+import java.util.stream.LongStream;
+import net.jqwik.api.constraints.IntRange;
+
+class AnswerCodecTest {
+    @Property(tries = 300, seed = "11")
+    void answersSurviveBothFormsInPiecesOfAnySize(
+            @ForAll long seed,
+            @ForAll @IntRange(max = 60) int size,
+            @ForAll @IntRange(min = 1, max = 3000) int pieceBytes,
+            @ForAll boolean binary)
+            throws IOException {
+        Format format = binary ? Format.BINARY : Format.JSON;
+        Answer sent = Samples.answer(seed, size);
+        Answer got = decode(format, Samples.encode(format, QUERY, sent, pieceBytes, () -> 0));
+
+        assertThat(got).usingRecursiveComparison().ignoringFields("rows").isEqualTo(sent.sentAt(1_798_000_000_114L));
+        List<String> ids = idsOf(got.rows());
+        assertThat(ids).containsExactlyInAnyOrderElementsOf(idsOf(sent.rows()));
+        for (int row = 0; row < size; row++) {
+            assertSameRow(got.rows(), ids.indexOf(sent.rows().id(row)), sent.rows(), row);
+        }
+        assertThat(got.rows().size() - got.counts().verifiedMatch())
+                .as("verified rows come last")
+                .isEqualTo(IntStream.range(0, size)
+                        .takeWhile(row -> got.rows().label(row) != Label.VERIFIED_MATCH)
+                        .count());
+    }
+
+    private static void assertSameRow(Rows got, int at, Rows sent, int row) {
+        assertThat(got.label(at)).isEqualTo(sent.label(row));
+        assertThat(got.probability(at)).isCloseTo(sent.probability(row), within(1.01e-4f));
+        if (sent.label(row) != Label.REJECTED) {
+            assertThat(got.lat(at)).isCloseTo(sent.lat(row), within(1e-9));
+            assertThat(got.lon(at)).isCloseTo(sent.lon(row), within(1e-9));
+            assertThat(got.distanceMeters(at)).isCloseTo(sent.distanceMeters(row), within(0.0101));
+            assertThat(got.reading(at)).isEqualTo(sent.reading(row));
+        }
+        if (sent.label(row) == Label.UNCHECKED) {
+            assertThat(got.reason(at)).isEqualTo(sent.reason(row));
+        } else if (sent.label(row) == Label.VERIFIED_MATCH) {
+            assertThat(got.verifiedUntilNanos(at)).isBetween(3_990_000_000L, 3_992_000_000L);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"JSON", "BINARY"})
+    void aPauseWhileEncodingDemotesWhatRanOutAndKeepsTheCountsRight(Format format) throws IOException {
+        Answer sent = Samples.answer(3, 40);
+        int lasting = IntStream.range(0, 40).filter(row -> sent.rows().label(row) == Label.VERIFIED_MATCH).max().orElseThrow();
+        sent.rows().setVerifiedUntilNanos(lasting, 9 * SECOND_NANOS);
+        PrimitiveIterator.OfLong clock = LongStream.iterate(0, _ -> 6 * SECOND_NANOS).iterator();
+
+        Answer got = decode(format, Samples.encode(format, QUERY, sent, 200, clock::nextLong));
+
+        assertThat(sent.counts().verifiedMatch()).isGreaterThan(1);
+        assertThat(got.counts().verifiedMatch()).isEqualTo(1);
+        assertThat(got.counts()).isEqualTo(got.rows().counts());
+        assertThat(got.rows().size()).isEqualTo(40);
+    }
+
+    @Test
+    void aRowAboutToRunOutIsNotSentAsVerified() throws IOException {
+        long justBefore = 4 * SECOND_NANOS - AnswerEncoder.MARGIN_NANOS;
+        byte[] bytes = Samples.encode(Format.JSON, QUERY, Samples.answer(3, 40), 1 << 20, () -> justBefore);
+        assertThat(decode(Format.JSON, bytes).rows().counts().verifiedMatch()).isZero();
+    }
+
+    @Test
+    void topKeepsItsRankOrder() throws IOException {
+        Query top = Query.of("bike-dock", QUERY.area(), QUERY.range(), Mode.TOP);
+        Rows rows = new Rows(4);
+        for (Label label : List.of(Label.UNCHECKED, Label.VERIFIED_MATCH, Label.PREDICTED_MATCH, Label.VERIFIED_MATCH)) {
+            rows.setVerifiedUntilNanos(rows.add(new byte[] {(byte) ('a' + rows.size())}, label, 0.5f), SECOND_NANOS);
+        }
+        Answer sent = new Answer(rows.counts(), 0, rows, true, List.of(), null, 0);
+        assertThat(idsOf(decode(Format.JSON, Samples.encode(Format.JSON, top, sent, 1, () -> 0)).rows()))
+                .containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void aPrintedProbabilityStaysOnItsSideOfEveryThreshold() {
+        for (int percent = 1; percent < 100; percent++) {
+            float threshold = percent / 100f;
+            assertThat(printed(threshold)).isEqualTo(percent / 100.0);
+            assertThat(printed(threshold - 1e-6f)).isLessThan(percent / 100.0);
+        }
+    }
+
+    private static double printed(float probability) {
+        Rows rows = new Rows(1);
+        rows.add(new byte[] {'a'}, Label.REJECTED, probability);
+        return tree(Format.JSON, rows).at("/rejected/0/probability").doubleValue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-37.814, 144.963", "48.8566, 2.3522"})
+    void geoJsonPutsLongitudeFirst(double lat, double lon) {
+        Rows rows = new Rows(1);
+        rows.setPlace(rows.add(new byte[] {'a'}, Label.PREDICTED_MATCH, 0.95f), lat, lon, 12);
+
+        JsonNode collection = tree(Format.GEOJSON, rows);
+
+        assertThat(collection.path("type").asString()).isEqualTo("FeatureCollection");
+        assertThat(collection.at("/features/0/geometry/coordinates").toString()).isEqualTo("[" + lon + "," + lat + "]");
+        assertThat(collection.at("/features/0/properties/label").asString()).isEqualTo("predicted-match");
+        assertThat(tree(Format.JSON, rows).at("/candidates/0/lat").doubleValue()).isEqualTo(lat);
+    }
+
+    @Test
+    void everyChangedByteOfTheBinaryFormIsNoticed() {
+        byte[] bytes = Samples.encode(Format.BINARY, QUERY, Samples.answer(5, 12), 100, () -> 0);
+        for (int at = 0; at < bytes.length; at++) {
+            byte[] damaged = bytes.clone();
+            damaged[at] ^= 0x10;
+            assertThatThrownBy(() -> decode(Format.BINARY, damaged)).isInstanceOf(MalformedAnswerException.class);
+        }
+    }
+
+    private static JsonNode tree(Format format, Rows rows) {
+        Answer answer = new Answer(rows.counts(), 0, rows, true, List.of(), null, 0);
+        return Json.MAPPER.readTree(Samples.encode(format, QUERY, answer, 1 << 20, () -> 0));
+    }
+
+    private static Answer decode(Format format, byte[] bytes) throws MalformedAnswerException {
+        return AnswerDecoder.decode(format, bytes, bytes.length, 0);
+    }
+
+    private static List<String> idsOf(Rows rows) {
+        return IntStream.range(0, rows.size()).mapToObj(rows::id).toList();
+    }
+}
