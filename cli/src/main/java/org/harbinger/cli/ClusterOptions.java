@@ -1,6 +1,5 @@
 package org.harbinger.cli;
 
-import picocli.CommandLine;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
@@ -28,7 +28,11 @@ final class ClusterOptions {
             description = "One or more servers; HARBINGER_URL sets the default.")
     List<String> urls = new ArrayList<>();
 
-    @Option(names = "--trust", scope = CommandLine.ScopeType.INHERIT, paramLabel = "PEM", description = "The certificates to trust for HTTPS.")
+    @Option(
+            names = "--trust",
+            scope = CommandLine.ScopeType.INHERIT,
+            paramLabel = "PEM",
+            description = "The certificates to trust for HTTPS.")
     @Nullable
     Path trusted;
 

@@ -1,13 +1,13 @@
 package org.harbinger.cli;
 
-import picocli.CommandLine.Command;
-import org.harbinger.api.Gateway;
-import tools.jackson.databind.JsonNode;
 import java.util.Map;
+import org.harbinger.api.Gateway;
+import org.harbinger.wire.Url;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import org.harbinger.wire.Url;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(name = "gateways", description = "Lists, adds, pauses and removes gateways.", footer = "  harbinger gateways")
 final class GatewaysCommand implements Runnable {
@@ -26,7 +26,8 @@ final class GatewaysCommand implements Runnable {
     void put(
             @Parameters(paramLabel = "ID") String id,
             @Option(names = "--address", required = true, paramLabel = "HOST:PORT") String address,
-            @Option(names = "--reads-per-s", required = true, paramLabel = "N", description = "What it can relay.") Double readsPerSecond) {
+            @Option(names = "--reads-per-s", required = true, paramLabel = "N", description = "What it can relay.")
+                    Double readsPerSecond) {
         cluster.call("PUT", pathOf(id), new Gateway(id, address, readsPerSecond, false));
         System.out.println("Saved " + id + ".");
     }

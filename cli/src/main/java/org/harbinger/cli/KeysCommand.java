@@ -1,12 +1,12 @@
 package org.harbinger.cli;
 
-import picocli.CommandLine.Command;
-import tools.jackson.databind.JsonNode;
 import java.util.Map;
+import org.harbinger.wire.Url;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import org.harbinger.wire.Url;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(name = "keys", description = "Lists, creates and revokes apps' keys.", footer = "  harbinger keys")
 final class KeysCommand implements Runnable {
@@ -15,7 +15,8 @@ final class KeysCommand implements Runnable {
 
     @Override
     public void run() {
-        Table.of(cluster.call("GET", "/v1/keys", null).path("keys"), "name", "queries_per_s").print();
+        Table.of(cluster.call("GET", "/v1/keys", null).path("keys"), "name", "queries_per_s")
+                .print();
     }
 
     @Command(
@@ -23,7 +24,8 @@ final class KeysCommand implements Runnable {
             footer = "  harbinger keys put cycle-app --queries-per-s 200")
     void put(
             @Parameters(paramLabel = "NAME") String name,
-            @Option(names = "--queries-per-s", required = true, paramLabel = "N", description = "On each server.") Double quota,
+            @Option(names = "--queries-per-s", required = true, paramLabel = "N", description = "On each server.")
+                    Double quota,
             @Option(names = "--new-secret", description = "Replace the secret of an existing key.") boolean newSecret) {
         JsonNode key = cluster.call("PUT", pathOf(name), Map.of("queries_per_s", quota, "new_secret", newSecret));
         if (key.has("secret")) {
@@ -33,7 +35,9 @@ final class KeysCommand implements Runnable {
         }
     }
 
-    @Command(description = "Revokes a key, on every server within a second.", footer = "  harbinger keys revoke cycle-app")
+    @Command(
+            description = "Revokes a key, on every server within a second.",
+            footer = "  harbinger keys revoke cycle-app")
     void revoke(@Parameters(paramLabel = "NAME") String name) {
         cluster.remove(pathOf(name), "key " + name);
     }

@@ -1,11 +1,11 @@
 package org.harbinger.cli;
 
-import picocli.CommandLine.Command;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
+import org.harbinger.api.WireNames;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import org.harbinger.api.WireNames;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "kinds", description = "Lists the kinds of sensor, or adds one.", footer = "  harbinger kinds")
@@ -15,7 +15,8 @@ final class KindsCommand implements Runnable {
 
     @Override
     public void run() {
-        Table.of(cluster.call("GET", "/v1/kinds", null).path("kinds"), "name", "unit", "family", "min", "max").print();
+        Table.of(cluster.call("GET", "/v1/kinds", null).path("kinds"), "name", "unit", "family", "min", "max")
+                .print();
     }
 
     @Command(
@@ -24,9 +25,16 @@ final class KindsCommand implements Runnable {
     void put(
             @Parameters(paramLabel = "KIND") String name,
             @Option(names = "--unit", required = true, paramLabel = "TEXT") String unit,
-            @Option(names = "--family", required = true, paramLabel = "FAMILY", description = "two-state, count or continuous.") String family,
-            @Option(names = "--min", required = true, paramLabel = "VALUE", description = "The lowest real reading.") Double min,
-            @Option(names = "--max", required = true, paramLabel = "VALUE", description = "The highest real reading.") Double max) {
+            @Option(
+                            names = "--family",
+                            required = true,
+                            paramLabel = "FAMILY",
+                            description = "two-state, count or continuous.")
+                    String family,
+            @Option(names = "--min", required = true, paramLabel = "VALUE", description = "The lowest real reading.")
+                    Double min,
+            @Option(names = "--max", required = true, paramLabel = "VALUE", description = "The highest real reading.")
+                    Double max) {
         Kind kind = new Kind(name, unit, WireNames.parse(Family.class, "--family", family), min, max);
         cluster.asOperator(operator -> operator.putKind(kind).join());
         System.out.println("Saved " + name + ".");

@@ -1,16 +1,16 @@
 package org.harbinger.cli;
 
 import java.util.ArrayList;
-import picocli.CommandLine.Command;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
-import picocli.CommandLine.Mixin;
-import org.harbinger.client.Operator;
-import picocli.CommandLine.Option;
 import org.harbinger.api.Sensor;
+import org.harbinger.client.Operator;
 import org.harbinger.wire.Url;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "sensors",
@@ -35,12 +35,15 @@ final class SensorsCommand {
             @Option(names = "--lat", required = true, paramLabel = "DEGREES") Double lat,
             @Option(names = "--lon", required = true, paramLabel = "DEGREES") Double lon,
             @Option(names = "--name", defaultValue = "", paramLabel = "TEXT") String name,
-            @Option(names = "--capacity", paramLabel = "N", description = "The most that a count can reach, if known.") int capacity) {
+            @Option(names = "--capacity", paramLabel = "N", description = "The most that a count can reach, if known.")
+                    int capacity) {
         Sensor sensor = new Sensor(id, kind, gateway, lat, lon, name, capacity, Sensor.MAX_READS_PER_HOUR, false);
         report(cluster.call("PUT", pathOf(id), sensor));
     }
 
-    @Command(description = "Stops all reads of a sensor. It stays in answers, by forecast.", footer = "  harbinger sensors pause d17")
+    @Command(
+            description = "Stops all reads of a sensor. It stays in answers, by forecast.",
+            footer = "  harbinger sensors pause d17")
     void pause(@Parameters(paramLabel = "ID") String id) {
         report(cluster.call("PATCH", pathOf(id), Map.of("paused", true)));
     }
@@ -62,7 +65,12 @@ final class SensorsCommand {
 
     @Command(description = "Lists the sensors that have stopped answering.", footer = "  harbinger sensors silent")
     void silent(
-            @Option(names = "--misses", defaultValue = "3", paramLabel = "N", description = "Unanswered contacts in a row.") int misses) {
+            @Option(
+                            names = "--misses",
+                            defaultValue = "3",
+                            paramLabel = "N",
+                            description = "Unanswered contacts in a row.")
+                    int misses) {
         List<JsonNode> silent = cluster.asOperator(operator -> {
             List<JsonNode> found = new ArrayList<>();
             String first = "/v1/sensors?limit=" + Operator.BATCH_ROWS + "&min_misses=" + misses;

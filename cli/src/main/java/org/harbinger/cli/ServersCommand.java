@@ -1,11 +1,11 @@
 package org.harbinger.cli;
 
-import picocli.CommandLine.Command;
 import java.util.List;
 import java.util.Map;
+import org.harbinger.wire.Url;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import org.harbinger.wire.Url;
 import picocli.CommandLine.Parameters;
 
 @Command(

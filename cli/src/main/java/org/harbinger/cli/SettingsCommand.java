@@ -1,9 +1,9 @@
 package org.harbinger.cli;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 

@@ -1,26 +1,27 @@
 package org.harbinger.client;
 
-import org.harbinger.api.Answer;
-import org.harbinger.api.Area;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import org.harbinger.api.Counts;
-import org.junit.jupiter.params.provider.CsvSource;
-import net.jqwik.api.ForAll;
-import org.harbinger.api.Label;
 import java.util.List;
 import java.util.Map;
-import org.harbinger.api.Mode;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Rows;
-import java.util.SplittableRandom;
-import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DeliveryTest {
     private static final Query QUERY = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
@@ -33,7 +34,9 @@ class DeliveryTest {
         Answer late = delivery.deliver(delivery.begin(), QUERY, verified(7, 1), () -> 100);
 
         assertThat(inTime.counts()).isEqualTo(new Counts(1, 0, 0, 0));
-        assertThat(late.counts()).isEqualTo(new Counts(0, 1, 0, 0)).isEqualTo(late.rows().counts());
+        assertThat(late.counts())
+                .isEqualTo(new Counts(0, 1, 0, 0))
+                .isEqualTo(late.rows().counts());
     }
 
     @ParameterizedTest
@@ -61,7 +64,9 @@ class DeliveryTest {
             committed[random.nextInt(committed.length)]++;
             if (underWay.isEmpty() || random.nextBoolean()) {
                 Rows rows = new Rows(0);
-                random.ints(3, 0, committed.length).distinct().forEach(sensor -> add(rows, sensor, 7, committed[sensor]));
+                random.ints(3, 0, committed.length)
+                        .distinct()
+                        .forEach(sensor -> add(rows, sensor, 7, committed[sensor]));
                 underWay.add(Map.entry(small.begin(), answerOf(rows)));
                 continue;
             }
@@ -70,14 +75,17 @@ class DeliveryTest {
                 small.abandon(next.getKey());
                 continue;
             }
-            Rows rows = small.deliver(next.getKey(), QUERY, next.getValue(), () -> 0).rows();
+            Rows rows = small.deliver(next.getKey(), QUERY, next.getValue(), () -> 0)
+                    .rows();
             for (int row = 0; row < rows.size(); row++) {
                 int sensor = Integer.parseInt(rows.id(row));
                 if (rows.hasReading(row)) {
                     assertThat(rows.seq(row)).isGreaterThanOrEqualTo(highestShown[sensor]);
                     highestShown[sensor] = rows.seq(row);
                 } else {
-                    assertThat(memory).as("a reading is withheld only for lack of memory").isLessThan(committed.length);
+                    assertThat(memory)
+                            .as("a reading is withheld only for lack of memory")
+                            .isLessThan(committed.length);
                     assertThat(rows.label(row)).isNotEqualTo(Label.VERIFIED_MATCH);
                 }
             }

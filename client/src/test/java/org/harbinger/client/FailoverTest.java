@@ -1,27 +1,28 @@
 package org.harbinger.client;
 
-import org.junit.jupiter.api.AfterEach;
-import org.harbinger.api.Area;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.harbinger.wire.Format;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
+import org.harbinger.client.ScriptedServer.Script;
+import org.harbinger.wire.Format;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import org.harbinger.client.ScriptedServer.Script;
 
 @Timeout(60)
 class FailoverTest {
@@ -70,7 +71,8 @@ class FailoverTest {
     @Test
     void anIncompleteAnswerIsTriedElsewhereOnceAndThenDelivered() throws IOException {
         try (HarbingerClient client = patient(Script.INCOMPLETE, Script.INCOMPLETE, Script.INCOMPLETE)) {
-            assertThat(client.search(QUERY.withWaitMillis(4000)).join().complete()).isFalse();
+            assertThat(client.search(QUERY.withWaitMillis(4000)).join().complete())
+                    .isFalse();
             assertThat(requests()).isEqualTo(2);
         }
     }
@@ -101,13 +103,16 @@ class FailoverTest {
     @ParameterizedTest
     @ValueSource(strings = {"localhost:8080", "ftp://127.0.0.1", "http://", "http://127.0.0.1/v1"})
     void refusesWhatIsNoServersUrl(String url) {
-        assertThatIllegalArgumentException().isThrownBy(() -> HarbingerClient.to(url)).withMessageContaining(url);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> HarbingerClient.to(url))
+                .withMessageContaining(url);
     }
 
     private static void assertRefused(CompletableFuture<?> future, Refusal.Code code) {
         assertThatThrownBy(future::join)
                 .cause()
-                .isInstanceOfSatisfying(Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(code));
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(code));
     }
 
     private int requests() {
@@ -123,6 +128,7 @@ class FailoverTest {
         for (Script script : scripts) {
             servers.add(new ScriptedServer(script));
         }
-        return HarbingerClient.to(servers.stream().map(ScriptedServer::url).toList()).format(Format.JSON);
+        return HarbingerClient.to(servers.stream().map(ScriptedServer::url).toList())
+                .format(Format.JSON);
     }
 }

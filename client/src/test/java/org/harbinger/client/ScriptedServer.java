@@ -1,14 +1,14 @@
 package org.harbinger.client;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A server on loopback that misbehaves in one chosen way. */
 final class ScriptedServer implements AutoCloseable {
@@ -50,7 +50,8 @@ final class ScriptedServer implements AutoCloseable {
             return;
         }
         switch (script) {
-            case WHOLE, INCOMPLETE -> reply(exchange, 200, "{\"counts\":{},\"complete\":" + (script == Script.WHOLE) + "}");
+            case WHOLE, INCOMPLETE ->
+                reply(exchange, 200, "{\"counts\":{},\"complete\":" + (script == Script.WHOLE) + "}");
             case PAUSED, STUCK -> {}
             case HANGS_UP -> exchange.close();
             case GARBAGE -> reply(exchange, 200, "{\"candidates\":[");

@@ -1,8 +1,10 @@
 package org.harbinger.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class QuotaTest {
     private final Quota quota = new Quota(0);
 
@@ -22,6 +24,8 @@ class QuotaTest {
     }
 
     private long taken(double perSecond, long nowMillis) {
-        return IntStream.range(0, 1000).filter(_ -> quota.tryTake(perSecond, nowMillis * 1_000_000)).count();
+        return IntStream.range(0, 1000)
+                .filter(_ -> quota.tryTake(perSecond, nowMillis * 1_000_000))
+                .count();
     }
 }

@@ -1,29 +1,29 @@
 package org.harbinger.wire;
 
-import org.harbinger.api.Answer;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import net.jqwik.api.ForAll;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
-import org.harbinger.api.Label;
-import java.util.List;
-import org.harbinger.api.Mode;
-import org.junit.jupiter.params.ParameterizedTest;
-import net.jqwik.api.Property;
-import org.harbinger.api.Query;
-import org.harbinger.api.Rows;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 import static org.harbinger.wire.Samples.QUERY;
 import static org.harbinger.wire.Samples.SECOND_NANOS;
 
+import java.io.IOException;
+import java.util.List;
 import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
 
 class AnswerCodecTest {
     @Property(tries = 300, seed = "11")
@@ -70,9 +70,13 @@ class AnswerCodecTest {
     @EnumSource(names = {"JSON", "BINARY"})
     void aPauseWhileEncodingDemotesWhatRanOutAndKeepsTheCountsRight(Format format) throws IOException {
         Answer sent = Samples.answer(3, 40);
-        int lasting = IntStream.range(0, 40).filter(row -> sent.rows().label(row) == Label.VERIFIED_MATCH).max().orElseThrow();
+        int lasting = IntStream.range(0, 40)
+                .filter(row -> sent.rows().label(row) == Label.VERIFIED_MATCH)
+                .max()
+                .orElseThrow();
         sent.rows().setVerifiedUntilNanos(lasting, 9 * SECOND_NANOS);
-        PrimitiveIterator.OfLong clock = LongStream.iterate(0, _ -> 6 * SECOND_NANOS).iterator();
+        PrimitiveIterator.OfLong clock =
+                LongStream.iterate(0, _ -> 6 * SECOND_NANOS).iterator();
 
         Answer got = decode(format, Samples.encode(format, QUERY, sent, 200, clock::nextLong));
 
@@ -93,11 +97,13 @@ class AnswerCodecTest {
     void topKeepsItsRankOrder() throws IOException {
         Query top = Query.of("bike-dock", QUERY.area(), QUERY.range(), Mode.TOP);
         Rows rows = new Rows(4);
-        for (Label label : List.of(Label.UNCHECKED, Label.VERIFIED_MATCH, Label.PREDICTED_MATCH, Label.VERIFIED_MATCH)) {
+        for (Label label :
+                List.of(Label.UNCHECKED, Label.VERIFIED_MATCH, Label.PREDICTED_MATCH, Label.VERIFIED_MATCH)) {
             rows.setVerifiedUntilNanos(rows.add(new byte[] {(byte) ('a' + rows.size())}, label, 0.5f), SECOND_NANOS);
         }
         Answer sent = new Answer(rows.counts(), 0, rows, true, List.of(), null, 0);
-        assertThat(idsOf(decode(Format.JSON, Samples.encode(Format.JSON, top, sent, 1, () -> 0)).rows()))
+        assertThat(idsOf(decode(Format.JSON, Samples.encode(Format.JSON, top, sent, 1, () -> 0))
+                        .rows()))
                 .containsExactly("a", "b", "c", "d");
     }
 
@@ -127,7 +133,8 @@ class AnswerCodecTest {
         assertThat(collection.path("type").asString()).isEqualTo("FeatureCollection");
         assertThat(collection.at("/features/0/geometry/coordinates").toString()).isEqualTo("[" + lon + "," + lat + "]");
         assertThat(collection.at("/features/0/properties/label").asString()).isEqualTo("predicted-match");
-        assertThat(tree(Format.JSON, rows).at("/candidates/0/lat").doubleValue()).isEqualTo(lat);
+        assertThat(tree(Format.JSON, rows).at("/candidates/0/lat").doubleValue())
+                .isEqualTo(lat);
     }
 
     @Test

@@ -1,17 +1,19 @@
 package org.harbinger.wire;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.harbinger.api.Gateway;
-import java.time.Instant;
-import org.harbinger.api.Kind;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.harbinger.api.Refusal;
-import org.harbinger.api.Sensor;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class BodiesTest {
     private static final String REST = "'kind':'bike-dock','gateway':'g','lat':-37.814,'lon':144.963";
 
@@ -42,20 +44,25 @@ class BodiesTest {
             """)
     void namesTheBadField(String json, String field) {
         assertThatThrownBy(() -> sensor(json.replace("REST", REST)))
-                .isInstanceOfSatisfying(Refusal.class, refusal -> assertThat(refusal.parameter()).isEqualTo(field));
+                .isInstanceOfSatisfying(
+                        Refusal.class,
+                        refusal -> assertThat(refusal.parameter()).isEqualTo(field));
     }
 
     @Test
     void whatIsReadCanBeSentBack() {
         Sensor sensor = new Sensor("a\"b", "bike-dock", "g", -37.814, 144.963, "Café", 20, 6, true);
-        SensorState state = new SensorState(sensor, 3, new SensorState.LastReading(5, 88, Instant.EPOCH), 2, 0, 1, null);
+        SensorState state =
+                new SensorState(sensor, 3, new SensorState.LastReading(5, 88, Instant.EPOCH), 2, 0, 1, null);
         Gateway gateway = new Gateway("g", "127.0.0.1:1", 2.5, true);
 
-        assertThat(Json.MAPPER.readValue(Json.lines(List.of(state)), SensorState.class)).isEqualTo(state);
+        assertThat(Json.MAPPER.readValue(Json.lines(List.of(state)), SensorState.class))
+                .isEqualTo(state);
         assertThat(Bodies.sensor(fieldsOf(state), sensor.id())).isEqualTo(sensor);
         assertThat(Bodies.gateway(fieldsOf(gateway), null)).isEqualTo(gateway);
         assertThat(Bodies.kind(fieldsOf(Kind.PARKING_BAY), "parking-bay")).isEqualTo(Kind.PARKING_BAY);
-        assertThat(Bodies.model(fieldsOf(Model.of("a", new byte[300])), "a").model()).hasSize(300);
+        assertThat(Bodies.model(fieldsOf(Model.of("a", new byte[300])), "a").model())
+                .hasSize(300);
         assertThatThrownBy(() -> Bodies.sensor(fieldsOf(state), "other")).hasMessageContaining("differs");
     }
 

@@ -1,23 +1,25 @@
 package org.harbinger.wire;
 
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
 import org.harbinger.api.Label;
-import java.util.List;
-import java.util.function.LongSupplier;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
-import java.util.SplittableRandom;
-import java.nio.charset.StandardCharsets;
+
 /** Seeded answers, and their bytes. */
 final class Samples {
     static final long SECOND_NANOS = 1_000_000_000;
-    static final Query QUERY = Query.of("bike-dock", new Area.Circle(51.5, -0.12, 2000), Range.atLeast(5), Mode.RELIABLE);
+    static final Query QUERY =
+            Query.of("bike-dock", new Area.Circle(51.5, -0.12, 2000), Range.atLeast(5), Mode.RELIABLE);
 
     private static final String[] ID_PARTS = {"d", "007", "\"", "\\", "/", "é", "🚲", " ", "<b>", "x".repeat(100)};
 
@@ -36,13 +38,16 @@ final class Samples {
             double distanceMeters = random.nextInt(10) == 0 ? Double.NaN : random.nextDouble(5000);
             rows.setPlace(row, random.nextDouble(-90, 90), random.nextDouble(-180, 180), distanceMeters);
             if (label == Label.VERIFIED_MATCH || random.nextBoolean()) {
-                double[] values = {random.nextInt(40), -0.25, random.nextInt(9999) / 100.0, random.nextGaussian(), 1e300};
-                rows.setReading(row, values[random.nextInt(5)], random.nextLong(1, 1L << 53), random.nextLong(1L << 42));
+                double[] values = {random.nextInt(40), -0.25, random.nextInt(9999) / 100.0, random.nextGaussian(), 1e300
+                };
+                rows.setReading(
+                        row, values[random.nextInt(5)], random.nextLong(1, 1L << 53), random.nextLong(1L << 42));
             }
             rows.setVerifiedUntilNanos(row, 4 * SECOND_NANOS);
         }
         boolean whole = random.nextBoolean();
-        List<Area.Box> missing = whole ? List.of() : List.of(new Area.Box(170, -1e-5, -170, 3), new Area.Box(0, 0, 1, 1));
+        List<Area.Box> missing =
+                whole ? List.of() : List.of(new Area.Box(170, -1e-5, -170, 3), new Area.Box(0, 0, 1, 1));
         return new Answer(rows.counts(), 2.625, rows, whole, missing, random.nextBoolean() ? "a+b/c=" : null, 0);
     }
 
@@ -70,6 +75,8 @@ final class Samples {
                 default -> out.write(b);
             }
         }
-        return random.nextInt(8) == 0 ? Arrays.copyOf(out.toByteArray(), random.nextInt(out.size() + 1)) : out.toByteArray();
+        return random.nextInt(8) == 0
+                ? Arrays.copyOf(out.toByteArray(), random.nextInt(out.size() + 1))
+                : out.toByteArray();
     }
 }

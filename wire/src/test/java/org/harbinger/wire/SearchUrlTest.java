@@ -1,23 +1,28 @@
 package org.harbinger.wire;
 
-import org.harbinger.api.Area;
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
+import org.harbinger.api.Area;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class SearchUrlTest {
     @Test
     void readsUnitsStrictBoundsAndDefaults() {
         assertThat(parse("kind=bike-dock&lat=51.5&lon=-0.12&radius=2km&gte=5")).isEqualTo(Samples.QUERY);
-        assertThat(parse("kind=bike-dock&lat=51.5&lon=-0.12&radius=2000m&gte=5")).isEqualTo(Samples.QUERY);
+        assertThat(parse("kind=bike-dock&lat=51.5&lon=-0.12&radius=2000m&gte=5"))
+                .isEqualTo(Samples.QUERY);
         Query count = parse("kind=air-monitor&gt=0&lt=12&mode=count");
         assertThat(count.waitMillis()).isZero();
         assertThat(count.area()).isEqualTo(Area.EVERYWHERE);
-        assertThat(List.of(0.0, 0.001, 11.999, 12.0)).map(count.range()::contains).containsExactly(false, true, true, false);
+        assertThat(List.of(0.0, 0.001, 11.999, 12.0))
+                .map(count.range()::contains)
+                .containsExactly(false, true, true, false);
         assertThat(parse("kind=k&lte=1&bbox=170,-10,-170,10").area()).isEqualTo(new Area.Box(170, -10, -170, 10));
     }
 
@@ -52,21 +57,25 @@ class SearchUrlTest {
             """)
     void namesTheBadParameter(String query, String parameter) {
         assertThatThrownBy(() -> parse(query))
-                .isInstanceOfSatisfying(Refusal.class, refusal -> assertThat(refusal.parameter()).isEqualTo(parameter))
+                .isInstanceOfSatisfying(
+                        Refusal.class,
+                        refusal -> assertThat(refusal.parameter()).isEqualTo(parameter))
                 .hasMessageStartingWith(parameter);
     }
 
     @Test
     void anIdMayHoldAnyCharacter() {
         String id = "a/b+c d%é🚲?";
-        assertThat(Url.parse("/v1/sensors/" + Url.encode(id) + "?x=1").segments()).containsExactly("v1", "sensors", id);
+        assertThat(Url.parse("/v1/sensors/" + Url.encode(id) + "?x=1").segments())
+                .containsExactly("v1", "sensors", id);
         assertThat(Url.parse("/a+b").segments()).containsExactly("a+b");
     }
 
     @Test
     void acceptPicksTheHeaviestKnownForm() {
         assertThat(Format.accepted("text/html,*/*;q=0.8")).isEqualTo(Format.JSON);
-        assertThat(Format.accepted("application/json;q=0.5, Application/Geo+JSON")).isEqualTo(Format.GEOJSON);
+        assertThat(Format.accepted("application/json;q=0.5, Application/Geo+JSON"))
+                .isEqualTo(Format.GEOJSON);
         assertThat(Format.accepted("application/geo+json;q=0")).isEqualTo(Format.JSON);
     }
 

@@ -3,6 +3,7 @@ package org.harbinger.server.http;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -135,6 +136,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
         private long bodyBytes;
         private boolean keepAlive;
+        /** Whether the client may still be sending bytes that will never be parsed. */
+        private boolean abandoned;
+
         private boolean fullyRead;
         private boolean handling;
         private boolean replied;
@@ -181,15 +185,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
         private void refuse(Reply reply) {
             if (HttpUtil.is100ContinueExpected(head)) { // The client may now send its body, or not.
-                keepAlive = false;
-                fullyRead = true;
+                abandon();
             }
             send(reply);
         }
 
-        void refuseMalformed(Throwable cause) {
+        private void abandon() {
             keepAlive = false;
             fullyRead = true;
+            abandoned = true;
+        }
+
+        void refuseMalformed(Throwable cause) {
+            abandon();
             HttpResponseStatus status = switch (cause) {
                 case TooLongHttpLineException _ -> HttpResponseStatus.REQUEST_URI_TOO_LONG;
                 case TooLongHttpHeaderException _ -> HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE;
@@ -198,7 +206,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (replied) {
                 endIfDone();
             } else {
-                send(Reply.problem(status, "the request is not valid HTTP, or its head is over 8 KiB", null));
+                send(Reply.problem(
+                        status, "the request is not valid HTTP, or its address or headers are too long", null));
             }
         }
 
@@ -267,6 +276,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
         private void endIfDone() {
             if (!fullyRead || !fullySent) {
+                return;
+            }
+            if (abandoned && context.channel() instanceof DuplexChannel socket) {
+                socket.shutdownOutput(); // Closing over unread bytes would reset the connection, and lose the reply.
+                lane.loop().schedule(CHECK_PERIOD_NANOS, context::close);
                 return;
             }
             if (!keepAlive) {

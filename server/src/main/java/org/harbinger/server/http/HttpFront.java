@@ -42,7 +42,10 @@ import org.slf4j.LoggerFactory;
 public final class HttpFront implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpFront.class);
     private static final int MAX_CONNECTIONS = 50_000;
-    private static final int MAX_HEAD_BYTES = 8 << 10;
+    private static final int MAX_HEADER_BYTES = 8 << 10;
+    /** A cursor grows with the shards that its query touches. */
+    private static final int MAX_LINE_BYTES = 32 << 10;
+
     private static final int MAX_BLOCKING_REQUESTS = 1024;
     private static final long MAX_BODY_BYTES_HELD = 256 << 20;
     private static final int MIN_COMPRESSED_BYTES = 1024;
@@ -112,8 +115,8 @@ public final class HttpFront implements AutoCloseable {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
         HttpDecoderConfig limits = new HttpDecoderConfig()
-                .setMaxInitialLineLength(MAX_HEAD_BYTES)
-                .setMaxHeaderSize(MAX_HEAD_BYTES)
+                .setMaxInitialLineLength(MAX_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(Content.PIECE_BYTES);
         Lane lane = Objects.requireNonNull(lanes.get(host.loopOf(channel.eventLoop())));
         channel.pipeline()

@@ -1,7 +1,9 @@
 package org.harbinger.server.http;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 /** A model of a loop that serves 2,500 requests a second: what it admits delays its next tick. */
 class AdmissionTest {
     private static final long COST_NANOS = 400_000;

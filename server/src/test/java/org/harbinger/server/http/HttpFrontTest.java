@@ -1,43 +1,43 @@
 package org.harbinger.server.http;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.concurrent.BlockingQueue;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import org.harbinger.runtime.Credentials;
-import java.util.zip.GZIPInputStream;
-import org.harbinger.runtime.HostPort;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.io.InputStream;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
-import java.nio.file.Path;
-import org.harbinger.wire.Problem;
-import org.harbinger.runtime.RealHost;
-import org.harbinger.api.Refusal;
-import org.harbinger.runtime.Role;
-import java.net.Socket;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import java.net.URI;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.harbinger.server.http.Route.Access.ANYONE;
 import static org.harbinger.server.http.Route.Access.APP;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.SocketException;
+import java.net.URI;
 import java.net.URLConnection;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPInputStream;
+import org.harbinger.api.Refusal;
+import org.harbinger.runtime.Credentials;
+import org.harbinger.runtime.HostPort;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.Role;
+import org.harbinger.wire.Problem;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Speaks raw HTTP to a front with one loop, so that anything that held the loop would show. */
 @Timeout(60)
@@ -60,8 +60,14 @@ class HttpFrontTest {
                 Route.of("PUT /locked", OPERATOR, _ -> "unlocked"),
                 Route.of("GET /bug", ANYONE, _ -> Map.of().entrySet().iterator().next()),
                 Route.of("GET /large", APP, _ -> Reply.of("text/plain", new byte[1 << 20])),
-                Route.of("GET /endless", APP, _ -> Reply.of(HttpResponseStatus.OK, "text/plain", new Pieces(1 << 10, false))),
-                Route.of("GET /expiring", APP, _ -> Reply.of(HttpResponseStatus.OK, "text/plain", new Pieces(8 << 20, true))));
+                Route.of(
+                        "GET /endless",
+                        APP,
+                        _ -> Reply.of(HttpResponseStatus.OK, "text/plain", new Pieces(1 << 10, false))),
+                Route.of(
+                        "GET /expiring",
+                        APP,
+                        _ -> Reply.of(HttpResponseStatus.OK, "text/plain", new Pieces(8 << 20, true))));
         HttpFront.Guard guard = (access, _) -> {
             if (access == OPERATOR) {
                 throw new Refusal(Refusal.Code.UNAUTHORIZED, "no");
@@ -97,23 +103,34 @@ class HttpFrontTest {
                 + "PUT /locked HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc"
                 + "PUT /size HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n5\r\ncdefg\r\n0\r\n\r\n"
                 + "GET /echo/z HTTP/1.1\r\n" + CLOSE);
-        assertThat(replies).containsSubsequence("\"a/b\"", "401 Unauthorized", "www-authenticate", "\r\n\r\n7\n", "\"z\"");
+        assertThat(replies)
+                .containsSubsequence("\"a/b\"", "401 Unauthorized", "www-authenticate", "\r\n\r\n7\n", "\"z\"");
     }
 
     @Test
     void refusesWhatIsTooLargeOrMalformedInRfc9457Form() throws IOException {
         String tooMuch = "x".repeat(9000);
         Map<String, String> statuses = Map.of(
-                "PUT /size HTTP/1.1\r\nContent-Length: 9000\r\n" + CLOSE + tooMuch, "413",
-                "PUT /size HTTP/1.1\r\nTransfer-Encoding: chunked\r\n" + CLOSE + "2328\r\n" + tooMuch + "\r\n0\r\n\r\n", "413",
-                "PUT /size HTTP/1.1\r\nContent-Length: 9000\r\nExpect: 100-continue\r\n\r\n", "413",
-                "PUT /size HTTP/1.1\r\nContent-Length: -1\r\n\r\n", "400",
-                "GET /echo/" + tooMuch + " HTTP/1.1\r\n\r\n", "414",
-                "GET /echo/a HTTP/1.1\r\nX: " + tooMuch + "\r\n\r\n", "431",
-                "GET /echo/a?x=1 HTTP/1.1\r\n" + CLOSE, "400",
-                "GET /echo/%FF HTTP/1.1\r\n" + CLOSE, "400",
-                "GET /nowhere HTTP/1.1\r\n" + CLOSE, "404",
-                "POST /size HTTP/1.1\r\n" + CLOSE, "405");
+                "PUT /size HTTP/1.1\r\nContent-Length: 9000\r\n" + CLOSE + tooMuch,
+                "413",
+                "PUT /size HTTP/1.1\r\nTransfer-Encoding: chunked\r\n" + CLOSE + "2328\r\n" + tooMuch + "\r\n0\r\n\r\n",
+                "413",
+                "PUT /size HTTP/1.1\r\nContent-Length: 9000\r\nExpect: 100-continue\r\n\r\n",
+                "413",
+                "PUT /size HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
+                "400",
+                "GET /echo/" + tooMuch.repeat(4) + " HTTP/1.1\r\n\r\n",
+                "414",
+                "GET /echo/a HTTP/1.1\r\nX: " + tooMuch + "\r\n\r\n",
+                "431",
+                "GET /echo/a?x=1 HTTP/1.1\r\n" + CLOSE,
+                "400",
+                "GET /echo/%FF HTTP/1.1\r\n" + CLOSE,
+                "400",
+                "GET /nowhere HTTP/1.1\r\n" + CLOSE,
+                "404",
+                "POST /size HTTP/1.1\r\n" + CLOSE,
+                "405");
         for (Map.Entry<String, String> entry : statuses.entrySet()) {
             assertThat(talk(entry.getKey()))
                     .startsWith("HTTP/1.1 " + entry.getValue())
@@ -123,7 +140,9 @@ class HttpFrontTest {
 
     @Test
     void hidesTheDetailsOfABug() throws IOException {
-        assertThat(talk("GET /bug HTTP/1.1\r\n" + CLOSE)).startsWith("HTTP/1.1 500").doesNotContain("Exception");
+        assertThat(talk("GET /bug HTTP/1.1\r\n" + CLOSE))
+                .startsWith("HTTP/1.1 500")
+                .doesNotContain("Exception");
     }
 
     @Test
@@ -150,7 +169,9 @@ class HttpFrontTest {
             assertThat(in.readAllBytes()).hasSize(1 << 20);
         }
         assertThat(talk("GET /large HTTP/1.0\r\n\r\n")).endsWith("\r\n\r\n" + "\0".repeat(1 << 20));
-        assertThat(talk("HEAD /large HTTP/1.1\r\n" + CLOSE)).startsWith("HTTP/1.1 200").doesNotContain("\0");
+        assertThat(talk("HEAD /large HTTP/1.1\r\n" + CLOSE))
+                .startsWith("HTTP/1.1 200")
+                .doesNotContain("\0");
     }
 
     @Test
@@ -179,9 +200,23 @@ class HttpFrontTest {
 
     @Test
     void damagedRequestsNeverCauseAServerError() throws IOException {
-        String good = String.join("\r\n",
-                "PUT /size HTTP/1.1", "Transfer-Encoding: chunked", "Expect: 100-continue", "", "2", "ab", "0", "",
-                "PUT /size HTTP/1.1", "Content-Length: 2", "", "abGET /echo/%41 HTTP/1.1", "Accept-Encoding: gzip;q=1", "", "");
+        String good = String.join(
+                "\r\n",
+                "PUT /size HTTP/1.1",
+                "Transfer-Encoding: chunked",
+                "Expect: 100-continue",
+                "",
+                "2",
+                "ab",
+                "0",
+                "",
+                "PUT /size HTTP/1.1",
+                "Content-Length: 2",
+                "",
+                "abGET /echo/%41 HTTP/1.1",
+                "Accept-Encoding: gzip;q=1",
+                "",
+                "");
         SERVED.clear();
         SplittableRandom random = new SplittableRandom(7);
         for (int i = 0; i < 1500; i++) {

@@ -1,0 +1,76 @@
+package org.harbinger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.harbinger.server.ClusterFolder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+
+class MainTest {
+    private final StringWriter errors = new StringWriter();
+
+    @Test
+    void everyCommandHasADescriptionAndAnExampleOfItsOwn() {
+        List<CommandLine> commands = withSubcommands(Main.commandLine()).toList();
+        assertThat(commands).hasSizeGreaterThan(20).allSatisfy(command -> {
+            CommandSpec spec = command.getCommandSpec();
+            assertThat(spec.usageMessage().description()).isNotEmpty();
+            assertThat(String.join(" ", spec.usageMessage().footer())).contains(spec.qualifiedName());
+            assertThat(command.getUsageMessage()).contains("--help", "Example:");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            serch | 2 | serch
+            index --name s1 | 2 | --data
+            index --name s1 --data DIR --http 8080 | 1 | is not an address
+            index --name s1 --data DIR --credentials DIR | 1 | harbinger init
+            index --name s1 --data DIR --tls-key DIR | 1 | --tls-cert and --tls-key go together
+            search --kind bike-dock | 1 | a search needs a range
+            search --kind bike-dock --gte 5 --lat 1 --lon 1 --radius 2mi | 1 | radius must be a distance
+            status --url localhost | 1 | is not a URL
+            kinds put noise --unit dB --family loud --min 0 --max 1 | 1 | two-state, count, continuous
+            """)
+    void aUsersMistakeIsOneLine(String words, int exitCode, String cause, @TempDir Path folder) {
+        assertThat(run(words.replace("DIR", folder.toString()).split(" "))).isEqualTo(exitCode);
+        assertThat(errors.toString()).hasLineCount(1).startsWith("harbinger").contains(cause);
+    }
+
+    @Test
+    void initKeepsSecretsPrivateAndReplacesNothing(@TempDir Path folder) throws IOException {
+        assertThat(run("init", "--dir", folder.toString())).isZero();
+        String token = ClusterFolder.token(folder);
+
+        assertThat(run("init", "--dir", folder.toString())).isOne();
+
+        assertThat(ClusterFolder.token(folder)).isEqualTo(token);
+        assertThat(Files.getPosixFilePermissions(ClusterFolder.tokenFile(folder)))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    private int run(String... args) {
+        return Main.commandLine().setErr(new PrintWriter(errors)).execute(args);
+    }
+
+    private static Stream<CommandLine> withSubcommands(CommandLine command) {
+        return Stream.concat(
+                Stream.of(command),
+                command.getSubcommands().values().stream()
+                        .filter(sub -> !sub.getCommandSpec().helpCommand()
+                                && !sub.getCommandSpec().usageMessage().hidden())
+                        .flatMap(MainTest::withSubcommands));
+    }
+}

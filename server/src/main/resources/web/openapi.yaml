@@ -1,0 +1,680 @@
+openapi: 3.1.0
+info:
+  title: Harbinger
+  version: 0.1.0
+  description: >-
+    Finds sensors whose current reading is in a range, without asking every sensor. Any server answers any request.
+    A write returns once a majority of replicas has saved it, and is safe to repeat.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+security: [{operator: []}]
+
+paths:
+  /v1/search:
+    get:
+      tags: [Search]
+      summary: Find sensors whose reading is in a range
+      description: Give at least one bound. With no area the search looks everywhere. An unknown parameter is refused.
+      security: [{}, {key: []}, {operator: []}]
+      parameters:
+        - {name: kind, in: query, required: true, example: bike-dock, schema: {type: string}, description: "Such as parking-bay, bike-dock, air-monitor or river-gauge"}
+        - {name: lat, in: query, schema: {type: number, minimum: -90, maximum: 90}, description: "The circle's centre"}
+        - {name: lon, in: query, schema: {type: number, minimum: -180, maximum: 180}, description: "The circle's centre"}
+        - {name: radius, in: query, schema: {type: string}, description: "Metres, or with a unit: 500m, 2km"}
+        - {name: bbox, in: query, schema: {type: string}, description: "west,south,east,north; instead of a circle"}
+        - {name: gte, in: query, example: 5, schema: {type: number}, description: "At least"}
+        - {name: gt, in: query, schema: {type: number}, description: "Above"}
+        - {name: lte, in: query, schema: {type: number}, description: "At most"}
+        - {name: lt, in: query, schema: {type: number}, description: "Below"}
+        - {name: mode, in: query, schema: {enum: [reliable, top, count], default: reliable}, description: "Every sensor in scope, the nearest matches, or totals only"}
+        - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "How long to wait for sensors; 1000, or 0 for count"}
+        - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 0.9}, description: "Accept a forecast at this probability; 1 asks for verified matches"}
+        - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "Reject under this probability; 0 rejects nothing"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "Matches for top (10), or sensors on a page (10000)"}
+        - {name: cursor, in: query, schema: {type: string}, description: "From the address in `next`"}
+        - {name: format, in: query, schema: {enum: [json, geojson, binary]}, description: "Overrides Accept"}
+      responses:
+        "200":
+          description: The answer, or one page of it
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Answer"}}
+            application/geo+json: {schema: {$ref: "#/components/schemas/GeoAnswer"}}
+            application/vnd.harbinger.answer: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sensors:
+    get:
+      tags: [Sensors]
+      summary: List sensors, a page at a time
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}, description: "The last page's next_cursor"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}, description: "How many sensors to look at"}
+        - {name: models, in: query, schema: {type: boolean}, description: "Include each sensor's model"}
+        - {name: min_misses, in: query, schema: {type: integer}, description: "Only sensors with this many unanswered contacts in a row"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SensorPage"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [Sensors]
+      summary: Register many sensors
+      description: One sensor on each line, with its id. A refused row does not stop the others.
+      parameters:
+        - {name: dry_run, in: query, schema: {type: boolean}, description: "Report, but change nothing"}
+      requestBody:
+        required: true
+        content: {application/jsonl: {schema: {$ref: "#/components/schemas/SensorInput"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkReport"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sensor-lookups:
+    post:
+      tags: [Sensors]
+      summary: Read many sensors by id
+      parameters:
+        - {name: models, in: query, schema: {type: boolean}, description: "Include each sensor's model"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Ids"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SensorPage"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sensors/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      tags: [Sensors]
+      summary: Read a sensor, its last reading and its budget
+      security: [{}, {key: []}, {operator: []}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SensorState"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [Sensors]
+      summary: Register, change or move a sensor
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SensorInput"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      tags: [Sensors]
+      summary: Pause a sensor, or change its budget
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SensorChange"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Sensors]
+      summary: Remove a sensor
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sensors/{id}/model:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      tags: [Models]
+      summary: Read a sensor's model
+      security: [{}, {key: []}, {operator: []}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Model"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [Models]
+      summary: Upload a sensor's model
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Model"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/models:
+    post:
+      tags: [Models]
+      summary: Upload many sensors' models
+      description: One model on each line, with its sensor's id.
+      requestBody:
+        required: true
+        content: {application/jsonl: {schema: {$ref: "#/components/schemas/Model"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkReport"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/kinds/{kind}/model:
+    parameters: [{$ref: "#/components/parameters/kind"}]
+    get:
+      tags: [Models]
+      summary: Read the model that a kind's sensors share
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Model"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [Models]
+      summary: Upload the model that a kind's sensors share
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Model"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/kinds:
+    get:
+      tags: [Kinds and gateways]
+      summary: List the kinds
+      security: [{}, {key: []}, {operator: []}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Kinds"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/kinds/{kind}:
+    parameters: [{$ref: "#/components/parameters/kind"}]
+    get:
+      tags: [Kinds and gateways]
+      summary: Read a kind
+      security: [{}, {key: []}, {operator: []}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [Kinds and gateways]
+      summary: Add a kind, or change its unit
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/gateways:
+    get:
+      tags: [Kinds and gateways]
+      summary: List the gateways
+      security: [{}, {key: []}, {operator: []}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Gateways"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [Kinds and gateways]
+      summary: Add or replace many gateways, all or none
+      requestBody:
+        required: true
+        content: {application/jsonl: {schema: {$ref: "#/components/schemas/Gateway"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/gateways/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      tags: [Kinds and gateways]
+      summary: Read a gateway
+      security: [{}, {key: []}, {operator: []}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [Kinds and gateways]
+      summary: Add or replace a gateway
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      tags: [Kinds and gateways]
+      summary: Pause a gateway, or change its capacity
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/GatewayChange"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Kinds and gateways]
+      summary: Remove a gateway that no sensor uses
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/keys:
+    get:
+      tags: [Access]
+      summary: List apps' keys
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/keys/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put:
+      tags: [Access]
+      summary: Create a key, or change its quota
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/KeyInput"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Access]
+      summary: Revoke a key
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/operator-token:
+    put:
+      tags: [Access]
+      summary: Replace the operator's token
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      tags: [Cluster]
+      summary: Say what is wrong, and what to do
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/settings:
+    get:
+      tags: [Cluster]
+      summary: Read the settings
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      tags: [Cluster]
+      summary: Change some settings
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/servers/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    patch:
+      tags: [Cluster]
+      summary: Start or call off moving every replica off a server
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Draining"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Draining"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Cluster]
+      summary: Forget a server that holds no replicas
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/splits:
+    post:
+      tags: [Cluster]
+      summary: Halve the busiest shards now
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SplitInput"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Split"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/recoveries:
+    post:
+      tags: [Cluster]
+      summary: Go on without servers that are lost for good
+      description: Stop them first. Writes that only they held are lost, and the affected budgets count as spent.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryInput"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores:
+    post:
+      tags: [Cluster]
+      summary: Prepare for a backup to be loaded
+      description: Every budget starts spent, and sequence numbers start above any that the old cluster can have reached.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RestoreInput"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /healthz:
+    get:
+      tags: [Cluster]
+      summary: Whether the process responds
+      security: []
+      responses:
+        "200": {description: OK, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /readyz:
+    get:
+      tags: [Cluster]
+      summary: Whether the server has joined its cluster
+      security: []
+      responses:
+        "200": {description: OK, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      tags: [Cluster]
+      summary: This server's metrics, for Prometheus
+      security: []
+      responses:
+        "200": {description: OK, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    operator: {type: http, scheme: bearer, description: The operator's token}
+    key: {type: apiKey, in: header, name: X-Api-Key, description: An app's key}
+  parameters:
+    id: {name: id, in: path, required: true, schema: {type: string}, description: Any text of up to 128 bytes}
+    kind: {name: kind, in: path, required: true, schema: {type: string}}
+    name: {name: name, in: path, required: true, schema: {type: string}}
+  responses:
+    Problem:
+      description: A refusal, in RFC 9457 form. 429 and 503 carry Retry-After.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  schemas:
+    Answer:
+      type: object
+      required: [candidates, rejected, counts, expected_matches, complete, missing, next, sent_at]
+      properties:
+        candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}, description: "Grouped by label; in rank order for top"}
+        rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
+        counts: {$ref: "#/components/schemas/Counts"}
+        expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}
+        complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer"}
+        missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no replica answered"}
+        next: {type: [string, "null"], description: "The next page's path and query"}
+        sent_at: {type: string, format: date-time}
+    GeoAnswer:
+      type: object
+      required: [type, features, rejected, counts, expected_matches, complete, missing, next, sent_at]
+      properties:
+        type: {const: FeatureCollection}
+        features: {type: array, items: {$ref: "#/components/schemas/Feature"}}
+        rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
+        counts: {$ref: "#/components/schemas/Counts"}
+        expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}
+        complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer"}
+        missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no replica answered"}
+        next: {type: [string, "null"], description: "The next page's path and query"}
+        sent_at: {type: string, format: date-time}
+    Feature:
+      type: object
+      required: [type, id, geometry, properties]
+      properties:
+        type: {const: Feature}
+        id: {type: string}
+        geometry: {$ref: "#/components/schemas/Point"}
+        properties: {$ref: "#/components/schemas/Candidate"}
+    Point:
+      type: object
+      required: [type, coordinates]
+      properties:
+        type: {const: Point}
+        coordinates: {type: array, items: {type: number}, description: "Longitude, then latitude"}
+    Candidate:
+      type: object
+      required: [id, label, probability]
+      properties:
+        id: {type: string}
+        label: {enum: [verified-match, predicted-match, unchecked]}
+        reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable]}
+        verified_for_ms: {type: integer, description: "How long it stays verified, counted from when the request reached the server"}
+        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast chance of a match; null if there is no evidence"}
+        lat: {type: number, description: "Absent in GeoJSON"}
+        lon: {type: number, description: "Absent in GeoJSON"}
+        distance_m: {type: number, description: "Only for a circle"}
+        reading: {$ref: "#/components/schemas/Reading"}
+    Rejected:
+      type: object
+      required: [id, probability]
+      properties:
+        id: {type: string}
+        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast chance of a match; null if there is no evidence"}
+    Reading:
+      type: object
+      required: [value, seq, taken_at]
+      properties:
+        value: {type: number}
+        seq: {type: integer, description: "Higher for each later contact with the sensor"}
+        taken_at: {type: string, format: date-time}
+    Counts:
+      type: object
+      description: The whole scope as of the first page. For top, only the sensors listed.
+      required: [in_scope, verified_match, predicted_match, unchecked, rejected]
+      properties:
+        in_scope: {type: integer}
+        verified_match: {type: integer}
+        predicted_match: {type: integer}
+        unchecked: {type: integer}
+        rejected: {type: integer}
+    SensorInput:
+      type: object
+      required: [kind, gateway, lat, lon]
+      properties:
+        id: {type: [string, integer], description: "Required in bulk"}
+        kind: {type: string}
+        gateway: {type: [string, integer]}
+        lat: {type: number}
+        lon: {type: number}
+        name: {type: string}
+        capacity: {type: integer, description: "The most that a count can reach; 0 if unknown"}
+        reads_per_hour: {type: integer, minimum: 1, maximum: 30}
+        paused: {type: boolean}
+    SensorChange:
+      type: object
+      properties:
+        reads_per_hour: {type: integer, minimum: 1, maximum: 30}
+        paused: {type: boolean}
+    SensorState:
+      type: object
+      required: [id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, version, reading, reads_left, misses, model_version]
+      properties:
+        id: {type: string}
+        kind: {type: string}
+        gateway: {type: string}
+        lat: {type: number}
+        lon: {type: number}
+        name: {type: string}
+        capacity: {type: integer}
+        reads_per_hour: {type: integer, minimum: 1, maximum: 30}
+        paused: {type: boolean}
+        version: {type: integer}
+        reading: {anyOf: [{$ref: "#/components/schemas/Reading"}, {type: "null"}]}
+        reads_left: {type: integer, description: "Contacts that its budget allows right now"}
+        misses: {type: integer, description: "Unanswered contacts in a row"}
+        model_version: {type: integer}
+        model: {type: string, contentEncoding: base64}
+    SensorPage:
+      type: object
+      description: A page before the last may be empty.
+      required: [sensors, next_cursor]
+      properties:
+        sensors: {type: array, items: {$ref: "#/components/schemas/SensorState"}}
+        next_cursor: {type: [string, "null"]}
+    Ids:
+      type: object
+      required: [ids]
+      properties:
+        ids: {type: array, items: {type: string}, maxItems: 10000}
+    Written:
+      type: object
+      required: [id, change, version]
+      properties:
+        id: {type: string}
+        change: {enum: [created, updated, unchanged]}
+        version: {type: integer}
+    BulkReport:
+      type: object
+      required: [created, updated, unchanged, refused]
+      properties:
+        created: {type: integer}
+        updated: {type: integer}
+        unchanged: {type: integer}
+        refused: {type: array, items: {$ref: "#/components/schemas/RefusedLine"}}
+    RefusedLine:
+      type: object
+      required: [line, id, parameter, detail]
+      properties:
+        line: {type: integer, description: "Counted from 1"}
+        id: {type: [string, "null"]}
+        parameter: {type: [string, "null"]}
+        detail: {type: string}
+    Removal:
+      type: object
+      required: [existed]
+      properties:
+        existed: {type: boolean}
+    Saved:
+      type: object
+      required: [saved]
+      properties:
+        saved: {type: integer, description: "How many things were saved"}
+    Model:
+      type: object
+      required: [model]
+      properties:
+        id: {type: string, description: "Required in bulk"}
+        model: {type: string, contentEncoding: base64}
+        version: {type: integer, description: "Ignored in an upload"}
+    Kind:
+      type: object
+      required: [unit, family, min, max]
+      properties:
+        name: {type: string}
+        unit: {type: string}
+        family: {enum: [two-state, count, continuous]}
+        min: {type: number, description: "A reading outside min to max counts as no reply"}
+        max: {type: number}
+    Kinds:
+      type: object
+      required: [kinds]
+      properties:
+        kinds: {type: array, items: {$ref: "#/components/schemas/Kind"}}
+    Gateway:
+      type: object
+      required: [address, reads_per_s]
+      properties:
+        id: {type: string, description: "Required in bulk"}
+        address: {type: string, description: "host:port"}
+        reads_per_s: {type: number, description: "What it can relay"}
+        paused: {type: boolean}
+    GatewayChange:
+      type: object
+      properties:
+        reads_per_s: {type: number}
+        paused: {type: boolean}
+    Gateways:
+      type: object
+      required: [gateways]
+      properties:
+        gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
+    KeyInput:
+      type: object
+      required: [queries_per_s]
+      properties:
+        queries_per_s: {type: number, description: "On each server"}
+        new_secret: {type: boolean, description: "Replace the secret of an existing key"}
+    Key:
+      type: object
+      required: [name, queries_per_s]
+      properties:
+        name: {type: string}
+        queries_per_s: {type: number}
+        secret: {type: string, description: "Shown once, when it is made"}
+    Keys:
+      type: object
+      required: [keys]
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+    Token:
+      type: object
+      required: [token]
+      properties:
+        token: {type: string, minLength: 32, maxLength: 256}
+    Status:
+      type: object
+      required: [health, sensors, servers, groups, problems]
+      properties:
+        health: {enum: [healthy, degraded, impaired]}
+        sensors: {type: integer}
+        servers: {type: array, items: {$ref: "#/components/schemas/ServerStatus"}}
+        groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
+        problems: {type: array, items: {$ref: "#/components/schemas/Finding"}, description: "Worst first"}
+    ServerStatus:
+      type: object
+      required: [name, url, zone, state, replicas, leaders, sensors]
+      properties:
+        name: {type: string}
+        url: {type: string}
+        zone: {type: string}
+        state: {enum: [up, draining, drained, down]}
+        replicas: {type: integer}
+        leaders: {type: integer}
+        sensors: {type: integer}
+    GroupStatus:
+      type: object
+      required: [id, holds, leader, members, copies, sensors, queries_per_s]
+      properties:
+        id: {type: integer}
+        holds: {type: string, description: "map, directory, or a shard's kind"}
+        leader: {type: string, description: "Empty if it has none"}
+        members: {type: array, items: {type: string}}
+        copies: {type: integer, description: "Replicas that are up to date"}
+        sensors: {type: integer}
+        queries_per_s: {type: number}
+    Finding:
+      type: object
+      required: [severity, what, action]
+      properties:
+        severity: {enum: [healthy, degraded, impaired]}
+        what: {type: string}
+        action: {type: string}
+    Settings:
+      type: object
+      properties:
+        shard_sensors: {type: integer, description: "The usual size of a shard"}
+        shard_queries_per_s: {type: number, description: "The lasting load at which a shard is halved"}
+        quality_poll_s: {type: number, description: "Answers should be as good as polling this often"}
+        anonymous_queries_per_s: {type: number, description: "Shared by requests without a key, on each server; 0 refuses them"}
+        dead_after_s: {type: integer, description: "How long a server may be silent before its replicas are rebuilt"}
+    Draining:
+      type: object
+      required: [draining]
+      properties:
+        draining: {type: boolean}
+    SplitInput:
+      type: object
+      properties:
+        count: {type: integer, default: 1}
+    Split:
+      type: object
+      required: [split]
+      properties:
+        split: {type: integer}
+    RecoveryInput:
+      type: object
+      required: [lost_servers]
+      properties:
+        lost_servers: {type: array, items: {type: string}}
+    Recovery:
+      type: object
+      required: [done]
+      properties:
+        done: {type: array, items: {type: string}}
+    RestoreInput:
+      type: object
+      required: [highest_seq]
+      properties:
+        highest_seq: {type: integer, description: "The highest sequence number in the backup"}
+    Problem:
+      type: object
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        parameter: {type: string, description: "The parameter, field or header at fault"}
