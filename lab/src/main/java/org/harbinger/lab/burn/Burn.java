@@ -33,14 +33,8 @@ import org.jspecify.annotations.Nullable;
  * whole between episodes, every write is acknowledged in the end, and the cluster finishes healthy.
  */
 public final class Burn {
-    private static final int SHARD_SENSORS = 60;
-    private static final int DIRECTORY_PARTITIONS = 2;
     private static final int LEAST_PRESSED_SENSORS = 100;
     private static final Duration LAST_RECOVERY = Duration.ofMinutes(5);
-
-    /** Generating traces costs more than a burn, and the seed still picks how each sensor replays them. */
-    private static final Traces TRACES =
-            Traces.load(Workload.of(0, new Plan(List.of()), new SplittableRandom(0)), null);
 
     /**
      * What one seed came to.
@@ -65,18 +59,12 @@ public final class Burn {
     private final Chaos chaos;
     private final Consumer<String> trace;
 
-    private Burn(long seed, Build build, Consumer<String> trace) {
+    private Burn(long seed, Consumer<String> trace) {
         SplittableRandom random = new SplittableRandom(seed).split();
         this.seed = seed;
         this.trace = trace;
         this.plan = Plan.draw(random, Workload.DURATION_MILLIS);
-        Scenario scenario = Workload.of(seed, plan, random);
-        World world = World.of(scenario, TRACES);
-        ModelCache models = new ModelCache(world, Timeline.virtual(scenario), Fitter.Effort.QUICK, null);
-        Founding founding = new Founding(
-                Replay.Setup.NO_TOKEN, Settings.DEFAULT.withShardSensors(SHARD_SENSORS), DIRECTORY_PARTITIONS);
-        this.replay =
-                new Replay(world, models, new Replay.Setup(random.nextInt(5, 7), Duration.ZERO, 1, founding, build));
+        this.replay = Town.replay(Workload.of(seed, plan, random), random.nextInt(5, 7), 2_048 << random.nextInt(7));
         this.simulation = replay.rig().simulation();
         this.operator = new Operator(replay, this::log);
         this.chaos = new Chaos(replay.rig(), operator, random.split());
@@ -84,11 +72,7 @@ public final class Burn {
 
     /** Runs a seed against the product. {@code trace} hears of each fault and each step of the operator. */
     public static Result run(long seed, Consumer<String> trace) {
-        return run(seed, Build.PRODUCTION, trace);
-    }
-
-    static Result run(long seed, Build build, Consumer<String> trace) {
-        return new Burn(seed, build, trace).run();
+        return new Burn(seed, trace).run();
     }
 
     private Result run() {

@@ -8,39 +8,9 @@ import java.util.random.RandomGenerator;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 
-/**
- * The scenario of one burn. Its apps demand verification of a whole small town, which drives the sensors to their
- * limit. Queries and writes crowd around the faults, where they can catch something out, and are thin in between.
- */
+/** The events of one burn. Queries and writes crowd around the faults, where they can catch something out. */
 final class Workload {
     static final long DURATION_MILLIS = 70 * 60_000;
-
-    private static final String TOWN = """
-            name: burn
-            seed: 0
-            start: "Tue 08:00"
-            history: 0s
-            duration: %ds
-            city:
-              sensors: 240
-              gateways: 2
-              width_km: 1
-              centres: 1
-              mix: {parking-bay: 0.5, bike-dock: 0.5}
-            radio: {median_ms: 120, p99_ms: 2500, loss: 0.03, dead_sensors: 0.01, gateway_reads_per_s: 50}
-            traffic:
-              queries_per_s: 0.5
-              clients: 2
-              place_skew: 0.5
-              queries:
-                - {share: 0.25, kind: bike-dock, radius_m: [2000], min: [0, 5], mode: reliable, confidence: 1}
-                - {share: 0.25, kind: parking-bay, radius_m: [2000], min: [0, 1], mode: reliable, confidence: 1}
-                - {share: 0.15, kind: bike-dock, radius_m: [200, 500], min: [1], mode: top, limit: 5, confidence: 1}
-                - {share: 0.15, kind: parking-bay, min: [0], mode: reliable, limit: 50, wait_ms: 0}
-                - {share: 0.10, kind: bike-dock, radius_m: [200, 2000], min: [0], mode: reliable, limit: 40, wait_ms: 4000}
-                - {share: 0.10, kind: parking-bay, min: [1], mode: count}
-            events: []
-            """.formatted(DURATION_MILLIS / 1000);
 
     private static final int BURST_QUERIES = 8;
     private static final long BURST_MILLIS = 3_000;
@@ -54,7 +24,7 @@ final class Workload {
     private Workload() {}
 
     static Scenario of(long seed, Plan plan, RandomGenerator random) {
-        Scenario town = Scenario.parse(TOWN, "the burn's scenario").overridden(seed, null);
+        Scenario town = Town.scenario(seed, DURATION_MILLIS);
         List<Event> events = new ArrayList<>();
         int rewrites = 0;
         int splits = 0;

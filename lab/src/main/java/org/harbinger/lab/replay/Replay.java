@@ -1,5 +1,7 @@
 package org.harbinger.lab.replay;
 
+import java.util.function.UnaryOperator;
+import org.harbinger.cluster.ClusterConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +37,9 @@ public final class Replay {
      *
      * @param warmUp how long the cluster is under load before measuring starts
      * @param sampleShare the share of the clients whose answers are checked and scored
+     * @param storage changes the sizes at which servers take snapshots and start log files
      */
-    public record Setup(int servers, Duration warmUp, double sampleShare, Founding founding, Build build) {
+    public record Setup(int servers, Duration warmUp, double sampleShare, Founding founding, UnaryOperator<ClusterConfig> storage) {
         /** No one calls a simulated cluster over HTTP, so no token has this hash. */
         public static final String NO_TOKEN = "0".repeat(64);
 
@@ -59,7 +62,7 @@ public final class Replay {
 
         /** The product with its default settings. */
         public static Setup production(int servers, Duration warmUp, double sampleShare) {
-            return new Setup(servers, warmUp, sampleShare, Founding.withDefaults(NO_TOKEN), Build.PRODUCTION);
+            return new Setup(servers, warmUp, sampleShare, Founding.withDefaults(NO_TOKEN), UnaryOperator.identity());
         }
     }
 
@@ -83,7 +86,7 @@ public final class Replay {
         long startMillis = timeline.unixMillis(-setup.warmUp().plus(setUpTime).toMillis());
         this.simulation = new Simulation(world.scenario().seed(), startMillis);
         this.judge = new Judge(world, timeline);
-        this.rig = new Rig(simulation, world, timeline, judge, setup.build(), setup.servers());
+        this.rig = new Rig(simulation, world, timeline, judge, setup.storage(), setup.servers());
         this.client = new SimClient(rig);
     }
 

@@ -1,5 +1,7 @@
 package org.harbinger.lab.replay;
 
+import java.util.function.UnaryOperator;
+import org.harbinger.cluster.ClusterConfig;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,7 +23,7 @@ public final class Rig {
     private static final int SEEDS = 5;
 
     private final Simulation simulation;
-    private final Build build;
+    private final UnaryOperator<ClusterConfig> storage;
     private final Field field;
     private final Map<String, String> seeds = new TreeMap<>();
     private final List<SimServer> servers = new ArrayList<>();
@@ -29,9 +31,9 @@ public final class Rig {
     private int serversEver;
 
     /** Creates the machines, and starts none of them. */
-    Rig(Simulation simulation, World world, Timeline timeline, Judge judge, Build build, int serverCount) {
+    Rig(Simulation simulation, World world, Timeline timeline, Judge judge, UnaryOperator<ClusterConfig> storage, int serverCount) {
         this.simulation = simulation;
-        this.build = build;
+        this.storage = storage;
         this.field = new Field(world, timeline, simulation::nowMillis, this::transmit);
         for (int number = 0; number < world.city().gateways(); number++) {
             var machine = simulation.addMachine(world.city().gatewayId(number), Role.GATEWAY, 1);
@@ -69,7 +71,7 @@ public final class Rig {
     public SimServer addServer() {
         String name = serverName(serversEver++);
         NodeConfig config = new NodeConfig(name, addressOf(name), "", "", seeds);
-        SimServer server = new SimServer(simulation, simulation.addMachine(name, Role.SERVER, LOOPS), config, build);
+        SimServer server = new SimServer(simulation, simulation.addMachine(name, Role.SERVER, LOOPS), config, storage);
         servers.add(server);
         return server;
     }

@@ -1,5 +1,7 @@
 package org.harbinger.lab.replay;
 
+import java.util.function.UnaryOperator;
+import org.harbinger.cluster.ClusterConfig;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,17 +33,17 @@ public final class SimServer implements Station {
     private final Simulation simulation;
     private final Machine machine;
     private final NodeConfig config;
-    private final Build build;
+    private final UnaryOperator<ClusterConfig> storage;
     private final Map<Long, CompletableFuture<?>> openCalls = new LinkedHashMap<>();
     private @Nullable Life life;
     private boolean retired;
     private long calls;
 
-    SimServer(Simulation simulation, Machine machine, NodeConfig config, Build build) {
+    SimServer(Simulation simulation, Machine machine, NodeConfig config, UnaryOperator<ClusterConfig> storage) {
         this.simulation = simulation;
         this.machine = machine;
         this.config = config;
-        this.build = build;
+        this.storage = storage;
     }
 
     @Override
@@ -58,7 +60,7 @@ public final class SimServer implements Station {
         if (!machine.isUp() && !retired) {
             forgetLife();
             Host host = machine.boot();
-            host.loops().getFirst().execute(() -> life = new Life(host, build.start(host, config)));
+            host.loops().getFirst().execute(() -> life = new Life(host, IndexNode.start(host, config, storage)));
         }
     }
 

@@ -1,0 +1,71 @@
+package org.harbinger.lab.burn;
+
+import java.time.Duration;
+import java.util.function.UnaryOperator;
+import org.harbinger.cluster.ClusterConfig;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.field.scenario.Scenario;
+import org.harbinger.field.trace.Traces;
+import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
+import org.harbinger.index.Founding;
+import org.harbinger.index.map.Settings;
+import org.harbinger.lab.load.ModelCache;
+import org.harbinger.lab.replay.Replay;
+
+/**
+ * A city small enough to run by the thousand. Its apps demand verification of every sensor, which drives the sensors to
+ * their limit. Its shards and logs are tiny, so that splits, snapshots and compaction happen as in a large one.
+ */
+final class Town {
+    private static final String SCENARIO = """
+            name: burn
+            seed: 0
+            start: "Tue 08:00"
+            history: 0s
+            duration: 1h
+            city:
+              sensors: 240
+              gateways: 2
+              width_km: 1
+              centres: 1
+              mix: {parking-bay: 0.5, bike-dock: 0.5}
+            radio: {median_ms: 120, p99_ms: 2500, loss: 0.03, dead_sensors: 0.01, gateway_reads_per_s: 50}
+            traffic:
+              queries_per_s: 0.5
+              clients: 2
+              place_skew: 0.5
+              queries:
+                - {share: 0.25, kind: bike-dock, radius_m: [2000], min: [0, 5], mode: reliable, confidence: 1}
+                - {share: 0.25, kind: parking-bay, radius_m: [2000], min: [0, 1], mode: reliable, confidence: 1}
+                - {share: 0.15, kind: bike-dock, radius_m: [200, 500], min: [1], mode: top, limit: 5, confidence: 1}
+                - {share: 0.15, kind: parking-bay, min: [0], mode: reliable, limit: 50, wait_ms: 0}
+                - {share: 0.10, kind: bike-dock, radius_m: [200, 2000], min: [0], mode: reliable, limit: 40, wait_ms: 4000}
+                - {share: 0.10, kind: parking-bay, min: [1], mode: count}
+            events: []
+            """;
+
+    private static final int SHARD_SENSORS = 60;
+    private static final int DIRECTORY_PARTITIONS = 2;
+    private static final int TAILS_IN_A_SEGMENT = 4;
+
+    /** Generating traces costs more than a burn, and the seed still picks how each sensor replays them. */
+    private static final Traces TRACES = Traces.load(scenario(0, 1_000), null);
+
+    private Town() {}
+
+    static Scenario scenario(long seed, long durationMillis) {
+        return Scenario.parse(SCENARIO, "the town").overridden(seed, durationMillis / 1000 + "s");
+    }
+
+    /** A run in which every answer is checked, and a group takes a snapshot after about {@code tailBytes} of log. */
+    static Replay replay(Scenario scenario, int servers, int tailBytes) {
+        World world = World.of(scenario, TRACES);
+        ModelCache models = new ModelCache(world, Timeline.virtual(scenario), Fitter.Effort.QUICK, null);
+        Settings settings = Settings.DEFAULT.withShardSensors(SHARD_SENSORS);
+        Founding founding = new Founding(Replay.Setup.NO_TOKEN, settings, DIRECTORY_PARTITIONS);
+        UnaryOperator<ClusterConfig> storage = usual -> new ClusterConfig(
+                usual.clusterId(), usual.server(), usual.address(), tailBytes, TAILS_IN_A_SEGMENT * tailBytes, usual.copyBytesPerSecond());
+        return new Replay(world, models, new Replay.Setup(servers, Duration.ZERO, 1, founding, storage));
+    }
+}

@@ -1,0 +1,98 @@
+package org.harbinger.lab.burn;
+
+import java.lang.reflect.Method;
+import java.util.IdentityHashMap;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.ReadPoint;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.lab.burn.BuggyBuild.Replaces;
+import org.harbinger.runtime.AppendFile;
+
+/** Mistakes that a maintainer could make, each of which breaks a promise. */
+public final class Bugs {
+    private Bugs() {}
+
+    /** A reading's age is counted from its reply, not from its probe. */
+    public static final class AgeFromTheReply {
+        private static long entryTickMillis;
+
+        @Replaces(call = "Contacts.getTickMs", in = "index.shard.Accounts")
+        public static long noteTick(Contacts entry) {
+            entryTickMillis = entry.getTickMs();
+            return entryTickMillis;
+        }
+
+        @Replaces(call = "OpenCharge.getTickMs", in = "index.shard.Accounts")
+        public static long sentTick(OpenCharge charge) {
+            return entryTickMillis;
+        }
+
+        private AgeFromTheReply() {}
+    }
+
+    /** The last shard that an area touches is left out. */
+    public static final class SkippedShard {
+        @Replaces(call = "Cells$Footprint.touches", in = "index.search.Coordinator")
+        public static boolean touches(Cells.Footprint footprint, long fromCell, long toCell) {
+            return toCell <= footprint.lastCell() && footprint.touches(fromCell, toCell);
+        }
+
+        private SkippedShard() {}
+    }
+
+    /** A sensor that moves or registers again leaves its ledger behind. */
+    public static final class LedgerLeftBehind {
+        @Replaces(call = "Carried.getDebtMs", in = "index.shard.Registrar")
+        public static long debt(Carried carried) {
+            return 0;
+        }
+
+        private LedgerLeftBehind() {}
+    }
+
+    /** The log starts each fsync, and does not wait for it. */
+    public static final class AcknowledgedBeforeTheSync {
+        @Replaces(call = "AppendFile.sync", in = "cluster.store.Segments")
+        public static CompletableFuture<Void> sync(AppendFile file) {
+            file.sync();
+            return CompletableFuture.completedFuture(null);
+        }
+
+        private AcknowledgedBeforeTheSync() {}
+    }
+
+    /** A replica that starts trusts its disk. */
+    public static final class NoRestartGate {
+        @Replaces(call = "Gate.start", in = "cluster.replica.Replica")
+        public static void start(Object gate, boolean trusted) throws ReflectiveOperationException {
+            Method start = gate.getClass().getDeclaredMethod("start", boolean.class);
+            start.setAccessible(true);
+            start.invoke(gate, true);
+        }
+
+        private NoRestartGate() {}
+    }
+
+    /** A replica that cannot confirm that it is current relies on its last confirmation. */
+    public static final class StaleRead {
+        private static final IdentityHashMap<Group, ReadPoint> LAST = new IdentityHashMap<>();
+
+        @Replaces(call = "Group.confirmRead", in = "index.search")
+        public static CompletableFuture<ReadPoint> confirm(Group group) {
+            return group.confirmRead().handle((point, failure) -> {
+                if (point != null) {
+                    LAST.put(group, point);
+                } else if (!LAST.containsKey(group)) {
+                    throw new IllegalStateException(failure);
+                }
+                return LAST.get(group);
+            });
+        }
+
+        private StaleRead() {}
+    }
+}

@@ -1,0 +1,101 @@
+package org.harbinger.lab.burn;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.harbinger.field.scenario.Event;
+import org.harbinger.lab.evidence.Write;
+import org.harbinger.lab.replay.Replay;
+import org.harbinger.lab.replay.Rig;
+import org.harbinger.lab.replay.SimServer;
+import org.harbinger.sim.SimDisk;
+
+/** Short scripted runs on three servers, each aimed at one weak spot. Each gives the violations of every promise. */
+public enum Drill implements Supplier<Map<String, Long>> {
+    /** No faults: queries press on readings as they age, and on the edges between shards. */
+    CALM(Duration.ofMinutes(1), new Event.Surge(0, 20, 60_000)),
+
+    /** Sensors at their limit move and register again, in the middle of a budget's hour. */
+    MOVES_AT_THE_LIMIT(Duration.ofMinutes(60), new Event.Move(600_000, 50, 60_000), new Event.Reregister(700_000, 50, 60_000)),
+
+    /** One server is cut off from the others, and apps go on asking it. */
+    CUT_OFF(Duration.ofMinutes(5)) {
+        @Override
+        void perform(Rig rig) {
+            letPass(rig, 10);
+            rig.simulation().network().isolate(rig.servers().getFirst().machine());
+            letPass(rig, 270);
+            rig.simulation().network().heal();
+        }
+    },
+
+    /** All power fails while writes are being acknowledged. */
+    BLACKOUT(Duration.ofMinutes(1), new Event.Move(1_000, 100, 20_000)) {
+        @Override
+        void perform(Rig rig) {
+            letPass(rig, 10);
+            rig.servers().forEach(server -> server.machine().disk().slow(Duration.ofSeconds(1)));
+            letPass(rig, 5);
+            for (SimServer server : rig.servers()) {
+                server.machine().losePower();
+                server.crash();
+                server.machine().disk().slow(SimDisk.USUAL_SYNC);
+                server.start();
+            }
+        }
+    },
+
+    /** Two servers acknowledge writes and die. One returns with an old disk, beside the third, which missed them. */
+    OLD_DISK_BESIDE_A_LAGGARD(Duration.ofMinutes(2), new Event.Move(10_000, 100, 5_000)) {
+        @Override
+        void perform(Rig rig) {
+            SimServer current = rig.servers().get(0);
+            SimServer forgetful = rig.servers().get(1);
+            SimServer laggard = rig.servers().get(2);
+            letPass(rig, 2);
+            laggard.crash();
+            SimDisk.Image oldDisk = forgetful.machine().disk().copy();
+            letPass(rig, 23);
+            current.crash();
+            forgetful.crash();
+            forgetful.machine().disk().restore(oldDisk);
+            forgetful.start();
+            laggard.start();
+            letPass(rig, 25);
+            current.start();
+        }
+    };
+
+    private static final int TAIL_BYTES = 1 << 20;
+
+    private final Duration duration;
+
+    @SuppressWarnings("ImmutableEnumChecker") // An unmodifiable list of records.
+    private final List<Event> events;
+
+    Drill(Duration duration, Event... events) {
+        this.duration = duration;
+        this.events = List.of(events);
+    }
+
+    @Override
+    public Map<String, Long> get() {
+        Replay replay = Town.replay(Town.scenario(1, duration.toMillis()).withEvents(events), 3, TAIL_BYTES);
+        replay.setUp();
+        CompletableFuture<List<Write>> writes = replay.play(null);
+        perform(replay.rig());
+        Map<String, Long> violations = new TreeMap<>();
+        replay.audit(replay.client().await(writes)).promises().byName().forEach((promise, verdict) -> violations.put(promise, verdict.violations()));
+        return violations;
+    }
+
+    /** Injects the drill's faults, letting time pass between them. */
+    void perform(Rig rig) {}
+
+    static void letPass(Rig rig, int seconds) {
+        rig.simulation().runFor(Duration.ofSeconds(seconds));
+    }
+}

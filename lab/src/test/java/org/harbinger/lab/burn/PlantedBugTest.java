@@ -1,0 +1,44 @@
+package org.harbinger.lab.burn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The checker can fail: the product passes each drill, and with a bug planted in it breaks the expected promise. */
+class PlantedBugTest {
+    static Stream<Arguments> bugs() {
+        return Stream.of(
+                arguments(Bugs.AgeFromTheReply.class, Drill.CALM, "freshness"),
+                arguments(Bugs.SkippedShard.class, Drill.CALM, "completeness"),
+                arguments(Bugs.LedgerLeftBehind.class, Drill.MOVES_AT_THE_LIMIT, "budget"),
+                arguments(Bugs.AcknowledgedBeforeTheSync.class, Drill.BLACKOUT, "durability"),
+                arguments(Bugs.NoRestartGate.class, Drill.OLD_DISK_BESIDE_A_LAGGARD, "durability"),
+                arguments(Bugs.StaleRead.class, Drill.CUT_OFF, "monotonic"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theProductKeepsEveryPromise(Drill drill) {
+        assertThat(drill.get()).hasSize(5).allSatisfy((promise, violations) -> assertThat(violations).as(promise).isZero());
+    }
+
+    @ParameterizedTest
+    @MethodSource("bugs")
+    @SuppressWarnings("unchecked") // The other loader's Drill is a different class with the same interface.
+    void aPlantedBugIsCaught(Class<?> bug, Drill drill, String promise) throws ReflectiveOperationException {
+        BuggyBuild build = new BuggyBuild(bug);
+        Object buggyDrill = build.loadClass(Drill.class.getName()).getField(drill.name()).get(null);
+
+        Map<String, Long> violations = ((Supplier<Map<String, Long>>) buggyDrill).get();
+
+        assertThat(build.isPlanted()).as("the product still has the calls that the bug replaces").isTrue();
+        assertThat(violations.get(promise)).as("violations of %s among %s", promise, violations).isPositive();
+    }
+}
