@@ -19,7 +19,6 @@ import org.harbinger.index.map.Settings;
 import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.Write;
 import org.harbinger.lab.load.ModelCache;
-import org.harbinger.lab.replay.Build;
 import org.harbinger.lab.replay.Replay;
 import org.harbinger.lab.report.Report;
 import org.harbinger.sim.Halt;
