@@ -65,7 +65,12 @@ final class Town {
         Settings settings = Settings.DEFAULT.withShardSensors(SHARD_SENSORS);
         Founding founding = new Founding(Replay.Setup.NO_TOKEN, settings, DIRECTORY_PARTITIONS);
         UnaryOperator<ClusterConfig> storage = usual -> new ClusterConfig(
-                usual.clusterId(), usual.server(), usual.address(), tailBytes, TAILS_IN_A_SEGMENT * tailBytes, usual.copyBytesPerSecond());
+                usual.clusterId(),
+                usual.server(),
+                usual.address(),
+                tailBytes,
+                TAILS_IN_A_SEGMENT * tailBytes,
+                usual.copyBytesPerSecond());
         return new Replay(world, models, new Replay.Setup(servers, Duration.ZERO, 1, founding, storage));
     }
 }

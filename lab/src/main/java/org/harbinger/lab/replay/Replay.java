@@ -1,10 +1,10 @@
 package org.harbinger.lab.replay;
 
-import java.util.function.UnaryOperator;
-import org.harbinger.cluster.ClusterConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
@@ -39,7 +39,8 @@ public final class Replay {
      * @param sampleShare the share of the clients whose answers are checked and scored
      * @param storage changes the sizes at which servers take snapshots and start log files
      */
-    public record Setup(int servers, Duration warmUp, double sampleShare, Founding founding, UnaryOperator<ClusterConfig> storage) {
+    public record Setup(
+            int servers, Duration warmUp, double sampleShare, Founding founding, UnaryOperator<ClusterConfig> storage) {
         /** No one calls a simulated cluster over HTTP, so no token has this hash. */
         public static final String NO_TOKEN = "0".repeat(64);
 

@@ -1,12 +1,12 @@
 package org.harbinger.lab.replay;
 
-import java.util.function.UnaryOperator;
-import org.harbinger.cluster.ClusterConfig;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.field.gateway.Field;
 import org.harbinger.field.gateway.Transmission;
 import org.harbinger.field.world.Timeline;
@@ -31,7 +31,13 @@ public final class Rig {
     private int serversEver;
 
     /** Creates the machines, and starts none of them. */
-    Rig(Simulation simulation, World world, Timeline timeline, Judge judge, UnaryOperator<ClusterConfig> storage, int serverCount) {
+    Rig(
+            Simulation simulation,
+            World world,
+            Timeline timeline,
+            Judge judge,
+            UnaryOperator<ClusterConfig> storage,
+            int serverCount) {
         this.simulation = simulation;
         this.storage = storage;
         this.field = new Field(world, timeline, simulation::nowMillis, this::transmit);

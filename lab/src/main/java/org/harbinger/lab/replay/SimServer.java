@@ -1,14 +1,14 @@
 package org.harbinger.lab.replay;
 
-import java.util.function.UnaryOperator;
-import org.harbinger.cluster.ClusterConfig;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.harbinger.api.Refusal;
+import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
 import org.harbinger.runtime.Cancellable;

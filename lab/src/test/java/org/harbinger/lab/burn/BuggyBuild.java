@@ -83,9 +83,13 @@ final class BuggyBuild extends ClassLoader {
         ClassFile files = ClassFile.of();
         return files.transformClass(files.parse(bytes), ClassTransform.transformingMethodBodies((code, element) -> {
             if (element instanceof InvokeInstruction invoke
-                    && call.equals(invoke.owner().asSymbol().displayName() + "." + invoke.name().stringValue())) {
+                    && call.equals(invoke.owner().asSymbol().displayName() + "."
+                            + invoke.name().stringValue())) {
                 planted.add(method.getName());
-                code.invokestatic(ClassDesc.of(bug.getName()), method.getName(), type.describeConstable().orElseThrow());
+                code.invokestatic(
+                        ClassDesc.of(bug.getName()),
+                        method.getName(),
+                        type.describeConstable().orElseThrow());
             } else {
                 code.with(element);
             }

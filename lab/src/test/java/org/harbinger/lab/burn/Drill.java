@@ -19,7 +19,8 @@ public enum Drill implements Supplier<Map<String, Long>> {
     CALM(Duration.ofMinutes(1), new Event.Surge(0, 20, 60_000)),
 
     /** Sensors at their limit move and register again, in the middle of a budget's hour. */
-    MOVES_AT_THE_LIMIT(Duration.ofMinutes(60), new Event.Move(600_000, 50, 60_000), new Event.Reregister(700_000, 50, 60_000)),
+    MOVES_AT_THE_LIMIT(
+            Duration.ofMinutes(60), new Event.Move(600_000, 50, 60_000), new Event.Reregister(700_000, 50, 60_000)),
 
     /** One server is cut off from the others, and apps go on asking it. */
     CUT_OFF(Duration.ofMinutes(5)) {
@@ -88,7 +89,10 @@ public enum Drill implements Supplier<Map<String, Long>> {
         CompletableFuture<List<Write>> writes = replay.play(null);
         perform(replay.rig());
         Map<String, Long> violations = new TreeMap<>();
-        replay.audit(replay.client().await(writes)).promises().byName().forEach((promise, verdict) -> violations.put(promise, verdict.violations()));
+        replay.audit(replay.client().await(writes))
+                .promises()
+                .byName()
+                .forEach((promise, verdict) -> violations.put(promise, verdict.violations()));
         return violations;
     }
 

@@ -26,7 +26,10 @@ class PlantedBugTest {
     @ParameterizedTest
     @EnumSource
     void theProductKeepsEveryPromise(Drill drill) {
-        assertThat(drill.get()).hasSize(5).allSatisfy((promise, violations) -> assertThat(violations).as(promise).isZero());
+        assertThat(drill.get())
+                .hasSize(5)
+                .allSatisfy((promise, violations) ->
+                        assertThat(violations).as(promise).isZero());
     }
 
     @ParameterizedTest
@@ -34,11 +37,16 @@ class PlantedBugTest {
     @SuppressWarnings("unchecked") // The other loader's Drill is a different class with the same interface.
     void aPlantedBugIsCaught(Class<?> bug, Drill drill, String promise) throws ReflectiveOperationException {
         BuggyBuild build = new BuggyBuild(bug);
-        Object buggyDrill = build.loadClass(Drill.class.getName()).getField(drill.name()).get(null);
+        Object buggyDrill =
+                build.loadClass(Drill.class.getName()).getField(drill.name()).get(null);
 
         Map<String, Long> violations = ((Supplier<Map<String, Long>>) buggyDrill).get();
 
-        assertThat(build.isPlanted()).as("the product still has the calls that the bug replaces").isTrue();
-        assertThat(violations.get(promise)).as("violations of %s among %s", promise, violations).isPositive();
+        assertThat(build.isPlanted())
+                .as("the product still has the calls that the bug replaces")
+                .isTrue();
+        assertThat(violations.get(promise))
+                .as("violations of %s among %s", promise, violations)
+                .isPositive();
     }
 }
