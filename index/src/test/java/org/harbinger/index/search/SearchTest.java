@@ -1,0 +1,120 @@
+package org.harbinger.index.search;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Reading;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Shape;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.TestCluster.KIND;
+import static org.harbinger.index.TestCluster.everything;
+import static org.harbinger.index.TestCluster.ids;
+
+import java.util.Random;
+import org.harbinger.index.TestCluster;
+
+/** Queries over many small shards on five servers, so that most parts come from another server. */
+class SearchTest {
+    private static final Area CITY = new Area.Circle(51.5, -0.125, 20_000);
+
+    @Property(seed = "1", tries = 6)
+    void listsEachSensorOnceOnEveryPageSizeWhileSensorsMoveAndShardsSplit(@ForAll long seed) {
+        TestCluster cluster = new TestCluster(seed, 5);
+        Random random = new Random(seed);
+        List<String> all = cluster.register(300).stream().map(Sensor::id).toList();
+        List<CompletableFuture<?>> moves = new ArrayList<>();
+        for (int listing = 0; listing < 12; listing++) {
+            Query query = everything()
+                    .withArea(random.nextBoolean() ? CITY : Area.EVERYWHERE)
+                    .withLimit(List.of(37, 150, 10_000).get(random.nextInt(3)));
+            List<String> listed = new ArrayList<>();
+            do {
+                for (int i = 0; i < 8; i++) {
+                    moves.add(cluster.registry().put(TestCluster.sensor("d" + random.nextInt(300), random)));
+                    cluster.sim.runFor(Duration.ofNanos(random.nextInt(3_000_000)));
+                }
+                Answer page = cluster.search("s" + random.nextInt(5), query);
+                assertThat(page.complete()).isTrue();
+                assertThat(page.rows().size()).isLessThanOrEqualTo(query.limit());
+                listed.addAll(ids(page));
+                query = query.withCursor(page.nextCursor());
+            } while (query.cursor() != null);
+            assertThat(listed).containsExactlyInAnyOrderElementsOf(all);
+            cluster.runSeconds(1);
+        }
+        moves.forEach(cluster::await);
+        assertThat(cluster.node().topology().shardsOf(KIND)).hasSizeGreaterThan(3);
+    }
+
+    @Test
+    void verifiesTheNearestAcrossShardsOnEveryServerAndOnlyForFiveSeconds() {
+        TestCluster cluster = new TestCluster(2, 5);
+        List<Sensor> sensors = cluster.register(300);
+        cluster.runSeconds(30);
+        Shape shape = new Shape(CITY);
+        List<String> nearest = sensors.stream()
+                .sorted(Comparator.comparingDouble(sensor -> shape.measure(sensor.lat(), sensor.lon())))
+                .limit(5)
+                .map(Sensor::id)
+                .toList();
+        Query top = Query.of(KIND, CITY, Range.atLeast(5), Mode.TOP).withLimit(5).withThresholds(1, 0.1).withWaitMillis(3000);
+
+        for (String server : cluster.running()) {
+            Answer answer = cluster.search(server, top);
+            assertThat(ids(answer)).isEqualTo(nearest);
+            assertThat(answer.counts().verifiedMatch()).isEqualTo(5);
+        }
+        cluster.runSeconds(5);
+        Rows later = cluster.search("s4", top.withWaitMillis(0)).rows();
+        for (int row = 0; row < later.size(); row++) {
+            long ageNanos = cluster.sim.nowNanos() - cluster.transmissions.get(later.id(row)).getLast().nanos();
+            assertThat(later.label(row) == Label.VERIFIED_MATCH && ageNanos > Reading.VERIFIED_NANOS).isFalse();
+        }
+    }
+
+    @Test
+    void aCutOffServerListsWhatItHasAsUncheckedAndNamesTheRest() {
+        TestCluster cluster = new TestCluster(3, 5);
+        List<Sensor> sensors = cluster.register(300);
+        cluster.runSeconds(60);
+        cluster.running().stream().skip(1).forEach(server -> cluster.machine(server).pause());
+
+        Answer answer = cluster.search("s0", everything().withArea(CITY));
+
+        assertThat(answer.complete()).isFalse();
+        assertThat(answer.counts().unchecked()).isEqualTo(answer.counts().inScope()).isPositive();
+        assertThat(IntStream.range(0, answer.rows().size())).noneMatch(answer.rows()::hasReading);
+        assertThat(sensors)
+                .allMatch(sensor -> ids(answer).contains(sensor.id())
+                        || answer.missing().stream().anyMatch(box -> new Shape(box).contains(sensor.lat(), sensor.lon())));
+    }
+
+    @Test
+    void refusesADamagedCursorAndOneFromAnotherQuery() {
+        TestCluster cluster = new TestCluster(4, 3);
+        cluster.register(30);
+        String cursor = cluster.search("s0", everything().withLimit(10)).nextCursor();
+
+        for (Query query : List.of(
+                everything().withCursor(cursor.substring(1)),
+                everything().withCursor("?"),
+                everything().withArea(CITY).withCursor(cursor))) {
+            assertThat(cluster.refusal(cluster.startSearch("s1", query)).parameter()).isEqualTo("cursor");
+        }
+    }
+}
