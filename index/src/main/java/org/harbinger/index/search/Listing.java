@@ -65,13 +65,14 @@ final class Listing {
                 .settle(() -> gathering.fetchAll(query, ranges, rowLimit, round == 1 ? 1 : 0))
                 .thenCompose(all -> {
                     Parts parts = new Parts(all);
-                    boolean tooSlow = all.size() > 1
-                            && coordinator.clock().monotonicNanos() - startedNanos > Movers.LIFE_NANOS * 0.9;
-                    boolean inDoubt = movesSeen.addAll(parts.movesInDoubt(query.area())) || tooSlow;
+                    // With slack for clocks that run at different rates.
+                    long roundNanos = (coordinator.clock().monotonicNanos() - startedNanos) * 101 / 100;
+                    boolean tooSlow = all.size() > 1 && roundNanos > Movers.LIFE_NANOS;
+                    boolean inDoubt = movesSeen.addAll(parts.movesInDoubt(query.area(), roundNanos)) || tooSlow;
                     if (inDoubt && round < MOST_ROUNDS) {
                         return firstPage(ranges, round + 1);
                     }
-                    Set<String> movers = parts.movers();
+                    Set<String> movers = parts.movers(roundNanos);
                     List<Area.Box> missing = parts.missing(query.area());
                     boolean complete = parts.complete() && !inDoubt;
                     if (parts.counts().inScope() > rowLimit) {

@@ -86,7 +86,9 @@ final class PartMaker {
                 expectedMatches,
                 rows,
                 rowsLeft,
-                query.mode() == Mode.RELIABLE && !pinned ? contents.movers().within(query.area()) : List.of(),
+                query.mode() == Mode.RELIABLE && !pinned
+                        ? contents.movers().within(query.area(), clock.monotonicNanos())
+                        : List.of(),
                 toCell < request.toCell() ? contents.successors() : List.of(),
                 wants,
                 leader);

@@ -73,11 +73,13 @@ record Parts(List<Part> all) {
         return merged;
     }
 
-    /** The ids that may be in two parts. */
-    Set<String> movers() {
+    /** The ids that may be in two parts: frozen at a source, or arrived during a round that took so long. */
+    Set<String> movers(long roundNanos) {
         Set<String> ids = new TreeSet<>();
         if (all.size() > 1) {
-            all.forEach(part -> part.movers().forEach(mover -> ids.add(mover.getId())));
+            all.forEach(part -> part.movers().stream()
+                    .filter(mover -> mover.getStep() == Step.STEP_FROZEN || mover.getAgeNs() <= roundNanos)
+                    .forEach(mover -> ids.add(mover.getId())));
         }
         return ids;
     }
@@ -86,7 +88,7 @@ record Parts(List<Part> all) {
      * The moves that may have fallen between two parts, as id and version: the source was read after the sensor left,
      * and the target before it arrived. A round that begins after one has been seen cannot miss it again.
      */
-    Set<String> movesInDoubt(Area area) {
+    Set<String> movesInDoubt(Area area, long roundNanos) {
         Set<String> doubts = new TreeSet<>();
         if (all.size() == 1 || all.stream().allMatch(part -> part.movers().isEmpty())) {
             return doubts;
@@ -107,7 +109,9 @@ record Parts(List<Part> all) {
                                 && shape.contains(
                                         mover.getDestination().getLat(),
                                         mover.getDestination().getLon()));
-                if (belongs && present.getOrDefault(mover.getId(), 0L) < mover.getVersion()) {
+                if (belongs
+                        && mover.getAgeNs() <= roundNanos
+                        && present.getOrDefault(mover.getId(), 0L) < mover.getVersion()) {
                     doubts.add(mover.getVersion() + " " + mover.getId());
                 }
             }

@@ -32,16 +32,22 @@ public final class Movers {
                 .removeIf(noted -> noted.mover.getStep() != Step.STEP_FROZEN && nowNanos - noted.atNanos > LIFE_NANOS);
     }
 
+    List<Mover> all() {
+        return byId.values().stream().map(Noted::mover).toList();
+    }
+
     /** Those whose place here is in an area. Call it after reading the table. */
-    public List<Mover> within(Area area) {
+    public List<Mover> within(Area area, long nowNanos) {
         if (byId.isEmpty()) {
             return List.of();
         }
         Shape shape = new Shape(area);
         return byId.values().stream()
-                .map(Noted::mover)
-                .filter(mover -> shape.contains(
-                        mover.getPlace().getLat(), mover.getPlace().getLon()))
+                .filter(noted -> shape.contains(
+                        noted.mover.getPlace().getLat(), noted.mover.getPlace().getLon()))
+                .map(noted -> noted.mover.toBuilder()
+                        .setAgeNs(nowNanos - noted.atNanos)
+                        .build())
                 .toList();
     }
 }

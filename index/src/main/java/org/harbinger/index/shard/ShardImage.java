@@ -9,7 +9,6 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.harbinger.api.Area;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Open;
@@ -69,7 +68,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
                 .setForecaster(ByteString.copyFrom(state.contents.forecaster().exportShared()))
                 .setPlanner(ByteString.copyFrom(state.contents.planner().exportState()))
                 .setKindModel(state.kindModel);
-        state.contents.movers().within(Area.EVERYWHERE).stream()
+        state.contents.movers().all().stream()
                 .filter(mover -> holds(
                         range,
                         Cells.of(mover.getPlace().getLat(), mover.getPlace().getLon())))

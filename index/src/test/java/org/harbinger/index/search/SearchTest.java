@@ -1,9 +1,15 @@
 package org.harbinger.index.search;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.TestCluster.KIND;
+import static org.harbinger.index.TestCluster.everything;
+import static org.harbinger.index.TestCluster.ids;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -18,15 +24,8 @@ import org.harbinger.api.Reading;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
-import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.harbinger.index.TestCluster.KIND;
-import static org.harbinger.index.TestCluster.everything;
-import static org.harbinger.index.TestCluster.ids;
-
-import java.util.Random;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Test;
 
 /** Queries over many small shards on five servers, so that most parts come from another server. */
 class SearchTest {
@@ -72,7 +71,10 @@ class SearchTest {
                 .limit(5)
                 .map(Sensor::id)
                 .toList();
-        Query top = Query.of(KIND, CITY, Range.atLeast(5), Mode.TOP).withLimit(5).withThresholds(1, 0.1).withWaitMillis(3000);
+        Query top = Query.of(KIND, CITY, Range.atLeast(5), Mode.TOP)
+                .withLimit(5)
+                .withThresholds(1, 0.1)
+                .withWaitMillis(3000);
 
         for (String server : cluster.running()) {
             Answer answer = cluster.search(server, top);
@@ -82,8 +84,10 @@ class SearchTest {
         cluster.runSeconds(5);
         Rows later = cluster.search("s4", top.withWaitMillis(0)).rows();
         for (int row = 0; row < later.size(); row++) {
-            long ageNanos = cluster.sim.nowNanos() - cluster.transmissions.get(later.id(row)).getLast().nanos();
-            assertThat(later.label(row) == Label.VERIFIED_MATCH && ageNanos > Reading.VERIFIED_NANOS).isFalse();
+            long ageNanos = cluster.sim.nowNanos()
+                    - cluster.transmissions.get(later.id(row)).getLast().nanos();
+            assertThat(later.label(row) == Label.VERIFIED_MATCH && ageNanos > Reading.VERIFIED_NANOS)
+                    .isFalse();
         }
     }
 
@@ -92,16 +96,21 @@ class SearchTest {
         TestCluster cluster = new TestCluster(3, 5);
         List<Sensor> sensors = cluster.register(300);
         cluster.runSeconds(60);
-        cluster.running().stream().skip(1).forEach(server -> cluster.machine(server).pause());
+        cluster.running().stream()
+                .skip(1)
+                .forEach(server -> cluster.machine(server).pause());
 
         Answer answer = cluster.search("s0", everything().withArea(CITY));
 
         assertThat(answer.complete()).isFalse();
-        assertThat(answer.counts().unchecked()).isEqualTo(answer.counts().inScope()).isPositive();
+        assertThat(answer.counts().unchecked())
+                .isEqualTo(answer.counts().inScope())
+                .isPositive();
         assertThat(IntStream.range(0, answer.rows().size())).noneMatch(answer.rows()::hasReading);
         assertThat(sensors)
                 .allMatch(sensor -> ids(answer).contains(sensor.id())
-                        || answer.missing().stream().anyMatch(box -> new Shape(box).contains(sensor.lat(), sensor.lon())));
+                        || answer.missing().stream()
+                                .anyMatch(box -> new Shape(box).contains(sensor.lat(), sensor.lon())));
     }
 
     @Test
@@ -114,7 +123,8 @@ class SearchTest {
                 everything().withCursor(cursor.substring(1)),
                 everything().withCursor("?"),
                 everything().withArea(CITY).withCursor(cursor))) {
-            assertThat(cluster.refusal(cluster.startSearch("s1", query)).parameter()).isEqualTo("cursor");
+            assertThat(cluster.refusal(cluster.startSearch("s1", query)).parameter())
+                    .isEqualTo("cursor");
         }
     }
 }
