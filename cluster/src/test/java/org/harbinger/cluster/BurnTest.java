@@ -10,6 +10,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import org.harbinger.sim.Halt;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@link Burn} on a fixed set of seeds. {@code -Dburn.seeds=10000} runs more, and {@code -Dburn.first} others. */
 class BurnTest {
@@ -31,6 +33,13 @@ class BurnTest {
         assertThat(results.stream().mapToLong(Burn.Result::writes).sum()).isGreaterThan(100 * seeds);
         assertThat(results.stream().mapToLong(Burn.Result::reads).sum()).isGreaterThan(100 * seeds);
         assertThat(results.stream().mapToLong(Burn.Result::moves).sum()).isGreaterThan(seeds);
+    }
+
+    /** Seeds that once failed: 7, 13 and 26 on a hole in MicroRaft's log, the others with no leader after healing. */
+    @ParameterizedTest
+    @ValueSource(longs = {7, 13, 22, 26, 32, 554})
+    void passesASeedThatOnceFailed(long seed) {
+        assertThat(Burn.run(seed, GROUPS, LENGTH).writes()).isPositive();
     }
 
     @Test

@@ -16,6 +16,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.harbinger.cluster.ClusterException.Reason;
+import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
@@ -32,6 +34,7 @@ final class TestCluster {
     private final Map<String, Machine> machines = new TreeMap<>();
     private final Map<String, Cluster> running = new TreeMap<>();
     private final Map<Long, Map<Long, Long>> histories = new HashMap<>();
+    private final Map<String, Host> hosts = new TreeMap<>();
     private final int tailBytes;
 
     TestCluster(long seed, int servers, int tailBytes) {
@@ -51,9 +54,9 @@ final class TestCluster {
 
     void boot(String name) {
         try {
+            hosts.put(name, machine(name).boot());
             Cluster cluster = Cluster.open(
-                    machine(name).boot(),
-                    new ClusterConfig("test", name, name + ":1", tailBytes, 2 * tailBytes, 64 << 20));
+                    host(name), new ClusterConfig("test", name, name + ":1", tailBytes, 2 * tailBytes, 64 << 20));
             names.forEach(other -> cluster.rpc().learnAddresses(Map.of(other, other + ":1")));
             cluster.start(
                     group -> new Register(group.id(), this::checkSameHistory),
@@ -72,9 +75,8 @@ final class TestCluster {
         }
     }
 
-    /** An operator's recovery may rewrite history. */
-    void forgetHistory(long group) {
-        histories.remove(group);
+    Host host(String name) {
+        return hosts.get(name);
     }
 
     Machine machine(String name) {
@@ -142,6 +144,18 @@ final class TestCluster {
         simulation.runFor(Duration.ofMillis(300));
         await(replica(name, group).confirmRead());
         return register(name, group).value;
+    }
+
+    /** Lets a good while pass, and checks that the group has no leader at any time. */
+    void assertStuck(long group) {
+        boolean led = simulation.runUntil(() -> leader(group).isPresent(), Duration.ofSeconds(20));
+        assertThat(led).as(this::toString).isFalse();
+    }
+
+    /** Why a call fails. */
+    Reason failureOf(CompletableFuture<?> call) {
+        return await(call.handle((_, failure) ->
+                failure == null ? null : ClusterException.of(failure).reason()));
     }
 
     void awaitSound(long group, String... servers) {

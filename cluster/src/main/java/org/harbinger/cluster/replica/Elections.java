@@ -45,9 +45,18 @@ final class Elections {
     }
 
     void onCandidacy(Seat candidate, Envelope in) {
-        if (replica.gate.allowsVote(in.getTerm(), in.getCandidacy().getLast())
+        if (replica.gate.allowsVote(in.getTerm(), in.getCandidacy())
                 && !replica.server.log().isStalled()) {
             replica.core.node.handle(Messages.candidacy(candidate, in));
+        }
+    }
+
+    void onBallot(Seat voter, Envelope in) {
+        // MicroRaft ignores the term in a refused pre-vote, and would go on asking for one that is already past.
+        if (in.getBallot().getPreVote() && in.getTerm() > replica.core.state.term() + 1) {
+            replica.core.node.toFollower(in.getTerm());
+        } else {
+            onSupport(Messages.ballot(voter, in));
         }
     }
 

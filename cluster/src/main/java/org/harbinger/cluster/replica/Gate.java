@@ -4,9 +4,9 @@ import io.microraft.RaftEndpoint;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.harbinger.cluster.wire.Candidacy;
 import org.harbinger.cluster.wire.Envelope;
 import org.harbinger.cluster.wire.Membership;
-import org.harbinger.cluster.wire.Position;
 import org.harbinger.cluster.wire.Standing;
 import org.jspecify.annotations.Nullable;
 
@@ -66,10 +66,11 @@ final class Gate {
         return caughtUp;
     }
 
-    boolean allowsVote(int term, Position candidateLast) {
+    /** A pre-vote binds nobody, so it is answered in any term, which tells a candidate that is behind the true one. */
+    boolean allowsVote(int term, Candidacy candidacy) {
         return bar != null
-                && term > bar.term()
-                && (open || Models.COMPLETENESS.compare(candidateLast, bar.last()) >= 0);
+                && (candidacy.getPreVote() || term > bar.term())
+                && (open || Models.COMPLETENESS.compare(candidacy.getLast(), bar.last()) >= 0);
     }
 
     /** Why the survey cannot finish, if this replica has begun one. */

@@ -164,7 +164,7 @@ final class Replica implements Group, Transport {
             case READ_ASK -> reads.onAsk(from, in);
             case READ_ANSWER -> reads.onAnswer(from, in);
             case CANDIDACY -> elections.onCandidacy(from, in);
-            case BALLOT -> elections.onSupport(Messages.ballot(from, in));
+            case BALLOT -> elections.onBallot(from, in);
             case TAKE_OVER -> elections.onSupport(Messages.takeOver(from, in));
             case SURVEY, STANDING, MISSING, INSTALL, BODY_NOT_SET -> {}
         }

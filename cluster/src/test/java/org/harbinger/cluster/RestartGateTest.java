@@ -1,0 +1,167 @@
+package org.harbinger.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.harbinger.cluster.ClusterException.Reason;
+import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.api.Test;
+
+class RestartGateTest {
+    private static final long GROUP = 1;
+
+    private final TestCluster cluster = new TestCluster(5);
+
+    @Test
+    void anOldDiskAndALaggingReplicaDoNotElectALeader() {
+        cluster.create(GROUP, "a", "b", "c");
+        SimDisk.Image old = cluster.machine("b").disk().copy();
+        cluster.crash("c");
+        cluster.write("a", GROUP, 7);
+        cluster.crash("a", "b");
+        cluster.machine("b").disk().restore(old);
+        cluster.boot("b");
+        cluster.boot("c");
+
+        cluster.assertStuck(GROUP);
+        assertThat(cluster.replica("c", GROUP).status().waiting()).contains("no answer from a");
+
+        cluster.boot("a");
+        assertThat(cluster.read("b", GROUP)).isEqualTo(7);
+        assertThat(cluster.read("c", GROUP)).isEqualTo(7);
+    }
+
+    @Test
+    void anOldDiskDoesNotFollowALeaderThatWasReplaced() {
+        cluster.create(GROUP, "a", "b", "c");
+        SimDisk.Image old = cluster.machine("b").disk().copy();
+        cluster.machine("a").pause();
+        cluster.write("b", GROUP, 7);
+        cluster.crash("b");
+        cluster.machine("c").pause();
+        cluster.machine("b").disk().restore(old);
+        cluster.boot("b");
+        cluster.machine("a").resume();
+
+        assertThat(cluster.failureOf(cluster.replica("a", GROUP).confirmRead())).isEqualTo(Reason.UNAVAILABLE);
+        assertThat(cluster.isSound("b", GROUP)).isFalse();
+
+        cluster.machine("c").resume();
+        assertThat(cluster.read("a", GROUP)).isEqualTo(7);
+    }
+
+    @Test
+    void aClusterThatLosesPowerGoesOnByItself() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.write("a", GROUP, 7);
+        cluster.names.forEach(name -> cluster.machine(name).losePower());
+        List.of("a", "b", "c").forEach(cluster::boot);
+
+        assertThat(cluster.simulation.runUntil(() -> cluster.leader(GROUP).isPresent(), Duration.ofSeconds(1)))
+                .isTrue();
+        assertThat(cluster.read("c", GROUP)).isEqualTo(7);
+    }
+
+    @Test
+    void aMembershipThatHasBeenReplacedDoesNotComeBackToLife() {
+        cluster.create(GROUP, "a", "b", "c");
+        Map<String, SimDisk.Image> old = new TreeMap<>();
+        List.of("a", "b", "c")
+                .forEach(name -> old.put(name, cluster.machine(name).disk().copy()));
+        cluster.place("a", GROUP, "a", "d", "e");
+        cluster.write("a", GROUP, 7);
+        cluster.crash("a", "b", "c", "d", "e");
+        old.forEach((name, image) -> {
+            cluster.machine(name).disk().restore(image);
+            cluster.boot(name);
+        });
+
+        cluster.assertStuck(GROUP);
+        assertThat(cluster.replica("a", GROUP).status().waiting()).contains("d, e", "later membership");
+
+        cluster.boot("d");
+        cluster.boot("e");
+        assertThat(cluster.read("a", GROUP)).isEqualTo(7);
+        cluster.runUntil(() -> cluster.replica("b", GROUP) == null && cluster.replica("c", GROUP) == null);
+    }
+
+    @Test
+    void aLateCreationDoesNotStartAnEmptyGroupOnAWipedFounder() {
+        cluster.create(GROUP, "a");
+        cluster.place("a", GROUP, "a", "b", "c");
+        cluster.write("a", GROUP, 7);
+        cluster.crash("a", "b", "c");
+        cluster.machine("a").disk().wipe();
+        cluster.boot("a");
+        cluster.on("a").create(GROUP, ByteString.EMPTY, List.of("a"), Duration.ofSeconds(5));
+
+        cluster.assertStuck(GROUP);
+
+        cluster.boot("b");
+        cluster.boot("c");
+        assertThat(cluster.read("a", GROUP)).isEqualTo(7);
+    }
+
+    @Test
+    void aWipedVoterIsRepairedEvenWhenTheOtherCannotLeadWithoutIt() {
+        cluster.create(GROUP, "a", "b");
+        cluster.write("a", GROUP, 7);
+        cluster.crash("a", "b");
+        cluster.machine("a").disk().wipe();
+        cluster.boot("a");
+        cluster.boot("b");
+
+        assertThat(cluster.read("a", GROUP)).isEqualTo(7);
+    }
+
+    @Test
+    void twoWipedDisksWaitForTheOperator() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.crash("a", "b");
+        Stream.of("a", "b").forEach(name -> {
+            cluster.machine(name).disk().wipe();
+            cluster.boot(name);
+        });
+        cluster.runUntil(() -> cluster.leader(GROUP).isEmpty());
+
+        cluster.assertStuck(GROUP);
+        assertThat(cluster.replica("c", GROUP).status().waiting()).contains("a, b is missing or damaged");
+    }
+
+    @Test
+    void theOperatorRecoversFromTheMostCompleteSurvivorAndFencesOffTheRest() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.crash("b");
+        cluster.write("a", GROUP, 7);
+        assertThat(cluster.failureOf(cluster.on("d").recover(GROUP, cluster.names, ByteString.EMPTY)))
+                .isEqualTo(Reason.FAILED);
+        cluster.crash("a", "c");
+        cluster.boot("b");
+        cluster.boot("c");
+        cluster.assertStuck(GROUP);
+
+        assertThat(cluster.await(cluster.on("d").recover(GROUP, cluster.names, Register.write(5, 0))))
+                .isEqualTo("c");
+        assertThat(cluster.read("c", GROUP)).isEqualTo(7);
+
+        cluster.boot("a");
+        cluster.runUntil(() -> cluster.replica("a", GROUP) == null && cluster.replica("b", GROUP) == null);
+        cluster.place("d", GROUP, "a", "c", "d");
+        assertThat(cluster.read("a", GROUP)).isEqualTo(7);
+    }
+
+    @Test
+    void aRecoveredGroupAppliesTheOperatorsCommandBeforeItLeads() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.crash("a", "b");
+        cluster.await(cluster.on("c").recover(GROUP, List.of("c"), Register.write(99, 0)));
+
+        cluster.runUntil(() -> cluster.leader(GROUP).isPresent());
+        assertThat(cluster.register("c", GROUP).value).isEqualTo(99);
+    }
+}

@@ -1,0 +1,181 @@
+package org.harbinger.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.harbinger.cluster.ClusterException.Reason;
+import org.harbinger.runtime.AppendFile;
+import org.harbinger.runtime.Disk;
+import org.harbinger.runtime.Host;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StorageTest {
+    private static final long GROUP = 1;
+
+    private final TestCluster cluster = new TestCluster(3);
+
+    @Test
+    void theDiskStaysBoundedThoughOneGroupIsIdle() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.create(2, "b", "c", "a");
+        cluster.write("a", 2, 7);
+        for (int value = 1; value <= 3_000; value++) {
+            cluster.write("a", GROUP, value);
+            cluster.simulation.runFor(Duration.ofMillis(20));
+            assertThat(cluster.machine("a").disk().usedBytes()).isLessThan(80_000);
+        }
+        cluster.names.forEach(name -> cluster.machine(name).losePower());
+        cluster.names.forEach(cluster::boot);
+
+        assertThat(cluster.read("a", GROUP)).isEqualTo(3_000);
+        assertThat(cluster.read("a", 2)).isEqualTo(7);
+    }
+
+    @Test
+    void largeCommandsAreCommittedAndThenLeaveTheHeap() {
+        cluster.create(GROUP, "a", "b", "c");
+        for (int value = 1; value <= 3; value++) {
+            cluster.await(
+                    cluster.on("b").submit(GROUP, cluster.names, Register.write(value, 5 << 20), TestCluster.PATIENCE));
+        }
+
+        assertThat(cluster.read("c", GROUP)).isEqualTo(3);
+        cluster.runUntil(() -> cluster.replica("c", GROUP).status().tailBytes() == 0);
+    }
+
+    @Test
+    void aLeaderWithAFullDiskHandsOver() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.machine("a").disk().setFull(true);
+        cluster.write("a", GROUP, 7);
+        cluster.write("a", GROUP, 8);
+
+        cluster.runUntil(() -> !cluster.leader(GROUP).orElse("a").equals("a"));
+        assertThat(cluster.on("a").isDiskFull()).isTrue();
+        cluster.write("a", GROUP, 9);
+    }
+
+    @Test
+    void fullDisksRefuseWritesAndLoseNothing() {
+        cluster.create(GROUP, "a");
+        cluster.write("a", GROUP, 7);
+        cluster.machine("a").disk().setFull(true);
+        CompletableFuture<ByteString> first = cluster.replica("a", GROUP).propose(Register.write(8, 0));
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(first).isNotDone();
+        assertThat(cluster.failureOf(cluster.replica("a", GROUP).propose(Register.write(9, 0))))
+                .isEqualTo(Reason.DISK_FULL);
+        assertThat(Register.valueOf(
+                        cluster.await(cluster.replica("a", GROUP).confirmRead()).stamp()))
+                .isEqualTo(7);
+
+        cluster.machine("a").disk().setFull(false);
+        cluster.await(first);
+        cluster.machine("a").losePower();
+        cluster.boot("a");
+        assertThat(cluster.read("a", GROUP)).isEqualTo(8);
+    }
+
+    @Test
+    void aTornTailIsNotDamage() throws IOException {
+        cluster.create(GROUP, "a");
+        cluster.write("a", GROUP, 7);
+        rewrite("a", "log-", bytes -> Arrays.copyOf(bytes, bytes.length + 9));
+
+        assertThat(cluster.read("a", GROUP)).isEqualTo(7);
+    }
+
+    @Test
+    void aLoneReplicaWithADamagedLogWaitsForTheOperator() throws IOException {
+        cluster.create(GROUP, "a");
+        for (int value = 1; value <= 9; value++) {
+            cluster.write("a", GROUP, value);
+        }
+        rewrite("a", "log-", StorageTest::flipMiddle);
+
+        cluster.assertStuck(GROUP);
+        assertThat(cluster.replica("a", GROUP).status().waiting()).contains("missing or damaged");
+
+        cluster.await(cluster.on("a").recover(GROUP, List.of("a"), ByteString.EMPTY));
+        assertThat(cluster.read("a", GROUP)).isBetween(1L, 8L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log-", "snapshot-", "server"})
+    void aDamagedFileIsRepaired(String prefix) throws IOException {
+        cluster.create(GROUP, "a", "b", "c");
+        writeUntilSnapshot();
+        rewrite("b", prefix, StorageTest::flipMiddle);
+
+        assertThat(cluster.read("b", GROUP)).isEqualTo(50);
+    }
+
+    @Test
+    void aLeaderWhoseSnapshotHasRottedTakesANewOne() throws IOException {
+        Disk leadersDisk = cluster.host("a").disk();
+        cluster.create(GROUP, "a", "b", "c");
+        writeUntilSnapshot();
+        rewrite(leadersDisk, "snapshot-", StorageTest::flipMiddle);
+        cluster.crash("b");
+        cluster.machine("b").disk().wipe();
+        cluster.boot("b");
+
+        assertThat(cluster.read("b", GROUP)).isEqualTo(50);
+    }
+
+    @Test
+    void aFolderOfAnotherClusterOrServerStopsTheStart() {
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.crash("a");
+        Host host = cluster.machine("a").boot();
+
+        assertThatThrownBy(() -> Cluster.open(host, ClusterConfig.of("other", "a", "a:1")))
+                .hasMessageContaining("belongs to another cluster");
+        assertThatThrownBy(() -> Cluster.open(host, ClusterConfig.of("test", "z", "a:1")))
+                .hasMessageContaining("belongs to server a");
+    }
+
+    private void writeUntilSnapshot() {
+        for (int value = 1; value <= 50; value++) {
+            cluster.write("a", GROUP, value);
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.replica("b", GROUP).status().snapshotBytes()).isPositive();
+    }
+
+    private static byte[] flipMiddle(byte[] bytes) {
+        bytes[bytes.length / 2] ^= 1;
+        return bytes;
+    }
+
+    /** Changes a file, and restarts its server. */
+    private void rewrite(String server, String prefix, Function<byte[], byte[]> change) throws IOException {
+        rewrite(cluster.host(server).disk(), prefix, change);
+        cluster.crash(server);
+        cluster.boot(server);
+    }
+
+    private static void rewrite(Disk disk, String prefix, Function<byte[], byte[]> change) throws IOException {
+        String name = disk.list().stream()
+                .filter(file -> file.startsWith(prefix))
+                .findFirst()
+                .orElseThrow();
+        try (InputStream in = disk.read(name);
+                AppendFile file = disk.append(name)) {
+            byte[] changed = change.apply(in.readAllBytes());
+            file.truncate(0);
+            file.write(changed);
+        }
+    }
+}
