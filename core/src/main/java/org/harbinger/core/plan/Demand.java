@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.harbinger.api.Range;
 
 /**
- * The recent stakes of queries in each sensor: 32 bytes a sensor. One thread writes; others may read, and see figures
+ * The recent stakes of queries in each sensor: 36 bytes a sensor. One thread writes; others may read, and see figures
  * that are a moment old.
  *
  * <p>A sensor keeps {@link #RANGES} ranges. A further one shares the weakest entry, and takes it over with a chance in
@@ -19,7 +19,10 @@ final class Demand {
 
     private static final int PATIENT = RANGES + 1;
     private static final int QUIET_PATIENT = RANGES + 2;
-    private static final int STRIDE = RANGES + 3;
+    /** The part from nearest-k queries. */
+    private static final int TOP = RANGES + 3;
+
+    private static final int STRIDE = RANGES + 4;
     private static final int NAMED_RANGES = 256;
     /** The first few queries must not look like a torrent. */
     private static final float PRIOR_SECONDS = 20;
@@ -64,7 +67,7 @@ final class Demand {
     }
 
     /** {@code luck} is uniform from 0 to 1. */
-    void add(int slot, byte range, float stake, boolean quiet, boolean patient, float luck) {
+    void add(int slot, byte range, float stake, boolean quiet, boolean patient, boolean top, float luck) {
         Columns c = columns;
         int at = slot * STRIDE;
         int entry = 0;
@@ -80,6 +83,7 @@ final class Demand {
             c.ranges[slot * RANGES + entry] = range;
         }
         c.stakes[at + QUIET] += quiet ? stake : 0;
+        c.stakes[at + TOP] += top ? stake : 0;
         c.stakes[at + PATIENT] += patient ? stake : 0;
         c.stakes[at + QUIET_PATIENT] += quiet && patient ? stake : 0;
     }
@@ -104,6 +108,10 @@ final class Demand {
     float share(int slot, int entry) {
         float stake = columns.stakes[slot * STRIDE + entry];
         return stake == 0 ? 0 : stake / sum(slot);
+    }
+
+    float topShare(int slot) {
+        return columns.stakes[slot * STRIDE + TOP] / (sum(slot) + Float.MIN_NORMAL);
     }
 
     /** All stakes in a sensor, each second, with those from quiet places counted {@code boost} times. */

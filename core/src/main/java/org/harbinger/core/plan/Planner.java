@@ -28,6 +28,7 @@ public final class Planner {
     private final Demand demand = new Demand();
     private final Prices prices = new Prices();
     private final Silences silences;
+    private final Valuation valuation;
     private final Sampler sampler;
     private final Study study;
     private final Waiting waiting;
@@ -39,8 +40,8 @@ public final class Planner {
         this.table = table;
         Places places = new Places();
         silences = new Silences(table);
-        Valuation valuation = new Valuation(table, forecaster, demand, silences, prices);
-        sampler = new Sampler(table);
+        valuation = new Valuation(table, forecaster, demand, silences, prices);
+        sampler = new Sampler(table, valuation);
         study = new Study(kind, table, forecaster, demand, places, prices, random);
         waiting = new Waiting(table, valuation, places, prices);
         admission = new Admission(table, silences, valuation, prices);
@@ -99,9 +100,12 @@ public final class Planner {
         rounds.turn(nowMillis, reads);
     }
 
-    /** On every replica: a contact has ended. {@code value} is NaN if it brought no reading. */
+    /** On every replica: a contact has ended, and neither the table nor the forecaster knows yet. {@code value} is NaN if it brought no reading. */
     public void onOutcome(int slot, Purpose purpose, double value, long timeMillis) {
         grow(timeMillis);
+        if (!Double.isNaN(value)) {
+            valuation.test(slot, value, timeMillis);
+        }
         silences.noteContact(slot, timeMillis);
         rounds.hasten(slot);
     }

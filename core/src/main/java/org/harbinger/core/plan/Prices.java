@@ -32,6 +32,9 @@ final class Prices {
 
     private final Tally everywhere = new Tally();
     private final Tally quiet = new Tally();
+    private final Trust inClaims = new Trust();
+    private final Trust inRejections = new Trust();
+    private volatile float tilt = (float) K.d("tilt", 0.5);
     private volatile float price = (float) FIRST_PRICE;
     private volatile float quietBoost = (float) FIRST_BOOST;
     private static final boolean TRACE = K.d("trace", 0) > 0;
@@ -48,6 +51,16 @@ final class Prices {
         return quietBoost;
     }
 
+    /** What a wrong answer costs. In a nearest-k answer, a false claim also pushes out a true match. */
+    float cost(boolean claimed, float topShare) {
+        float missed = 2 * (1 - tilt);
+        return claimed ? 2 * tilt + topShare * missed : missed;
+    }
+
+    Trust trust(boolean claimed) {
+        return claimed ? inClaims : inRejections;
+    }
+
     void note(Sample sample, double pollerRisk, boolean atQuietPlace) {
         everywhere.add(sample, pollerRisk);
         hour.add(sample, pollerRisk);
@@ -57,6 +70,8 @@ final class Prices {
     }
 
     void steer(double seconds) {
+        inClaims.update(seconds);
+        inRejections.update(seconds);
         double unchecked = everywhere.unchecked / (MOST_UNCHECKED * everywhere.queries + Double.MIN_NORMAL);
         double excess = Math.max(everywhere.excess(TIMES, SHARE), unchecked);
         double fall = step(excess, everywhere, seconds / SETTLING_SECONDS);
@@ -78,6 +93,13 @@ final class Prices {
                     100 * hour.pollerWrong / hour.claims,
                     100 * hour.unchecked / hour.queries,
                     quiet.queries / everywhere.queries / 5);
+            System.out.printf(
+                    "T   trust %.2f %.4f  %.2f %.4f tilt %.2f%n",
+                    inClaims.doubt().getFactor(),
+                    inClaims.doubt().getPerHour(),
+                    inRejections.doubt().getFactor(),
+                    inRejections.doubt().getPerHour(),
+                    tilt);
             hour.fade(0);
         }
     }
@@ -88,10 +110,19 @@ final class Prices {
     }
 
     PriceList list() {
-        return PriceList.newBuilder().setPrice(price).setQuietBoost(quietBoost).build();
+        return PriceList.newBuilder()
+                .setPrice(price)
+                .setQuietBoost(quietBoost)
+                .setTilt(tilt)
+                .setOfClaims(inClaims.doubt())
+                .setOfRejections(inRejections.doubt())
+                .build();
     }
 
     void adopt(PriceList list) {
+        tilt = (float) list.getTilt();
+        inClaims.adopt(list.getOfClaims());
+        inRejections.adopt(list.getOfRejections());
         price = (float) Math.clamp(list.getPrice(), LOWEST_PRICE, HIGHEST_PRICE);
         quietBoost = (float) Math.clamp(list.getQuietBoost(), 1, HIGHEST_BOOST);
     }

@@ -26,13 +26,15 @@ final class Sampler {
     private static final float VISITS_PER_SECOND = 10_000;
 
     private final SensorTable table;
+    private final Valuation valuation;
     private final BlockingQueue<Sample> queue = new ArrayBlockingQueue<>(MOST_QUEUED);
     private final AtomicLong seen = new AtomicLong();
     private volatile float visitsPerQuery = MOST_VISITS_PER_QUERY;
     private volatile long secondStartMillis;
     private volatile long seenAtSecondStart;
 
-    Sampler(SensorTable table) {
+    Sampler(SensorTable table, Valuation valuation) {
+        this.valuation = valuation;
         this.table = table;
     }
 
@@ -55,7 +57,11 @@ final class Sampler {
         // The second term thins a burst that the last second gave no warning of.
         float chance = Math.min(1, Math.min(visitsPerQuery, 2 * VISITS_PER_SECOND / inSecond) / visits(scope));
         if (scope.size() > 0 && (HashCommon.murmurHash3(ticket) >>> 40) < (long) (chance * (1 << 24))) {
-            queue.offer(Samples.of(query, scope, table, share / chance));
+            float[] chances = new float[scope.size()];
+            for (int i = 0; i < chances.length; i++) {
+                chances[i] = valuation.realChance(scope.slots()[i], scope.probabilities()[i], nowMillis);
+            }
+            queue.offer(Samples.of(query, scope, chances, table, share / chance));
         }
     }
 

@@ -15,11 +15,11 @@ final class Samples {
     private Samples() {}
 
     /** Also works out how wrong the answer should be, leaving out silent sensors, which no price can help. */
-    static Sample of(Query query, Scope scope, SensorTable table, float weight) {
+    static Sample of(Query query, Scope scope, float[] chances, SensorTable table, float weight) {
         int top = query.mode() == Mode.TOP ? query.limit() : 0;
         int room = top > 0 ? top : scope.size();
         float whole = Stakes.whole(query, scope);
-        Stakes stakes = new Stakes(query, scope, table);
+        Stakes stakes = new Stakes(query, scope, chances, table);
         float matches = 0;
         float claims = 0;
         float missed = 0;
@@ -27,7 +27,7 @@ final class Samples {
         float unchecked = 0;
         for (int i = 0; i < scope.size(); i++) {
             float stake = stakes.next();
-            float p = Stakes.known(scope.probabilities()[i]);
+            float p = chances[i];
             boolean claimed = p > 0.5f && room > 0;
             room -= claimed ? 1 : 0;
             if (Silences.isLasting(table, scope.slots()[i])) {
@@ -37,7 +37,9 @@ final class Samples {
             claims += claimed ? whole : 0;
             missed += claimed ? 0 : stake * p;
             wrong += claimed ? whole * (1 - p) : 0;
-            unchecked += (claimed || top == 0) && Stakes.risk(p) > Query.DEFAULT_REJECT_BELOW ? whole : 0;
+            unchecked += (claimed || top == 0) && Stakes.risk(scope.probabilities()[i]) > Query.DEFAULT_REJECT_BELOW
+                    ? whole
+                    : 0;
         }
         return Sample.newBuilder()
                 .addAllArea(numbers(query.area()))

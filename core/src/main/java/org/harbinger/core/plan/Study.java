@@ -125,7 +125,7 @@ final class Study {
         for (int i = 0; i < scope.size(); i++) {
             int slot = scope.slots()[i];
             float stake = stakes.next();
-            demand.add(slot, range, stake * sample.getWeight(), quiet, patient, luck);
+            demand.add(slot, range, stake * sample.getWeight(), quiet, patient, sample.getTop() > 0, luck);
             if (leading && i == drawn && stake > 0 && !Silences.isLasting(table, slot)) {
                 pollerRisk = pollerRisk(slot, query, nowMillis) * stake * scope.size();
             }

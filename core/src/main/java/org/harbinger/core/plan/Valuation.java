@@ -13,12 +13,15 @@ import org.harbinger.core.table.SensorTable;
  * waiting adds its own stake times R.
  */
 final class Valuation {
-    /** No forecast is trusted further than this risk for each second of age, so that none stays sure and wrong. */
-    private static final float DOUBT_PER_SECOND = (float) K.d("doubt", 0.0005) / 3600;
     /** The age at which a sensor with no evidence is valued. */
     private static final long UNKNOWN_AGE_MILLIS = 3_600_000;
 
     private static final double STORM_PRICE = K.d("storm", 2);
+    private static final float FUTURE = (float) K.d("future", 1);
+    private static final float AHEAD = (float) K.d("ahead", 1);
+    private static final double POWER = K.d("power", 1);
+    private static final double ALPHA = K.d("alpha", 0);
+    private static final double BETA = K.d("beta", 0);
 
     private final SensorTable table;
     private final Forecaster forecaster;
@@ -35,8 +38,31 @@ final class Valuation {
     }
 
     long ageMillis(int slot, long nowMillis) {
-        long lastMillis = forecaster.lastReadMillis(slot);
+        long lastMillis = table.seq(slot) != 0 ? table.takenAtMillis(slot) : forecaster.lastReadMillis(slot);
         return lastMillis == Long.MIN_VALUE ? UNKNOWN_AGE_MILLIS : Math.max(0, nowMillis - lastMillis);
+    }
+
+    /** A forecast, corrected by how such forecasts have lately turned out. It stays on the same side of one half. */
+    float realChance(int slot, float probability, long nowMillis) {
+        boolean claimed = probability > 0.5f;
+        float risk = prices.trust(claimed).realRisk(Stakes.risk(probability), ageMillis(slot, nowMillis));
+        return claimed ? Math.max(Math.nextUp(0.5f), 1 - risk) : risk;
+    }
+
+    /** Tests the forecasts that were in demand against a reading that they have not yet learnt. */
+    void test(int slot, double value, long nowMillis) {
+        long ageMillis = ageMillis(slot, nowMillis);
+        double atStake = (double) demand.perSecond(slot, 1) * ageMillis;
+        for (int entry = 0; entry < Demand.RANGES && table.misses(slot) < 2; entry++) {
+            float share = demand.share(slot, entry);
+            Range range = demand.range(slot, entry);
+            float p = share > 0 ? probability(slot, range, nowMillis) : Float.NaN;
+            if (!Float.isNaN(p)) {
+                boolean claimed = p > 0.5f;
+                prices.trust(claimed)
+                        .test(Stakes.risk(p), ageMillis, claimed != range.contains(value), atStake * share);
+            }
+        }
     }
 
     /** For a waiting query, to which the sensor's present risk is worth {@code atStake}. */
@@ -47,8 +73,8 @@ final class Valuation {
             return 0;
         }
         float perSecond = demand.covers(slot) ? demand.perSecond(slot, prices.quietBoost()) : 0;
-        return discount(
-                slot, news * (atStake + (perSecond == 0 ? 0 : perSecond * riskSeconds(slot, ageMillis, nowMillis))));
+        float later = perSecond == 0 ? 0 : FUTURE * perSecond * riskSeconds(slot, ageMillis, nowMillis, perSecond * 3);
+        return discount(slot, news * (atStake + later));
     }
 
     /**
@@ -59,7 +85,11 @@ final class Valuation {
         float all = demand.perSecond(slot, prices.quietBoost());
         float hasty = all - demand.patientPerSecond(slot, prices.quietBoost());
         float news = hasty > 0 ? silences.chanceOfNews(slot, ageMillis, nowMillis) : 0;
-        return news == 0 ? 0 : discount(slot, news * hasty * hasty / all * riskSeconds(slot, ageMillis, nowMillis));
+        if (news == 0) {
+            return 0;
+        }
+        float rate = AHEAD * news * hasty * (POWER == 1 ? hasty / all : (float) Math.pow(hasty / all, POWER));
+        return discount(slot, rate * riskSeconds(slot, ageMillis, nowMillis, rate));
     }
 
     /** A storm makes every sensor look worth a read at once, so its district pays more until the shift is known. */
@@ -67,19 +97,51 @@ final class Valuation {
         return (float) (value / (1 + STORM_PRICE * forecaster.surprise(slot)));
     }
 
-    private float riskSeconds(int slot, long ageMillis, long nowMillis) {
-        float ageSeconds = (float) ageMillis / 1000;
-        int[] slots = {slot};
-        float[] probability = new float[1];
-        float risk = DOUBT_PER_SECOND * ageSeconds;
+    private float riskSeconds(int slot, long ageMillis, long nowMillis, float rate) {
+        // Putting off a silent sensor delays the news by the time between tries, however old its reading is.
+        float seconds = (float) ageMillis / 1000;
+        if (Silences.isLasting(table, slot)) {
+            seconds = Math.min(seconds, silences.secondsSinceContact(slot, nowMillis));
+        }
+        float topShare = demand.topShare(slot);
+        float sum = 0;
         for (int entry = 0; entry < Demand.RANGES; entry++) {
             float share = demand.share(slot, entry);
             if (share > 0) {
                 Range range = demand.range(slot, entry);
-                forecaster.probabilities(slots, 0, 1, range, nowMillis, probability);
-                risk += share * Stakes.risk(probability[0]);
+                float p = probability(slot, range, nowMillis);
+                float risk = prices.trust(p > 0.5f).realRisk(Stakes.risk(p), ageMillis);
+                float part = share * prices.cost(p > 0.5f, topShare) * risk * seconds / 2;
+                if ((ALPHA != 0 || BETA != 0)
+                        && rate * part > 0.15 * prices.price()
+                        && !Float.isNaN(p)
+                        && ageMillis > 20_000) {
+                    if (ALPHA != 0) {
+                        long step = Math.min(ageMillis / 3, 1_200_000);
+                        float[] out = new float[1];
+                        forecaster.outlook(slot, range, nowMillis, new long[] {step}, out);
+                        float later = prices.trust(p > 0.5f).realRisk(p > 0.5f ? 1 - out[0] : out[0], ageMillis + step);
+                        double alpha =
+                                Math.clamp(Math.log(later / risk) / Math.log1p((double) step / ageMillis), 0.2, 5);
+                        part *= (float) Math.pow(2 * alpha / (1 + alpha), ALPHA);
+                    }
+                    if (BETA != 0) {
+                        long horizon = Math.min(ageMillis, 1_800_000);
+                        float fresh = forecaster.crossing(slot, range, nowMillis, horizon);
+                        fresh = prices.trust(p > 0.5f).realRisk(fresh, horizon) * ageMillis / horizon;
+                        part *= (float) Math.pow(Math.clamp(risk / fresh, 0.2, 5), BETA);
+                    }
+                }
+                sum += part;
             }
         }
-        return risk * ageSeconds / 2;
+        return sum;
+    }
+
+    /** Asks for it as a batch of one, since only batches are served from the forecaster's cache. */
+    private float probability(int slot, Range range, long nowMillis) {
+        float[] probability = new float[1];
+        forecaster.probabilities(new int[] {slot}, 0, 1, range, nowMillis, probability);
+        return probability[0];
     }
 }

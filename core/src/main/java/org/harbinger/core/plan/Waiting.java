@@ -19,8 +19,6 @@ final class Waiting {
 
     private static final float LIKELY_TO_MATTER = (float) K.d("matter", 0.7);
     private static final float MAY_MATTER = 0.15f;
-    private static final float CLAIM = (float) K.d("claim", 1);
-    private static final float REJECT = (float) K.d("reject", 1);
 
     private final SensorTable table;
     private final Valuation valuation;
@@ -53,8 +51,8 @@ final class Waiting {
             if (stake < mattersAt && out.size() > 0) {
                 return;
             }
-            float p = scope.probabilities()[i];
-            float atStake = weight * stake * Stakes.risk(p) * (p > 0.5f ? CLAIM : REJECT);
+            float p = valuation.realChance(scope.slots()[i], scope.probabilities()[i], nowMillis);
+            float atStake = weight * stake * Stakes.risk(p) * prices.cost(p > 0.5f, query.mode() == Mode.TOP ? 1 : 0);
             if (atStake >= OWN_PART * price) {
                 float value = valuation.whileWaiting(scope.slots()[i], atStake, nowMillis);
                 if (value >= price) {

@@ -1,0 +1,69 @@
+package org.harbinger.core.plan;
+
+import org.harbinger.core.plan.wire.Doubt;
+
+/**
+ * How often the forecasts' likelier answer really turns out wrong, on one side of the ranges that are asked. One thread
+ * writes; any may read.
+ *
+ * <p>The real risk is taken as {@code factor} times the forecast's own, plus {@code perHour} times the reading's age.
+ * The second term stands for whatever the model cannot imagine, and is what gets a sure and wrong sensor read. Every
+ * reading is a test. A failed one is blamed on the two terms in proportion to their size, and each term is its blame
+ * over its exposure: an online form of expectation-maximisation. Tests count by the answers that rested on them.
+ */
+final class Trust {
+    private static final double LEAST_PER_HOUR = K.d("doubt", 0.0003);
+    private static final double MEMORY_SECONDS = K.d("trustMemory", 1800);
+    /** How many failed tests it takes to move halfway from trusting the forecasts. */
+    private static final double PRIOR_FAILURES = K.d("trustPrior", 5);
+
+    private double blamedOnRisk;
+    private double risks;
+    private double blamedOnAge;
+    private double hours;
+    private double weights;
+    private double tests;
+    private volatile float factor = 1;
+    private volatile float perHour = (float) LEAST_PER_HOUR;
+
+    float realRisk(float risk, long ageMillis) {
+        return Math.min(0.5f, factor * risk + perHour * (float) ageMillis / 3_600_000);
+    }
+
+    void test(float risk, long ageMillis, boolean failed, double weight) {
+        double ageHours = (double) ageMillis / 3_600_000;
+        if (failed) {
+            double onRisk = factor * risk / (factor * risk + perHour * ageHours + Double.MIN_NORMAL);
+            blamedOnRisk += weight * onRisk;
+            blamedOnAge += weight * (1 - onRisk);
+        }
+        risks += weight * risk;
+        hours += weight * ageHours;
+        weights += weight;
+        tests++;
+    }
+
+    void update(double seconds) {
+        if (weights > 0) {
+            double prior = PRIOR_FAILURES * weights / tests;
+            factor = (float) Math.clamp((blamedOnRisk + prior) / (risks + prior), 0.5, 4);
+            perHour = (float) Math.max(LEAST_PER_HOUR, blamedOnAge / (hours + 10 * prior));
+        }
+        double kept = StrictMath.exp(-seconds / MEMORY_SECONDS);
+        blamedOnRisk *= kept;
+        risks *= kept;
+        blamedOnAge *= kept;
+        hours *= kept;
+        weights = weights < 1e-30 ? 0 : weights * kept;
+        tests *= kept;
+    }
+
+    Doubt doubt() {
+        return Doubt.newBuilder().setFactor(factor).setPerHour(perHour).build();
+    }
+
+    void adopt(Doubt doubt) {
+        factor = doubt.getFactor();
+        perHour = doubt.getPerHour();
+    }
+}
