@@ -1,0 +1,158 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.TestCluster.KIND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.harbinger.api.Refusal.Code;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.index.TestCluster.Transmission;
+import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.index.admin.ClusterStatus.Health;
+import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.map.Topology;
+import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.api.Test;
+
+/** Restarts, lost disks, lost majorities and restores, on a simulated cluster. */
+class RecoveryTest {
+    @Test
+    void shouldServeAgainSoonAfterEveryServerLosesPower() {
+        TestCluster cluster = new TestCluster(1, 5);
+        List<Sensor> sensors = cluster.register(200);
+        List<String> servers = cluster.running();
+
+        servers.forEach(server -> cluster.machine(server).losePower());
+        servers.forEach(cluster::start);
+        cluster.runSeconds(10);
+
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldRepairEachServerThatReturnsWithAWipedOrOldDisk() {
+        TestCluster cluster = new TestCluster(2, 3);
+        SimDisk.Image old = cluster.machine("s1").disk().copy();
+        List<Sensor> sensors = cluster.register(200);
+
+        for (String server : List.of("s0", "s1", "s2")) {
+            cluster.settle();
+            cluster.machine(server).crash();
+            cluster.machine(server).disk().wipe();
+            if (server.equals("s1")) {
+                cluster.machine(server).disk().restore(old);
+            }
+            cluster.start(server);
+            // An operator's script may well ask for this at every start.
+            cluster.await(cluster.node(server).createCluster(Founding.withDefaults("another hash")));
+        }
+
+        cluster.settle();
+        cluster.assertHolds(sensors);
+        assertThat(cluster.node().topology().operatorTokenHash()).isEqualTo("hash");
+    }
+
+    @Test
+    void shouldGoOnWithoutAMajorityOnlyWhenToldAndCountBudgetsAsSpent() {
+        TestCluster cluster = new TestCluster(3, 3);
+        List<Sensor> sensors = new ArrayList<>(cluster.register(120));
+        cluster.settle();
+        // The survivor misses a reading and a registration.
+        cluster.sim.network().isolate(cluster.machine("s2"));
+        cluster.machine("s2").pause();
+        cluster.runSeconds(3);
+        cluster.demand(sensors.getFirst());
+        Sensor late = TestCluster.sensor("late", new Random(1));
+        cluster.await(cluster.registry().put(late));
+        cluster.demand(late);
+        cluster.machine("s0").crash();
+        cluster.machine("s1").crash();
+        cluster.sim.network().heal();
+        cluster.machine("s2").resume();
+        cluster.runSeconds(10);
+
+        ClusterStatus status = cluster.status();
+        assertThat(status.health()).isEqualTo(Health.IMPAIRED);
+        assertThat(status.problems().getFirst().action()).contains("recover --lost s0,s1");
+        assertThat(cluster.refusal(cluster.admin().forceRecovery(List.of("s0"))).code())
+                .isEqualTo(Code.CONFLICT);
+        cluster.await(cluster.admin().forceRecovery(List.of("s0", "s1")));
+        cluster.assertHolds(sensors);
+
+        cluster.await(cluster.registry().put(late));
+        sensors.add(late);
+        assertSpentThenReadAboveTheOldNumbers(cluster, List.of(sensors.getFirst(), late));
+        List.of("s0", "s1").forEach(cluster::start);
+        cluster.settle();
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldRebuildTheDirectoryAndReopenRangesWhoseReplicasAreAllLost() {
+        TestCluster cluster = new TestCluster(4, 7);
+        List.of("s0", "s1", "s2")
+                .forEach(server -> cluster.await(cluster.admin().drain(server, true)));
+        List<Sensor> sensors = cluster.register(300);
+        cluster.settle();
+        Topology topology = cluster.node().topology();
+        List<String> lost = topology.directoryGroups().stream()
+                .map(group -> List.copyOf(group.getMembersList()))
+                .filter(servers -> !servers.containsAll(topology.membersOf(Topology.MAP_GROUP)))
+                .findFirst()
+                .orElseThrow();
+        List<Sensor> surviving = sensors.stream()
+                .filter(one -> !lost.containsAll(
+                        topology.shardAt(KIND, Cells.of(one.lat(), one.lon())).members()))
+                .toList();
+
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(2);
+        cluster.await(cluster.admin().forceRecovery(lost));
+
+        cluster.assertHolds(surviving);
+        assertThat(cluster.await(cluster.registry().putAll(sensors)).unchanged())
+                .isEqualTo(surviving.size());
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldNeitherRefillABudgetNorTurnANumberBackByRestoring() {
+        TestCluster old = new TestCluster(5, 3);
+        Sensor sensor = old.register(1).getFirst();
+        old.demand(sensor);
+        Registered backup = old.listAll().getFirst();
+        old.runSeconds(6);
+        old.demand(sensor);
+
+        TestCluster restored = new TestCluster(6, 3);
+        restored.transmissions.putAll(old.transmissions);
+        restored.await(restored.admin().beginRestore(backup.reading().seq()));
+        restored.await(restored.registry().put(backup.sensor()));
+
+        assertSpentThenReadAboveTheOldNumbers(restored, List.of(sensor));
+    }
+
+    private static void assertSpentThenReadAboveTheOldNumbers(TestCluster cluster, List<Sensor> sensors) {
+        List<Integer> before = sensors.stream()
+                .map(one -> cluster.transmissions.get(one.id()).size())
+                .toList();
+        sensors.forEach(cluster::demand);
+        assertThat(sensors)
+                .extracting(one -> cluster.transmissions.get(one.id()).size())
+                .isEqualTo(before);
+
+        cluster.runSeconds((int) (Ledger.waitMillis(Ledger.SPENT_MILLIS, 0) / 1000) + 10);
+        sensors.forEach(cluster::demand);
+        for (int i = 0; i < sensors.size(); i++) {
+            assertThat(cluster.transmissions.get(sensors.get(i).id()))
+                    .hasSizeGreaterThan(before.get(i))
+                    .extracting(Transmission::seq)
+                    .isSorted()
+                    .doesNotHaveDuplicates();
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.harbinger.index.TestCluster.KIND;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.harbinger.api.Family;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Refusal.Code;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.directory.Registry;
+import org.harbinger.index.directory.Registry.BulkResult;
+import org.harbinger.index.directory.Registry.Change;
+import org.harbinger.index.directory.Registry.ModelUpload;
+import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.directory.Registry.Saved;
+import org.harbinger.index.map.ApiKey;
+import org.junit.jupiter.api.Test;
+
+/** The registry and the operator's settings, on a simulated cluster without faults. */
+class RegistryTest {
+    private static final Sensor DOCK = Sensor.of("dock", KIND, "north", 51.5, -0.12);
+
+    private final TestCluster cluster = new TestCluster(1, 4);
+    private final Registry registry = cluster.node("s3").registry();
+
+    @Test
+    void shouldCountVersionsAndIgnoreAnUnchangedRegistration() {
+        Sensor named = new Sensor("dock", KIND, "south", 51.5, -0.12, "Quay", 20, 12, true);
+
+        assertThat(cluster.await(registry.put(DOCK))).isEqualTo(new Saved(Change.CREATED, 1));
+        assertThat(cluster.await(registry.put(DOCK))).isEqualTo(new Saved(Change.UNCHANGED, 1));
+        assertThat(cluster.await(registry.change("dock", _ -> named))).isEqualTo(new Saved(Change.UPDATED, 2));
+        assertThat(cluster.await(cluster.registry().get("dock")).sensor()).isEqualTo(named);
+        assertThat(cluster.await(registry.delete("dock"))).isTrue();
+        assertThat(cluster.await(registry.delete("dock"))).isFalse();
+        assertThat(cluster.refusal(registry.get("dock")).code()).isEqualTo(Code.NOT_FOUND);
+        assertThat(cluster.await(registry.put(DOCK))).isEqualTo(new Saved(Change.CREATED, 4));
+    }
+
+    @Test
+    void shouldReportEachRefusedRowAndSaveTheRest() {
+        List<Sensor> rows = List.of(
+                DOCK,
+                Sensor.of("a", "kettle", "north", 1, 1),
+                Sensor.of("b", KIND, "west", 1, 1),
+                Sensor.of("dock", KIND, "north", 2, 2),
+                DOCK);
+
+        BulkResult dryRun = cluster.await(registry.checkAll(rows));
+        cluster.assertHolds(List.of());
+        BulkResult result = cluster.await(registry.putAll(rows));
+
+        assertThat(List.of(dryRun, result)).allSatisfy(one -> {
+            assertThat(List.of(one.created(), one.updated(), one.unchanged())).containsExactly(1, 0, 1);
+            assertThat(one.refused())
+                    .extracting(Registry.RefusedRow::index, row -> row.refusal().parameter())
+                    .containsExactly(tuple(1, "kind"), tuple(2, "gateway"), tuple(3, "id"));
+        });
+        cluster.assertHolds(List.of(DOCK));
+    }
+
+    @Test
+    void shouldKeepBudgetAndSequenceThroughMovesAndRemovals() {
+        cluster.register(200);
+        cluster.settle();
+        List<Sensor> places = List.of(
+                DOCK,
+                Sensor.of("dock", KIND, "south", -37.8, 144.9),
+                Sensor.of("dock", "air-monitor", "north", 48.8, 2.3));
+
+        for (int round = 0; round < 18; round++) {
+            Sensor sensor = places.get(round % places.size());
+            if (round % 2 == 1) {
+                cluster.await(registry.delete("dock"));
+            }
+            cluster.await(registry.put(sensor));
+            cluster.runSeconds(1);
+            cluster.demand(sensor);
+            cluster.runSeconds(5);
+        }
+
+        // A fresh bucket holds 3 reads and gains one in 130 s, so each refill would show as more.
+        List<TestCluster.Transmission> sent = cluster.transmissions.get("dock");
+        assertThat(sent).hasSizeBetween(2, 3);
+        assertThat(sent).extracting(TestCluster.Transmission::seq).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void shouldKeepAnUploadedModelThroughAMoveAndRefuseABadOne() {
+        cluster.await(registry.put(DOCK));
+        cluster.demand(DOCK);
+        ByteString model = cluster.await(registry.get("dock")).model();
+
+        assertThat(cluster.await(registry.putModel(new ModelUpload("dock", model)))
+                        .version())
+                .isEqualTo(1);
+        BulkResult result = cluster.await(
+                registry.putModels(List.of(new ModelUpload("nobody", model), new ModelUpload("dock", model))));
+        assertThat(result.updated()).isEqualTo(1);
+        assertThat(result.refused())
+                .singleElement()
+                .satisfies(row -> assertThat(row.refusal().code()).isEqualTo(Code.NOT_FOUND));
+        assertThat(cluster.refusal(registry.putModel(new ModelUpload("dock", ByteString.copyFromUtf8("junk"))))
+                        .code())
+                .isEqualTo(Code.INVALID);
+        assertThat(cluster.refusal(registry.putKindModel(KIND, ByteString.copyFromUtf8("junk")))
+                        .code())
+                .isEqualTo(Code.INVALID);
+
+        cluster.await(registry.put(Sensor.of("dock", KIND, "south", -37.8, 144.9)));
+        Registered moved = cluster.await(registry.get("dock"));
+        assertThat(moved.modelVersion()).isEqualTo(2);
+        assertThat(moved.reading().value()).isEqualTo(7);
+    }
+
+    @Test
+    void shouldUseAKindAndAGatewayAtOnceOnEveryServer() {
+        Kind noise = new Kind("noise", "dB", Family.CONTINUOUS, 0, 200);
+        cluster.await(cluster.admin().putKind(noise));
+        cluster.await(cluster.admin().putGateways(List.of(new Gateway("east", "east:1", 5, true))));
+
+        cluster.await(registry.put(Sensor.of("ear", "noise", "east", 1, 1)));
+
+        assertThat(cluster.refusal(cluster.admin().putKind(new Kind("noise", "dB", Family.COUNT, 0, 200)))
+                        .code())
+                .isEqualTo(Code.CONFLICT);
+        assertThat(cluster.refusal(cluster.admin().deleteGateway("east"))).hasMessageContaining("such as ear");
+        cluster.await(registry.delete("ear"));
+        assertThat(cluster.await(cluster.admin().deleteGateway("east"))).isTrue();
+    }
+
+    @Test
+    void shouldSpreadARevokedKeyWithinASecond() {
+        cluster.await(cluster.admin().putKey(new ApiKey("app", "abc", 10)));
+        cluster.runSeconds(1);
+        assertThat(cluster.running())
+                .allMatch(server -> cluster.node(server).topology().keyWithHash("abc") != null);
+
+        assertThat(cluster.await(cluster.admin().deleteKey("app"))).isTrue();
+        cluster.runSeconds(1);
+
+        assertThat(cluster.running())
+                .allMatch(server -> cluster.node(server).topology().keys().isEmpty());
+    }
+}
