@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
         footerHeading = "%nExample:%n",
         footer = "  harbinger demo",
         subcommands = {
+            DemoCommand.class,
             FieldCommand.class,
             InitCommand.class,
             IndexCommand.class,
@@ -45,6 +46,10 @@ import picocli.CommandLine.ScopeType;
             ReplaceTokenCommand.class,
             SettingsCommand.class,
             ServersCommand.class,
+            TrialCommand.class,
+            LoadCommand.class,
+            CheckCommand.class,
+            FaultyIndexCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

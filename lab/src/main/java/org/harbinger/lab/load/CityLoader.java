@@ -84,8 +84,9 @@ public final class CityLoader {
             List<List<String>> placement = status.groups().stream()
                     .map(ClusterStatus.GroupStatus::members)
                     .toList();
-            quiet = status.health() == ClusterStatus.Health.HEALTHY && placement.equals(before) ? quiet + 1 : 0;
-            if (quiet >= quietSeconds) {
+            boolean healthy = status.health() == ClusterStatus.Health.HEALTHY;
+            quiet = healthy && placement.equals(before) ? quiet + 1 : 0;
+            if (healthy && quiet >= quietSeconds) {
                 return true;
             }
             before = placement;

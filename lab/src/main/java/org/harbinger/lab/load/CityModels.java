@@ -55,7 +55,7 @@ public final class CityModels {
     }
 
     /** Takes up the kinds' models of an earlier training, in the order of {@link #kindsOf}. */
-    static CityModels of(World world, Timeline timeline, List<byte[]> kindModels) {
+    public static CityModels of(World world, Timeline timeline, List<byte[]> kindModels) {
         List<Kind> kinds = kindsOf(world);
         List<Fitter> fitters = IntStream.range(0, kinds.size())
                 .mapToObj(kind -> Fitter.of(kinds.get(kind), kindModels.get(kind)))

@@ -13,6 +13,7 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.api.Refusal;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
@@ -45,6 +46,15 @@ public final class Traffic implements Iterator<Request> {
      */
     public static Traffic of(Scenario scenario, City city, long warmUpMillis, double sampleShare) {
         return new Traffic(scenario, city, -warmUpMillis, scenario.durationMillis(), sampleShare, Slot.ONLY);
+    }
+
+    /** The scenario with another steady rate of queries. */
+    public static Scenario atRate(Scenario scenario, double queriesPerSecond) {
+        Refusal.require(
+                queriesPerSecond > 0 && queriesPerSecond <= 1e7, "--rate", "must be above 0 and at most 10000000");
+        Scenario.TrafficSpec own = scenario.traffic();
+        return scenario.withTraffic(
+                new Scenario.TrafficSpec(queriesPerSecond, own.clients(), own.placeSkew(), own.queries()));
     }
 
     /** One process's share of the requests between two scenario times. */

@@ -1,0 +1,39 @@
+package org.harbinger.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.harbinger.lab.report.Report;
+import org.harbinger.lab.report.ReportFiles;
+import org.harbinger.lab.report.Review;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "check",
+        description = "Checks the promises and scores the answers of a finished run, from its loads' and fields' logs.",
+        footer = "  harbinger check scenarios/harborline-peak.yaml --logs gathered --out runs/peak")
+@SuppressWarnings("NullAway.Init") // Set by picocli.
+final class CheckCommand implements Callable<Integer> {
+    @Mixin
+    WorldOptions worldOptions;
+
+    @Option(
+            names = "--logs",
+            required = true,
+            paramLabel = "DIR",
+            description = "Searched at any depth for the loads' files, contacts/*.csv and faults.csv. Repeat it.")
+    List<Path> logs;
+
+    @Option(names = "--out", required = true, paramLabel = "DIR", description = "For the report.")
+    Path folder;
+
+    @Override
+    public Integer call() throws IOException {
+        Report report = Review.of(worldOptions.world(), logs);
+        System.out.print(new ReportFiles(report).write(folder));
+        return report.failures().isEmpty() ? 0 : 1;
+    }
+}

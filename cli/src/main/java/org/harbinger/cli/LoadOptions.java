@@ -1,0 +1,57 @@
+package org.harbinger.cli;
+
+import org.harbinger.api.Refusal;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.field.scenario.Durations;
+import org.harbinger.field.world.World;
+import org.harbinger.lab.traffic.Traffic;
+import org.harbinger.lab.trial.Trial;
+import org.harbinger.wire.Format;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How queries are sent to real servers, shared by {@code trial} and {@code load}. */
+final class LoadOptions {
+    @Option(names = "--rate", paramLabel = "PER_S", description = "Overrides the scenario's queries a second.")
+    @Nullable
+    Double rate;
+
+    @Option(names = "--warm-up", description = "How long queries flow before measuring starts; an hour at most.")
+    String warmUp = "30s";
+
+    @Option(
+            names = "--sample",
+            paramLabel = "PER_S",
+            description = "Check and score whole clients, as many as send about this many queries a second.")
+    double sampledPerSecond = 200;
+
+    @Option(names = "--format", description = "The form of the answers: binary or json.")
+    Format format = Format.BINARY;
+
+    @Option(names = "--client-threads", paramLabel = "N", description = "Threads that send and decode.")
+    int clientThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+
+    @Option(names = "--fit", description = "How long to train each kind's model: quick or thorough.")
+    Fitter.Effort effort = Fitter.Effort.THOROUGH;
+
+    /** The world, at the chosen rate. */
+    World applyTo(World world) {
+        return rate == null
+                ? world
+                : new World(
+                        Traffic.atRate(world.scenario(), rate),
+                        world.traces(),
+                        world.city(),
+                        world.truth(),
+                        world.radio());
+    }
+
+    Trial.Options options(boolean risingRate) {
+        long warmUpMillis = Durations.parseMillis(warmUp);
+        Refusal.require(warmUpMillis <= 3_600_000, "--warm-up", "must be an hour at most");
+        Refusal.require(sampledPerSecond > 0, "--sample", "must be above 0");
+        Refusal.require(clientThreads >= 1, "--client-threads", "must be at least 1");
+        Refusal.require(format != Format.GEOJSON, "--format", "must be binary or json");
+        return new Trial.Options(warmUpMillis, sampledPerSecond, format, clientThreads, effort, risingRate);
+    }
+}

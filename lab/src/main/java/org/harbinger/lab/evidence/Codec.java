@@ -1,0 +1,248 @@
+package org.harbinger.lab.evidence;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.lab.traffic.Request;
+import org.jspecify.annotations.Nullable;
+
+/** The stored form of each piece of evidence. Of a row it keeps only what is checked or scored. */
+final class Codec {
+    private static final Label[] LABELS = Label.values();
+
+    private Codec() {}
+
+    static void write(DataOutput out, Outcome outcome) throws IOException {
+        out.writeLong(outcome.plannedMillis());
+        out.writeShort(outcome.waitMillis());
+        out.writeInt(outcome.latencyMicros());
+        out.writeBoolean(outcome.large());
+        out.writeBoolean(outcome.failed());
+        out.writeBoolean(outcome.complete());
+    }
+
+    static Outcome readOutcome(DataInput in) throws IOException {
+        return new Outcome(
+                in.readLong(), in.readShort(), in.readInt(), in.readBoolean(), in.readBoolean(), in.readBoolean());
+    }
+
+    static void write(DataOutput out, Write write) throws IOException {
+        out.writeByte(write.action().ordinal());
+        out.writeInt(write.sensor());
+        writeDoubles(out, write.lat(), write.lon());
+        out.writeInt(write.gateway());
+        out.writeLong(write.beganMillis());
+        out.writeLong(write.acknowledgedMillis());
+    }
+
+    static Write readWrite(DataInput in) throws IOException {
+        Write.Action action = Write.Action.values()[in.readByte()];
+        return new Write(
+                action, in.readInt(), in.readDouble(), in.readDouble(), in.readInt(), in.readLong(), in.readLong());
+    }
+
+    static void write(DataOutput out, ReadBack readBack) throws IOException {
+        out.writeUTF(readBack.id());
+        writeSensor(out, readBack.acknowledged());
+        writeSensor(out, readBack.found());
+        out.writeLong(readBack.modelsAcknowledged());
+        out.writeLong(readBack.modelVersion());
+    }
+
+    static ReadBack readReadBack(DataInput in) throws IOException {
+        String id = in.readUTF();
+        return new ReadBack(id, readSensor(in, id), readSensor(in, id), in.readLong(), in.readLong());
+    }
+
+    static void write(DataOutput out, Exchange exchange) throws IOException {
+        Request request = exchange.request();
+        out.writeLong(request.atNanos());
+        out.writeInt(request.client());
+        writeQuery(out, request.query());
+        out.writeByte(request.origin().ordinal());
+        out.writeBoolean(request.leastAsked());
+        out.writeBoolean(request.sampled());
+        out.writeLong(exchange.plannedMillis());
+        out.writeLong(exchange.endedMillis());
+        out.writeInt(exchange.pages().size());
+        for (Page page : exchange.pages()) {
+            writeAnswer(out, page.answer());
+            out.writeLong(page.askedMillis());
+            out.writeLong(page.receivedMillis());
+            out.writeLong(page.receivedNanos());
+        }
+        out.writeBoolean(exchange.failed());
+    }
+
+    static Exchange readExchange(DataInput in) throws IOException {
+        Request request = new Request(
+                in.readLong(),
+                in.readInt(),
+                readQuery(in),
+                Request.Origin.values()[in.readByte()],
+                in.readBoolean(),
+                in.readBoolean());
+        long plannedMillis = in.readLong();
+        long endedMillis = in.readLong();
+        List<Page> pages = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            pages.add(new Page(readAnswer(in), in.readLong(), in.readLong(), in.readLong()));
+        }
+        return new Exchange(request, plannedMillis, endedMillis, pages, in.readBoolean());
+    }
+
+    private static void writeSensor(DataOutput out, @Nullable Sensor sensor) throws IOException {
+        out.writeBoolean(sensor != null);
+        if (sensor != null) {
+            out.writeUTF(sensor.kind());
+            out.writeUTF(sensor.gateway());
+            writeDoubles(out, sensor.lat(), sensor.lon());
+            out.writeUTF(sensor.name());
+            out.writeInt(sensor.capacity());
+            out.writeByte(sensor.readsPerHour());
+            out.writeBoolean(sensor.paused());
+        }
+    }
+
+    private static @Nullable Sensor readSensor(DataInput in, String id) throws IOException {
+        if (!in.readBoolean()) {
+            return null;
+        }
+        return new Sensor(
+                id,
+                in.readUTF(),
+                in.readUTF(),
+                in.readDouble(),
+                in.readDouble(),
+                in.readUTF(),
+                in.readInt(),
+                in.readByte(),
+                in.readBoolean());
+    }
+
+    private static void writeQuery(DataOutput out, Query query) throws IOException {
+        out.writeUTF(query.kind());
+        writeArea(out, query.area());
+        writeDoubles(out, query.range().min(), query.range().max());
+        out.writeByte(query.mode().ordinal());
+        out.writeInt(query.waitMillis());
+        writeDoubles(out, query.confidence(), query.rejectBelow());
+        out.writeInt(query.limit());
+    }
+
+    private static Query readQuery(DataInput in) throws IOException {
+        return new Query(
+                in.readUTF(),
+                readArea(in),
+                new Range(in.readDouble(), in.readDouble()),
+                Mode.values()[in.readByte()],
+                in.readInt(),
+                in.readDouble(),
+                in.readDouble(),
+                in.readInt(),
+                null);
+    }
+
+    /** An area is told by how many numbers it has. */
+    private static void writeArea(DataOutput out, Area area) throws IOException {
+        double[] numbers = switch (area) {
+            case Area.Circle circle -> new double[] {circle.lat(), circle.lon(), circle.radiusMeters()};
+            case Area.Box box -> new double[] {box.west(), box.south(), box.east(), box.north()};
+            case Area.Everywhere _ -> new double[0];
+        };
+        out.writeByte(numbers.length);
+        writeDoubles(out, numbers);
+    }
+
+    private static Area readArea(DataInput in) throws IOException {
+        return switch (in.readByte()) {
+            case 3 -> new Area.Circle(in.readDouble(), in.readDouble(), in.readDouble());
+            case 4 -> new Area.Box(in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble());
+            default -> Area.EVERYWHERE;
+        };
+    }
+
+    private static void writeAnswer(DataOutput out, Answer answer) throws IOException {
+        Counts counts = answer.counts();
+        for (int count :
+                new int[] {counts.verifiedMatch(), counts.predictedMatch(), counts.unchecked(), counts.rejected()}) {
+            out.writeInt(count);
+        }
+        out.writeDouble(answer.expectedMatches());
+        writeRows(out, answer.rows());
+        out.writeBoolean(answer.complete());
+        out.writeInt(answer.missing().size());
+        for (Area.Box box : answer.missing()) {
+            writeArea(out, box);
+        }
+        out.writeUTF(Objects.requireNonNullElse(answer.nextCursor(), ""));
+        out.writeLong(answer.sentAtMillis());
+    }
+
+    private static Answer readAnswer(DataInput in) throws IOException {
+        Counts counts = new Counts(in.readInt(), in.readInt(), in.readInt(), in.readInt());
+        double expectedMatches = in.readDouble();
+        Rows rows = readRows(in);
+        boolean complete = in.readBoolean();
+        List<Area.Box> missing = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            missing.add((Area.Box) readArea(in));
+        }
+        String cursor = in.readUTF();
+        return new Answer(
+                counts, expectedMatches, rows, complete, missing, cursor.isEmpty() ? null : cursor, in.readLong());
+    }
+
+    private static void writeRows(DataOutput out, Rows rows) throws IOException {
+        out.writeInt(rows.size());
+        for (int row = 0; row < rows.size(); row++) {
+            out.writeByte(rows.idUtf8(row).length);
+            out.write(rows.idUtf8(row));
+            out.writeByte(rows.label(row).ordinal());
+            out.writeFloat(rows.probability(row));
+            out.writeBoolean(rows.hasReading(row));
+            if (rows.hasReading(row)) {
+                out.writeDouble(rows.value(row));
+                out.writeLong(rows.seq(row));
+            }
+            if (rows.label(row) == Label.VERIFIED_MATCH) {
+                out.writeLong(rows.verifiedUntilNanos(row));
+            }
+        }
+    }
+
+    private static Rows readRows(DataInput in) throws IOException {
+        int size = in.readInt();
+        Rows rows = new Rows(size);
+        for (int row = 0; row < size; row++) {
+            byte[] id = new byte[in.readUnsignedByte()];
+            in.readFully(id);
+            rows.add(id, LABELS[in.readByte()], in.readFloat());
+            if (in.readBoolean()) {
+                rows.setReading(row, in.readDouble(), in.readLong(), 0);
+            }
+            if (rows.label(row) == Label.VERIFIED_MATCH) {
+                rows.setVerifiedUntilNanos(row, in.readLong());
+            }
+        }
+        return rows;
+    }
+
+    private static void writeDoubles(DataOutput out, double... numbers) throws IOException {
+        for (double number : numbers) {
+            out.writeDouble(number);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package org.harbinger.lab.report;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+import org.harbinger.field.gateway.ContactLogReader;
+import org.harbinger.field.gateway.Transmission;
+import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
+import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.evidence.EvidenceFile;
+import org.harbinger.lab.evidence.Exchange;
+import org.harbinger.lab.evidence.FaultFile;
+import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.Witness;
+
+/**
+ * Judges a finished run from the files that its loads and fields left. Faults and writes are few and are read first.
+ * Answers and contacts are streamed, merged by time over all their files.
+ */
+public final class Review {
+    /** Contacts are read this far ahead of answers, which allows for clocks that differ between machines. */
+    private static final long LOOK_AHEAD_MILLIS = 10_000;
+
+    private record Pending(Transmission row, ContactLogReader reader) {}
+
+    private final World world;
+    private final List<Path> files;
+    private final List<Closeable> opened = new ArrayList<>();
+    private final PriorityQueue<Pending> contacts = new PriorityQueue<>(
+            Comparator.comparingLong(pending -> pending.row().unixMillis()));
+
+    private Review(World world, List<Path> files) {
+        this.world = world;
+        this.files = files;
+    }
+
+    /** Uses every piece of evidence at any depth under {@code folders}. */
+    public static Report of(World world, List<Path> folders) throws IOException {
+        Review review = new Review(world, filesUnder(folders));
+        try {
+            return review.judge();
+        } finally {
+            for (Closeable file : review.opened) {
+                file.close();
+            }
+        }
+    }
+
+    private static List<Path> filesUnder(List<Path> folders) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Path folder : folders) {
+            try (Stream<Path> tree = Files.walk(folder.toRealPath())) {
+                tree.filter(Files::isRegularFile).forEach(files::add);
+            }
+        }
+        return files.stream().distinct().sorted().toList();
+    }
+
+    private Report judge() throws IOException {
+        List<EvidenceFile> answerFiles = open(EvidenceFile.ANSWERS);
+        List<Timeline> timelines =
+                answerFiles.stream().map(EvidenceFile::timeline).distinct().toList();
+        if (timelines.size() != 1) {
+            throw new IOException(
+                    timelines.isEmpty()
+                            ? "found no *" + EvidenceFile.ANSWERS + " file from a load"
+                            : "the files come from loads with different origins, so from different runs");
+        }
+        Judge judge = new Judge(world, timelines.getFirst());
+        for (Path file : files) {
+            if (file.endsWith(FaultFile.NAME)) {
+                FaultFile.read(file).forEach(judge::fault);
+            } else if (file.toString().endsWith(".csv")
+                    && file.resolveSibling("").endsWith("contacts")) {
+                ContactLogReader reader = new ContactLogReader(file, world.city());
+                opened.add(reader);
+                advance(reader);
+            }
+        }
+        for (EvidenceFile file : open(EvidenceFile.REGISTRY)) {
+            file.playAll(judge);
+        }
+        playAnswers(answerFiles, judge);
+        playContacts(Long.MAX_VALUE, judge);
+        return judge.report();
+    }
+
+    private void playAnswers(List<EvidenceFile> answerFiles, Judge judge) throws IOException {
+        PriorityQueue<Load> loads = new PriorityQueue<>(Comparator.comparingLong(load -> load.reachedMillis));
+        answerFiles.forEach(file -> loads.add(new Load(file, judge)));
+        for (Load load = loads.poll(); load != null; load = loads.poll()) {
+            if (load.file.playNext(load)) {
+                loads.add(load);
+            }
+        }
+    }
+
+    private void playContacts(long untilMillis, Judge judge) throws IOException {
+        while (!contacts.isEmpty() && contacts.element().row().unixMillis() <= untilMillis) {
+            Pending next = contacts.remove();
+            judge.contact(Contact.of(next.row()));
+            advance(next.reader());
+        }
+    }
+
+    private void advance(ContactLogReader reader) throws IOException {
+        Transmission row = reader.next();
+        if (row != null) {
+            contacts.add(new Pending(row, reader));
+        }
+    }
+
+    private List<EvidenceFile> open(String suffix) throws IOException {
+        List<EvidenceFile> found = new ArrayList<>();
+        for (Path file : files) {
+            if (file.toString().endsWith(suffix)) {
+                found.add(new EvidenceFile(file, world.scenario()));
+                opened.add(found.getLast());
+            }
+        }
+        return found;
+    }
+
+    /** One load's answers, and how far they have been read. */
+    private final class Load implements Witness {
+        private final EvidenceFile file;
+        private final Judge judge;
+        private long reachedMillis;
+
+        Load(EvidenceFile file, Judge judge) {
+            this.file = file;
+            this.judge = judge;
+        }
+
+        @Override
+        public void outcome(Outcome outcome) {
+            judge.outcome(outcome);
+        }
+
+        @Override
+        public void exchange(Exchange exchange) {
+            reachedMillis = exchange.endedMillis();
+            try {
+                playContacts(reachedMillis + LOOK_AHEAD_MILLIS, judge);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            judge.exchange(exchange);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package org.harbinger.lab.trial;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.harbinger.api.Refusal;
+
+/**
+ * How a cluster is laid out on this machine.
+ *
+ * @param mainClass the {@code harbinger} command, on this process's class path
+ * @param worldArguments what makes the {@code field} command build the same city
+ * @param firstHttpPort 0 to pick free ones
+ * @param pins for each server, the cores that it may use, as {@code taskset} lists them; or empty
+ * @param serverJvmOptions come last, so they can override the heap
+ * @param indexOptions further options for every {@code index} command
+ */
+public record Layout(
+        Path folder,
+        String mainClass,
+        List<String> worldArguments,
+        int servers,
+        int firstHttpPort,
+        List<String> pins,
+        List<String> serverJvmOptions,
+        List<String> indexOptions) {
+    public Layout {
+        Refusal.require(servers >= 1 && servers <= 1000, "--servers", "must be from 1 to 1000");
+        Refusal.require(pins.isEmpty() || pins.size() == servers, "--pin", "needs one range of cores for each server");
+        folder = folder.toAbsolutePath();
+    }
+
+    public Path credentials() {
+        return folder.resolve("credentials");
+    }
+
+    Path log(String name) {
+        return folder.resolve("logs").resolve(name + ".log");
+    }
+
+    /** The start of a command line that runs {@code harbinger} in a JVM like this one. */
+    List<String> harbinger(long heapMegabytes, List<String> jvmOptions) {
+        List<String> command = new ArrayList<>(List.of(
+                jdkTool("java"),
+                "--sun-misc-unsafe-memory-access=allow",
+                "--enable-native-access=ALL-UNNAMED",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-Xmx" + heapMegabytes + "m"));
+        command.addAll(jvmOptions);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+        return command;
+    }
+
+    static String jdkTool(String name) {
+        return Path.of(System.getProperty("java.home"), "bin", name).toString();
+    }
+}

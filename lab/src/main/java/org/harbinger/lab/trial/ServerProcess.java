@@ -1,0 +1,107 @@
+package org.harbinger.lab.trial;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One index server on this machine, through its restarts. Thread-safe. */
+public final class ServerProcess {
+    private final String name;
+    private final String url;
+    private final Path data;
+    private final Path log;
+    private final List<String> command;
+    private final Consumer<IOException> onDeath;
+    private volatile Child child;
+    private volatile CompletableFuture<Void> ready;
+    private volatile boolean wanted;
+    private Duration earlierCpu = Duration.ZERO;
+
+    /**
+     * Starts the server.
+     *
+     * @param firstOptions are added to {@code command} this once
+     * @param onDeath hears if the process ends after it was ready, and not through {@link #kill} or {@link #stop}
+     */
+    ServerProcess(
+            String name,
+            String url,
+            Path data,
+            Path log,
+            List<String> command,
+            List<String> firstOptions,
+            Consumer<IOException> onDeath)
+            throws IOException {
+        this.name = name;
+        this.url = url;
+        this.data = data;
+        this.log = log;
+        this.command = command;
+        this.onDeath = onDeath;
+        List<String> first = new ArrayList<>(command);
+        first.addAll(firstOptions);
+        child = new Child(name, first, log);
+        ready = watch(child, false);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public String url() {
+        return url;
+    }
+
+    Path data() {
+        return data;
+    }
+
+    Child child() {
+        return child;
+    }
+
+    /** Completes when the latest start serves, or fails if the process ends first. */
+    CompletableFuture<Void> ready() {
+        return ready;
+    }
+
+    synchronized void kill() {
+        wanted = false;
+        earlierCpu = cpuTime();
+        child.kill();
+    }
+
+    synchronized void restart() throws IOException {
+        child = new Child(name, command, log);
+        ready = watch(child, true);
+    }
+
+    synchronized CompletableFuture<Process> stop() {
+        wanted = false;
+        return child.stop();
+    }
+
+    /** Over all its lives. */
+    synchronized Duration cpuTime() {
+        return earlierCpu.plus(child.cpuTime());
+    }
+
+    private CompletableFuture<Void> watch(Child started, boolean restarted) {
+        wanted = true;
+        CompletableFuture<Void> serving = new CompletableFuture<>();
+        Thread.ofPlatform().name(name + "-output").daemon().start(() -> {
+            started.lines().filter(line -> line.startsWith("ready ")).forEach(_ -> serving.complete(null));
+            int status = started.process().onExit().join().exitValue();
+            IOException death = started.failure("ended with status " + status);
+            boolean awaited = serving.completeExceptionally(death) && !restarted;
+            if (!awaited && wanted && started.equals(child)) {
+                onDeath.accept(death);
+            }
+        });
+        return serving;
+    }
+}

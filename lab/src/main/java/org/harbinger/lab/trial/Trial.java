@@ -1,0 +1,206 @@
+package org.harbinger.lab.trial;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.field.scenario.Event;
+import org.harbinger.field.scenario.Scenario;
+import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
+import org.harbinger.lab.evidence.Recorder;
+import org.harbinger.lab.evidence.Write;
+import org.harbinger.lab.load.Audit;
+import org.harbinger.lab.load.CityLoader;
+import org.harbinger.lab.load.Driver;
+import org.harbinger.lab.load.ModelCache;
+import org.harbinger.lab.load.Schedule;
+import org.harbinger.lab.report.Report;
+import org.harbinger.lab.report.ReportFiles;
+import org.harbinger.lab.report.Review;
+import org.harbinger.lab.traffic.Traffic;
+import org.harbinger.wire.Format;
+
+/** One scenario on real processes in real time: start, load the city, play, read back, stop, and judge. */
+public final class Trial {
+    private static final String MARK = "trial.mark";
+    private static final List<String> OWN_FOLDERS = List.of("credentials", "data", "logs", "contacts", "evidence");
+    private static final long HEAD_START_MILLIS = 1000;
+    /** A guess at the time to load a city. A wrong one only turns the models' daily profiles by as much. */
+    private static final double LOAD_MILLIS_PER_SENSOR = 0.1;
+
+    /**
+     * How the load is applied.
+     *
+     * @param sampledPerSecond about how many queries a second are checked and scored, by following whole clients
+     * @param risingRate whether to go on, after the scenario, to find the highest rate inside the latency bounds
+     */
+    public record Options(
+            long warmUpMillis,
+            double sampledPerSecond,
+            Format format,
+            int clientThreads,
+            Fitter.Effort effort,
+            boolean risingRate) {}
+
+    private final World world;
+    private final Layout layout;
+    private final Options options;
+    private final Consumer<String> progress;
+    private final Map<String, Double> stepSeconds = new LinkedHashMap<>();
+    private final List<Consumer<ReportFiles>> findings = new ArrayList<>();
+    private long stepBeganNanos = System.nanoTime();
+    private double cpuSeconds;
+
+    public Trial(World world, Layout layout, Options options, Consumer<String> progress) {
+        this.world = world;
+        this.layout = layout;
+        this.options = options;
+        this.progress = progress;
+    }
+
+    /** Clears away an earlier trial's cluster and evidence, and refuses a folder that holds anyone else's. */
+    public static void prepare(Path folder) throws IOException {
+        boolean ours = Files.exists(folder.resolve(MARK));
+        for (String name : OWN_FOLDERS) {
+            if (!ours && Files.exists(folder.resolve(name))) {
+                throw new IOException(folder.resolve(name) + " is not from a trial; choose another --out");
+            }
+        }
+        for (String name : OWN_FOLDERS) {
+            Folders.delete(folder.resolve(name));
+        }
+        for (String name : List.of("report.json", "summary.txt", "cluster.json")) {
+            Files.deleteIfExists(folder.resolve(name));
+        }
+        Files.writeString(folder.resolve(MARK), "The next trial in this folder replaces " + OWN_FOLDERS + "\n");
+    }
+
+    /** Runs the trial, writes its report and shows the summary. */
+    public Report run(String token) throws IOException {
+        Scenario scenario = world.scenario();
+        long loadMillis = (long) (scenario.city().sensors() * LOAD_MILLIS_PER_SENSOR);
+        Timeline guess = new Timeline(System.currentTimeMillis() + loadMillis + options.warmUpMillis());
+        boolean faulty = ProcessMachines.needsFaultyHosts(scenario.events(Event.Fault.class));
+        CompletableFuture<IOException> death = new CompletableFuture<>();
+        try (var cluster =
+                        new LocalCluster(layout, scenario, token, guess.originUnixMillis(), faulty, death::complete);
+                var http = new HttpCluster(cluster.urls(), token, options.format(), options.clientThreads())) {
+            death.thenAccept(http::abort);
+            ModelCache models = new ModelCache(world, guess, options.effort(), null);
+            cluster.awaitReady();
+            cluster.describe(world.city());
+            ended("start_and_train");
+            loadCity(cluster, http, models);
+            play(cluster, http, models);
+        }
+        Report report = Review.of(
+                world,
+                List.of(layout.folder().resolve("evidence"), layout.folder().resolve("contacts")));
+        ended("check");
+        ReportFiles files = new ReportFiles(report)
+                .put("steps_s", stepSeconds)
+                .put("queries.per_core_s", report.queries().sent() / cpuSeconds)
+                .remark("Machine", describeMachine())
+                .remark(
+                        "Start",
+                        "full budgets, history an hour old, and " + options.warmUpMillis() / 1000 + " s of warm-up");
+        findings.forEach(finding -> finding.accept(files));
+        progress.accept("\n" + files.write(layout.folder()));
+        return report;
+    }
+
+    private void loadCity(LocalCluster cluster, HttpCluster http, ModelCache models) {
+        CityLoader loader = new CityLoader(world, http);
+        loader.putGateways(cluster::gatewayAddress);
+        loader.registerSensors();
+        ended("register");
+        loader.uploadModels(models);
+        ended("fit_and_upload");
+        int sensors = world.city().initialSensors();
+        if (!loader.awaitSettled(Math.clamp(sensors / 10_000, 1, 10), 300)) {
+            findings.add(files -> files.remark("Placement", "the cluster had not settled when the load began"));
+        }
+        ended("settle");
+    }
+
+    private void play(LocalCluster cluster, HttpCluster http, ModelCache models) throws IOException {
+        Scenario scenario = world.scenario();
+        Timeline timeline = new Timeline(System.currentTimeMillis() + HEAD_START_MILLIS + options.warmUpMillis());
+        cluster.field().command("origin " + timeline.originUnixMillis());
+        Schedule schedule = new Schedule(http, timeline);
+        Meter meter = new Meter(layout, cluster, http);
+        double sampleShare = options.sampledPerSecond() / scenario.traffic().queriesPerSecond();
+        Traffic traffic = Traffic.of(scenario, world.city(), options.warmUpMillis(), sampleShare);
+        try (var recorder = new Recorder(layout.folder().resolve("evidence"), "load", scenario, timeline)) {
+            var first = schedule.at(0).thenApplyAsync(_ -> meter.read());
+            var last = schedule.at(scenario.durationMillis()).thenApplyAsync(_ -> meter.read());
+            progress.accept(
+                    "Sending queries for " + (options.warmUpMillis() + scenario.durationMillis()) / 1000 + " s");
+            List<Write> writes;
+            try (var machines = new ProcessMachines(cluster, world, http::abort)) {
+                writes = http.await(Driver.play(world, schedule, traffic, models.models(), machines, recorder));
+            }
+            noteUse(Meter.Use.between(http.await(first), http.await(last)));
+            ended("load");
+            if (options.risingRate()) {
+                noteRate(new RisingRate(world, http, schedule, meter, recorder, progress)
+                        .run(options.sampledPerSecond()));
+                ended("rising_rate");
+            }
+            cluster.field().command("radio-off");
+            new Audit(world, writes).run(http, recorder);
+            ended("read_back");
+        }
+        noteMemory(meter.weigh(world.city().initialSensors()));
+        ended("weigh");
+    }
+
+    private void noteUse(Meter.Use use) {
+        cpuSeconds = use.cpuSeconds();
+        double seconds = world.scenario().durationMillis() / 1e3;
+        String text = String.format(
+                Locale.ROOT,
+                "%.2f cores over all servers; %.1f MB of answers a second, in %s",
+                use.cpuSeconds() / seconds,
+                use.answerBytes() / seconds / 1e6,
+                options.format().mediaType());
+        findings.add(files -> files.put("servers", use).remark("Cost", text));
+    }
+
+    private void noteMemory(Meter.Memory memory) {
+        String text = Math.round(memory.bytesPerSensorReplica()) + " bytes of live heap for each replica of a sensor";
+        findings.add(files -> files.put("memory", memory).remark("Memory", text));
+    }
+
+    private void noteRate(RisingRate.Result result) {
+        String text = String.format(
+                Locale.ROOT,
+                "%,.0f queries a second inside the latency bounds, at %,.0f a core-second",
+                result.bestPerS(),
+                result.perCoreS());
+        findings.add(files -> files.put("rising_rate", result).remark("Throughput", text));
+    }
+
+    private String describeMachine() {
+        return layout.servers() + " servers" + (layout.pins().isEmpty() ? "" : " pinned to cores " + layout.pins())
+                + ", with the field and the load, on one machine of "
+                + Runtime.getRuntime().availableProcessors() + " cores"
+                + (layout.serverJvmOptions().isEmpty() ? "" : ", with " + layout.serverJvmOptions());
+    }
+
+    private void ended(String step) {
+        long nowNanos = System.nanoTime();
+        double seconds = Math.rint((nowNanos - stepBeganNanos) / 1e8) / 10;
+        stepBeganNanos = nowNanos;
+        stepSeconds.put(step, seconds);
+        progress.accept("Done in " + seconds + " s: " + step.replace('_', ' '));
+    }
+}

@@ -1,0 +1,2 @@
+/** Runs on real processes: a cluster on this machine, its faults and its costs. */
+package org.harbinger.lab.trial;
