@@ -22,15 +22,17 @@ enum Envelope {
         this.title = title;
     }
 
-    /** A buffer that is ready for exactly {@code contentBytes}, and then for {@link #seal}. */
+    /** A buffer that is ready for up to {@code contentBytes}, and then for {@link #seal}. */
     ByteBuffer begin(Family family, int contentBytes) {
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + contentBytes + Integer.BYTES);
         return out.put(letter).put(VERSION).put(familyCode(family));
     }
 
-    @SuppressWarnings("ByteBufferBackingArray") // begin() allocated it.
     static byte[] seal(ByteBuffer out) {
-        return out.putInt(checksum(out.array())).array();
+        byte[] bytes = new byte[out.position() + Integer.BYTES];
+        out.get(0, bytes);
+        ByteBuffer.wrap(bytes).putInt(out.position(), checksum(bytes));
+        return bytes;
     }
 
     /** The content, or a {@link Refusal} that says what is wrong. */

@@ -20,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 public final class Forecaster implements ShardSearch.Odds {
     /** How many slices on each side of an edge {@link #crossing} sums over. */
     private static final int SLICES = 5;
+    /** What is known of a storm changes fast, so forecasts under one are kept only this long. */
+    private static final int STORM_LINE_SECONDS = 3;
 
     private final Kind kind;
     private final SensorTable table;
     private final ModelRows rows;
     private final EdgeCache cache = new EdgeCache();
     private final Learner learner;
+    private final StormWatch watch;
+    private final Sentinels sentinels;
     private int slots;
 
     public Forecaster(Kind kind, SensorTable table) {
@@ -33,6 +37,8 @@ public final class Forecaster implements ShardSearch.Odds {
         this.table = table;
         rows = new ModelRows(kind);
         learner = new Learner(kind);
+        watch = new StormWatch(kind);
+        sentinels = new Sentinels(table, rows, watch);
     }
 
     /** Throws a {@link org.harbinger.api.Refusal} unless the bytes are a model of a sensor of this kind. */
@@ -49,6 +55,7 @@ public final class Forecaster implements ShardSearch.Odds {
     public void add(int slot) {
         rows.reserve(slot);
         cache.reserve(slot);
+        watch.districts().add(slot, table.lat(slot), table.lon(slot));
         slots = Math.max(slots, slot + 1);
         Desk desk = rows.deskOf(slot);
         synchronized (desk) {
@@ -59,7 +66,7 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** Ends a slot's part in what the shard learns. It keeps its forecast, for listings that began earlier. */
     public void remove(int slot) {
-        cache.forget(slot);
+        watch.districts().remove(slot);
     }
 
     /** Takes in a committed reading, which the kind must accept. */
@@ -68,13 +75,36 @@ public final class Forecaster implements ShardSearch.Odds {
         synchronized (desk) {
             desk.load(slot);
             long ageMillis = timeMillis - desk.track.lastMillis;
+            Storm storm = null;
             if (!desk.track.isEmpty() && ageMillis >= 1000) {
                 desk.predictor.predict(learner.network(), Curve.strideAt(ageMillis));
-                learner.learn(desk.predictor, value, ageMillis);
+                storm = watch.note(slot, desk.model, desk.curve, value, timeMillis);
+                if (storm == null) {
+                    learner.learn(desk.predictor, value, ageMillis);
+                }
             }
-            desk.model.observe(value, timeMillis, true);
+            if (storm == null) {
+                desk.model.observe(value, timeMillis, true);
+            } else {
+                desk.model.observe(value, timeMillis, storm, watch.shiftOf(storm));
+            }
             store(desk, slot, desk.model);
         }
+        watch.districts().drainAlarms(this::forgetLines);
+    }
+
+    private void forgetLines(int slot) {
+        synchronized (rows.deskOf(slot)) {
+            cache.forget(slot);
+        }
+    }
+
+    /**
+     * On the leader, a few times a second: fills {@code out} with sensors to read now for a storm's sake, and returns
+     * how many. In calm there are none, and there are never more than 20 a second.
+     */
+    public int sentinels(long nowMillis, int[] out) {
+        return sentinels.choose(nowMillis, out);
     }
 
     /** A contact went unanswered. That says nothing about the value, so the forecast goes on ageing. */
@@ -123,13 +153,16 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** All state that belongs to no one sensor. */
     public byte[] exportShared() {
-        ByteBuffer out = Envelope.SHARED_STATE.begin(kind.family(), learner.bytes());
+        ByteBuffer out = Envelope.SHARED_STATE.begin(kind.family(), learner.bytes() + watch.bytes());
         learner.write(out);
+        watch.write(out);
         return Envelope.seal(out);
     }
 
     public void importShared(byte[] shared) {
-        learner.read(Envelope.SHARED_STATE.open(kind.family(), shared));
+        ByteBuffer in = Envelope.SHARED_STATE.open(kind.family(), shared);
+        learner.read(in);
+        watch.read(in);
         forgetCurves();
     }
 
@@ -181,6 +214,10 @@ public final class Forecaster implements ShardSearch.Odds {
     private long lineAt(Desk desk, int slot, double edge, long nowMillis) {
         desk.loadCurve(slot, nowMillis, learner.network());
         long ageMillis = desk.track.ageMillis(nowMillis);
+        if (stormOver(desk, slot) != null) {
+            float chance = atLeast(desk, slot, edge, ageMillis + STORM_LINE_SECONDS * 500);
+            return EdgeCache.line(nowMillis, STORM_LINE_SECONDS, chance, chance);
+        }
         long straightMillis = desk.curve.ageMillisAt(desk.curve.knotBefore(ageMillis) + 1) - ageMillis;
         int seconds = nowMillis < desk.track.lastMillis ? 1 : (int) Math.ceilDiv(straightMillis, 1000);
         return EdgeCache.line(
@@ -193,7 +230,21 @@ public final class Forecaster implements ShardSearch.Odds {
     private float atLeast(Desk desk, int slot, double edge, long ageMillis) {
         int capacity = kind.family() == Family.COUNT ? table.capacity(slot) : 0;
         boolean overCapacity = capacity > 0 && edge > capacity && desk.track.value <= capacity;
-        return overCapacity ? 0 : desk.curve.atLeast(desk.track.value, edge, ageMillis);
+        if (overCapacity) {
+            return 0;
+        }
+        Storm storm = stormOver(desk, slot);
+        if (storm == null) {
+            return desk.curve.atLeast(desk.track.value, edge, ageMillis);
+        }
+        desk.load(slot);
+        return desk.outlook.atLeast(storm, watch.shiftOf(storm), edge, ageMillis);
+    }
+
+    private @Nullable Storm stormOver(Desk desk, int slot) {
+        long lastMillis = desk.track.lastMillis;
+        Storm storm = watch.districts().of(slot).stormSince(lastMillis);
+        return storm != null && Outlook.matters(storm, watch.shiftOf(storm), lastMillis) ? storm : null;
     }
 
     private float inRange(Desk desk, int slot, Range range, long ageMillis) {
@@ -238,17 +289,6 @@ public final class Forecaster implements ShardSearch.Odds {
                 out[i] = known
                         ? inRange(desk, slot, range, desk.track.ageMillis(nowMillis) + aheadMillis[i])
                         : Float.NaN;
-            }
-        }
-    }
-
-    /** As {@link #outlook}, had a read just returned {@code value}. It runs the network once. */
-    public void outlookAfterRead(int slot, double value, Range range, long nowMillis, long[] aheadMillis, float[] out) {
-        Desk desk = rows.deskOf(slot);
-        synchronized (desk) {
-            suppose(desk, slot, value, nowMillis);
-            for (int i = 0; i < aheadMillis.length; i++) {
-                out[i] = inRange(desk, slot, range, aheadMillis[i]);
             }
         }
     }
@@ -321,8 +361,16 @@ public final class Forecaster implements ShardSearch.Odds {
         }
     }
 
+    /** Whether a confirmed storm is over the sensor's district, or left it within the last few minutes. */
+    public boolean inStorm(int slot) {
+        return watch.districts().of(slot).confirmed() != null;
+    }
+
     /** From 0 in calm to 1 when the sensor's district has raised an alarm and its shift is not yet known. */
     public float surprise(int slot) {
-        return 0;
+        Storm storm = watch.districts().of(slot).storm;
+        return storm == null || (storm.arrival().confirmed() && !watch.needsSamples(storm))
+                ? 0
+                : storm.arrival().chance();
     }
 }

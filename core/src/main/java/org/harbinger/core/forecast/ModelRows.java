@@ -39,12 +39,14 @@ final class ModelRows {
         final Track track;
         final Predictor predictor;
         final Curve curve;
+        final Outlook outlook;
 
         private Desk(Kind kind) {
             model = new SensorModel(kind);
             track = model.track;
             predictor = new Predictor(model);
             curve = predictor.curve;
+            outlook = new Outlook(model, curve);
         }
 
         private ByteBuffer row(int slot, int offset) {

@@ -119,7 +119,7 @@ final class Network {
         return largest;
     }
 
-    static void writeRows(ByteBuffer out, float[][] rows) {
+    static void writeRows(ByteBuffer out, float[]... rows) {
         for (float[] row : rows) {
             for (float x : row) {
                 out.putFloat(x);
@@ -127,7 +127,7 @@ final class Network {
         }
     }
 
-    static float readRows(ByteBuffer in, float[][] rows) {
+    static float readRows(ByteBuffer in, float[]... rows) {
         float largest = 0;
         for (float[] row : rows) {
             for (int i = 0; i < row.length; i++) {

@@ -121,7 +121,7 @@ final class Predictor {
 
     private void describeStates(long startMillis) {
         int away = track.value > 0 ? DOWN : UP;
-        int back = UP + DOWN - away;
+        int back = Profile.opposite(away);
         float stays = 1;
         long pieces = Math.min(12, curve.stride);
         long fromMillis = Math.max(track.lastMillis, startMillis - Profile.DAY_MILLIS);
@@ -167,7 +167,7 @@ final class Predictor {
     /** Moves on the chance of being in the state last seen, at the hazards of the middle of the time. */
     private float staysAfter(float stays, int away, long fromMillis, long lengthMillis) {
         long middleMillis = fromMillis + lengthMillis / 2;
-        float returning = profile.rateAt(UP + DOWN - away, middleMillis);
+        float returning = profile.rateAt(Profile.opposite(away), middleMillis);
         float mixing = profile.rateAt(away, middleMillis) + returning;
         float settled = returning / mixing;
         return settled + (stays - settled) * Maths.exp(-mixing * lengthMillis / STEP_MILLIS);

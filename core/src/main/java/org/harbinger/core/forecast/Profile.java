@@ -48,6 +48,14 @@ final class Profile {
         this.kind = kind;
     }
 
+    static int opposite(int direction) {
+        return UP + DOWN - direction;
+    }
+
+    static int sign(int direction) {
+        return direction == UP ? 1 : -1;
+    }
+
     /** Fits to the part of a history from {@code fromMillis} to {@code toMillis}, and all from {@code resumeMillis}. */
     void fit(History history, long fromMillis, long toMillis, long resumeMillis) {
         clear();

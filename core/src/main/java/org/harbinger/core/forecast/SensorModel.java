@@ -1,6 +1,7 @@
 package org.harbinger.core.forecast;
 
 import java.nio.ByteBuffer;
+import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 
 /** A working copy of all that is known about one sensor. It does not depend on the kind's network. */
@@ -43,6 +44,42 @@ final class SensorModel {
         if (usual && paired) {
             profile.learn(before, value, gapMillis, timeMillis);
         }
+    }
+
+    /** Takes in a reading that may have met a storm, and follows what the sensor would read without it. */
+    void observe(double value, long timeMillis, Storm storm, Shift shift) {
+        float riseMillis = (float) shift.riseMillis();
+        float then = Shift.strength(storm, track.lastMillis, riseMillis);
+        float now = Shift.strength(storm, timeMillis, riseMillis);
+        float before = (float) track.value;
+        float scale = shift.multiplies() && before > 0 && value > 0 ? (float) value / before : 1;
+        float calmValue = then == 0 ? before : track.calmValue;
+        if (then == now || kind.family() == Family.TWO_STATE) {
+            track.observe(value, timeMillis, profile);
+        } else {
+            track.jumpTo(value, timeMillis, Math.clamp(scale, 0.1f, 10));
+        }
+        if (then == now && value != before) {
+            float moved = shift.multiplies() ? calmValue * scale : calmValue + (float) value - before;
+            calmValue = kind.family() == Family.TWO_STATE ? (float) value : moved;
+        }
+        track.calmValue = calmValue;
+    }
+
+    /** The end of the kind's range in a direction. */
+    double wall(int direction) {
+        return direction == Profile.UP ? kind.max() : kind.min();
+    }
+
+    /** What a storm's shift is a share of: the most that a count was seen to hold, and otherwise 1. */
+    float size() {
+        return kind.family() == Family.COUNT ? Math.max(1, Math.max(profile.highest(), (float) track.value)) : 1;
+    }
+
+    /** Whether a storm has moved it, by clearly more than its usual movement of {@code unit}. */
+    boolean isDisplaced(int direction, float unit) {
+        double displacement = Profile.sign(direction) * (track.value - track.calmValue);
+        return displacement > (kind.family() == Family.TWO_STATE ? 0 : 2 * unit);
     }
 
     void clear() {

@@ -16,10 +16,12 @@ final class Track {
 
     static final int MEANS = MEAN_SECONDS.length;
     static final int SWINGS = SWING_SECONDS.length;
-    static final int BYTES = 2 * Long.BYTES + (1 + MEANS) * Float.BYTES + (2 * LAGS + 3 + 3 * SWINGS) * Short.BYTES;
+    static final int BYTES = 2 * Long.BYTES + (2 + MEANS) * Float.BYTES + (2 * LAGS + 3 + 3 * SWINGS) * Short.BYTES;
 
     long lastMillis = NEVER;
     double value;
+    /** What it would read but for a storm. In calm this is the reading before, in case a front has just passed. */
+    float calmValue;
     /** The times between the last readings, newest first, and zero where there was none. */
     final float[] gapSeconds = new float[LAGS];
     /** The changes over those gaps. */
@@ -65,6 +67,19 @@ final class Track {
             }
             updateSwing(step, gapMillis, timeMillis - gapMillis / 2, profile);
         }
+        calmValue = (float) (isEmpty() ? next : value);
+        value = next;
+        lastMillis = timeMillis;
+    }
+
+    /** Takes a reading that a front has moved, which is no part of the sensor's own swing, or has scaled it. */
+    void jumpTo(double next, long timeMillis, float scale) {
+        for (float[] field : new float[][] {steps, aboveMean, moved}) {
+            for (int i = 0; i < field.length; i++) {
+                field[i] *= scale;
+            }
+        }
+        heldSeconds = 0;
         value = next;
         lastMillis = timeMillis;
     }
@@ -97,6 +112,7 @@ final class Track {
     void clear() {
         lastMillis = NEVER;
         value = 0;
+        calmValue = 0;
         heldSeconds = 0;
         Arrays.fill(aboveMean, 0);
         for (float[] field : roughFields) {
@@ -105,7 +121,7 @@ final class Track {
     }
 
     void write(ByteBuffer out) {
-        out.putLong(lastMillis).putDouble(value).putFloat(heldSeconds);
+        out.putLong(lastMillis).putDouble(value).putFloat(calmValue).putFloat(heldSeconds);
         for (float x : aboveMean) {
             out.putFloat(x);
         }
@@ -124,6 +140,7 @@ final class Track {
 
     void read(ByteBuffer in) {
         readLast(in);
+        calmValue = in.getFloat();
         heldSeconds = in.getFloat();
         for (int i = 0; i < MEANS; i++) {
             aboveMean[i] = in.getFloat();
@@ -143,7 +160,8 @@ final class Track {
                 && areSizes(moved)
                 && areSizes(exposed)
                 && areSizes(expected)
-                && Float.isFinite(steps[0] + steps[1] + steps[2] + aboveMean[0] + aboveMean[1] + aboveMean[2]);
+                && Float.isFinite(
+                        calmValue + steps[0] + steps[1] + steps[2] + aboveMean[0] + aboveMean[1] + aboveMean[2]);
     }
 
     /** Whether all are finite and not negative. */

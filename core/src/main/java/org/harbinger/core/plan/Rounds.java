@@ -33,6 +33,7 @@ final class Rounds {
     private final Admission admission;
     private final Prices prices;
     private final RandomGenerator random;
+    private final int[] sentinels = new int[32];
     /** How many rounds each sensor sits out. */
     private byte[] skips = new byte[0];
 
@@ -69,6 +70,9 @@ final class Rounds {
     }
 
     void turn(long nowMillis, Reads reads) {
+        for (int i = forecaster.sentinels(nowMillis, sentinels) - 1; i >= 0; i--) {
+            admission.request(sentinels[i], 0, Purpose.SENTINEL, nowMillis, reads);
+        }
         int slots = table.slots();
         if (skips.length < slots) {
             int known = skips.length;

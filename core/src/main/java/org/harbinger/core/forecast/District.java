@@ -1,0 +1,123 @@
+package org.harbinger.core.forecast;
+
+import static org.harbinger.core.forecast.Profile.DOWN;
+import static org.harbinger.core.forecast.Profile.UP;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
+import org.harbinger.core.forecast.Onset.Warning;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's sensors in one square of a fixed grid, about 1.5 km across, and the weather that they share.
+ *
+ * <p>Calm, a district watches for a front in either direction. Once one is confirmed it watches only for the way
+ * back. When that has settled, or after an hour, the storm is past: the district is calm again, but remembers it for
+ * the sensors that have not been read since. {@link #storm} and {@link #past} may be read by any thread.
+ */
+final class District {
+    static final int BYTES = 2 * Onset.BYTES + 2 * Storm.BYTES + Long.BYTES;
+    /** A front that is less likely than this is ignored. */
+    static final float SUSPECT_CHANCE = 1e-3f;
+
+    private static final double DEGREES = 0.015;
+    private static final int COLUMNS = (int) Math.round(360 / DEGREES);
+    private static final float ARRIVALS_PER_HOUR = 1e-4f;
+    private static final float DEPARTURES_PER_HOUR = 0.2f;
+    /** Evidence goes on sharpening a front's time for this long. */
+    private static final long SHARPEN_MILLIS = Onset.WINDOW_MILLIS / 2;
+
+    private static final long LONGEST_STORM_MILLIS = Profile.HOUR_MILLIS;
+
+    /** A storm that ended at some moment. */
+    record Past(Storm storm, long endMillis) {}
+
+    final int key;
+    /** Live slots, in no order. */
+    final IntArrayList members = new IntArrayList();
+
+    final Onset[] onsets = {new Onset(), new Onset()};
+    volatile @Nullable Storm storm;
+    volatile @Nullable Past past;
+
+    District(int key) {
+        this.key = key;
+    }
+
+    static int keyOf(double lat, double lon) {
+        int row = (int) ((lat + 90) / DEGREES);
+        int column = (int) ((lon + 180) / DEGREES);
+        return row * COLUMNS + column % COLUMNS;
+    }
+
+    int neighbourKey(int north, int east) {
+        return (key / COLUMNS + north) * COLUMNS + Math.floorMod(key + east, COLUMNS);
+    }
+
+    /** The storm if its arrival is confirmed. */
+    @Nullable
+    Storm confirmed() {
+        Storm current = storm;
+        return current != null && current.arrival().confirmed() ? current : null;
+    }
+
+    /** The storm that may lie between a reading and now. Any thread. */
+    @Nullable
+    Storm stormSince(long lastMillis) {
+        Past before = past;
+        return before != null && lastMillis < before.endMillis && confirmed() == null ? before.storm : storm;
+    }
+
+    /** Weighs the evidence while no arrival is confirmed. */
+    void watchForArrival(long nowMillis, IntFunction<Warning> warningByDirection) {
+        Front up = onsets[UP].weigh(nowMillis, ARRIVALS_PER_HOUR, warningByDirection.apply(UP));
+        Front down = onsets[DOWN].weigh(nowMillis, ARRIVALS_PER_HOUR, warningByDirection.apply(DOWN));
+        int direction = up.chance() >= down.chance() ? UP : DOWN;
+        Front arrival = direction == UP ? up : down;
+        if (arrival.confirmed()) {
+            onsets[Profile.opposite(direction)].clear();
+        }
+        storm = arrival.chance() < SUSPECT_CHANCE ? null : new Storm(direction, arrival, Front.NONE);
+    }
+
+    /** Weighs the evidence during a confirmed storm, whose fronts take {@code riseMillis} to have their full effect. */
+    void follow(Storm current, long nowMillis, long riseMillis, Warning arrivals, Warning departures) {
+        Front arrival = current.arrival();
+        Front departure = current.departure();
+        if (nowMillis - arrival.middleMillis() < SHARPEN_MILLIS && departure.chance() < 0.5f) {
+            arrival = onsets[current.direction()].weigh(nowMillis, ARRIVALS_PER_HOUR, arrivals);
+        }
+        if (!departure.confirmed() || nowMillis - departure.middleMillis() < SHARPEN_MILLIS) {
+            departure = onsets[Profile.opposite(current.direction())].weigh(nowMillis, DEPARTURES_PER_HOUR, departures);
+        }
+        Storm next = new Storm(current.direction(), arrival, arrival.confirmed() ? departure : Front.NONE);
+        boolean settled = departure.confirmed() && nowMillis - departure.middleMillis() > SHARPEN_MILLIS + riseMillis;
+        if (settled || Math.abs(nowMillis - arrival.middleMillis()) > LONGEST_STORM_MILLIS) {
+            past = new Past(settled ? next : new Storm(next.direction(), arrival, Front.NONE), nowMillis);
+            storm = null;
+            onsets[UP].clear();
+            onsets[DOWN].clear();
+        } else {
+            storm = next;
+        }
+    }
+
+    void write(ByteBuffer out) {
+        onsets[UP].write(out);
+        onsets[DOWN].write(out);
+        Past before = past;
+        Storm.write(out, storm);
+        Storm.write(out, before == null ? null : before.storm);
+        out.putLong(before == null ? 0 : before.endMillis);
+    }
+
+    void read(ByteBuffer in) {
+        onsets[UP].read(in);
+        onsets[DOWN].read(in);
+        storm = Storm.read(in);
+        Storm before = Storm.read(in);
+        long endMillis = in.getLong();
+        past = before == null ? null : new Past(before, endMillis);
+    }
+}

@@ -1,0 +1,109 @@
+package org.harbinger.core.forecast;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The evidence that values in some area shifted one way, for each ten seconds of the last five minutes.
+ *
+ * <p>Two readings of a sensor say how much likelier the second is if a shift fell between them. That ratio multiplies
+ * the odds of every moment between them, and of no other. A sensor's pairs never overlap, so it has one vote on each
+ * moment however often it is read, and one faulty sensor cannot raise an alarm.
+ */
+final class Onset {
+    private static final int BINS = 32;
+    private static final int BIN_MILLIS = 10_000;
+    static final long WINDOW_MILLIS = BINS * BIN_MILLIS;
+    static final int BYTES = Long.BYTES + BINS * Float.BYTES;
+
+    private static final float CONFIRMED_CHANCE = 0.95f;
+    private static final float LEAST_OWN_RATIO = 5;
+    /** How far apart in time neighbours usually meet a front, and the share of fronts that are slower than that. */
+    private static final float NEIGHBOUR_LAG_MILLIS = 10_000;
+
+    private static final float SLOW_SHARE = 0.1f;
+
+    /** What the surroundings suggest: the odds of a front here, and when it was there. */
+    record Warning(float odds, long aboutMillis) {
+        static final Warning NONE = new Warning(0, 0);
+    }
+
+    private final float[] logRatios = new float[BINS];
+    private long newestBin;
+
+    /** Takes the ratio of a pair of readings. */
+    void add(long earlierMillis, long laterMillis, float ratio) {
+        moveTo(laterMillis);
+        float logRatio = Maths.log(ratio);
+        for (long bin = Math.max(earlierMillis / BIN_MILLIS, newestBin - BINS + 1); bin <= newestBin; bin++) {
+            long startMillis = bin * BIN_MILLIS;
+            long covered = Math.min(laterMillis, startMillis + BIN_MILLIS) - Math.max(earlierMillis, startMillis);
+            float share = Math.max(0, (float) covered / BIN_MILLIS);
+            logRatios[Math.floorMod(bin, BINS)] += share == 1 ? logRatio : Maths.log(1 + share * (ratio - 1));
+        }
+    }
+
+    /** Readings are committed a little out of order. A long way back is a clock that was set, and a fresh start. */
+    private void moveTo(long timeMillis) {
+        long bin = timeMillis / BIN_MILLIS;
+        if (Math.abs(bin - newestBin) >= BINS) {
+            clear();
+            newestBin = bin;
+        }
+        while (newestBin < bin) {
+            logRatios[Math.floorMod(++newestBin, BINS)] = 0;
+        }
+    }
+
+    void clear() {
+        Arrays.fill(logRatios, 0);
+    }
+
+    /** Weighs the evidence against odds of {@code usualPerHour} fronts an hour, plus a warning. */
+    Front weigh(long nowMillis, float usualPerHour, Warning warning) {
+        moveTo(nowMillis);
+        float top = 0;
+        for (float logRatio : logRatios) {
+            top = Math.max(top, logRatio);
+        }
+        double priorOdds = 0;
+        double odds = 0;
+        double ageSum = 0;
+        double squareSum = 0;
+        for (int age = 0; age < BINS; age++) {
+            float prior = usualPerHour * BIN_MILLIS / Profile.HOUR_MILLIS + warned(warning, newestBin - age);
+            double weight = (double) prior * Maths.exp(logRatios[Math.floorMod(newestBin - age, BINS)] - top);
+            priorOdds += prior;
+            odds += weight;
+            ageSum += weight * age;
+            squareSum += weight * age * age;
+        }
+        double even = Maths.exp(-top);
+        float chance = (float) (odds / (odds + even));
+        double meanAge = ageSum / odds;
+        // The half width of a uniform distribution with the same variance.
+        double slack = Math.sqrt(3 * Math.max(0, squareSum / odds - meanAge * meanAge) + 0.25);
+        long middleMillis = Math.min(nowMillis, newestBin * BIN_MILLIS + (long) ((0.5 - meanAge) * BIN_MILLIS));
+        boolean confirmed = chance > CONFIRMED_CHANCE && odds > LEAST_OWN_RATIO * priorOdds * even;
+        return new Front(
+                chance, middleMillis, (int) Math.min((long) (slack * BIN_MILLIS), nowMillis - middleMillis), confirmed);
+    }
+
+    private static float warned(Warning warning, long bin) {
+        if (warning.odds == 0) {
+            return 0;
+        }
+        float lags = Math.abs(bin * BIN_MILLIS + BIN_MILLIS / 2 - warning.aboutMillis) / NEIGHBOUR_LAG_MILLIS;
+        float near = Maths.exp(-lags) * BIN_MILLIS / (2 * NEIGHBOUR_LAG_MILLIS);
+        return warning.odds * ((1 - SLOW_SHARE) * near + SLOW_SHARE / BINS);
+    }
+
+    void write(ByteBuffer out) {
+        Network.writeRows(out.putLong(newestBin), logRatios);
+    }
+
+    void read(ByteBuffer in) {
+        newestBin = in.getLong();
+        Network.readRows(in, logRatios);
+    }
+}

@@ -1,0 +1,147 @@
+package org.harbinger.core.forecast;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import org.harbinger.api.Family;
+import org.harbinger.core.forecast.ModelRows.Desk;
+import org.harbinger.core.table.SensorTable;
+
+/**
+ * Picks the few reads that a storm needs for its own sake: to settle a suspected front, to measure the shift, and to
+ * notice the end. Only the leader uses it, and it keeps nothing that a new leader would miss. Writer thread only.
+ */
+final class Sentinels {
+    private static final float MOST_PER_SECOND = 20;
+    /** For a district whose front is in doubt, or whose shift is not yet measured. */
+    private static final float URGENT_PER_SECOND = 2;
+    /** For a district in a steady storm, for each of its sensors, and for all such districts together. */
+    private static final float WATCH_PER_SENSOR_SECOND = 1f / 2000;
+
+    private static final float MOST_WATCH_PER_SECOND = 3;
+    /** The watch slows to half once a storm is this old. */
+    private static final float PATIENCE_MILLIS = 1_200_000;
+
+    private static final long REST_MILLIS = 30_000;
+    private static final int CANDIDATES = 16;
+
+    private final SensorTable table;
+    private final ModelRows rows;
+    private final StormWatch watch;
+    private long lastMillis;
+    private long draws;
+    private float owed;
+
+    Sentinels(SensorTable table, ModelRows rows, StormWatch watch) {
+        this.table = table;
+        this.rows = rows;
+        this.watch = watch;
+    }
+
+    int choose(long nowMillis, int[] out) {
+        float seconds = Math.clamp(nowMillis - lastMillis, 0, 1000) / 1000f;
+        lastMillis = nowMillis;
+        List<District> stormy = watch.districts().stormy();
+        if (stormy.isEmpty()) {
+            owed = 0.99f; // The first sentinel goes at once.
+            return 0;
+        }
+        int sensors =
+                stormy.stream().mapToInt(district -> district.members.size()).sum();
+        float watchPerSensor = Math.min(WATCH_PER_SENSOR_SECOND, MOST_WATCH_PER_SECOND / Math.max(1, sensors));
+        float[] ratesSoFar = new float[stormy.size()];
+        float total = 0;
+        for (int i = 0; i < ratesSoFar.length; i++) {
+            total += perSecond(stormy.get(i), watchPerSensor, nowMillis);
+            ratesSoFar[i] = total;
+        }
+        int count = 0;
+        for (owed += Math.min(total, MOST_PER_SECOND) * seconds; owed >= 1; owed--) {
+            float target = total * draw(1 << 20) / (1 << 20);
+            int at = 0;
+            while (at + 1 < ratesSoFar.length && ratesSoFar[at] <= target) {
+                at++;
+            }
+            int slot = witness(stormy.get(at), nowMillis);
+            if (slot != SensorTable.NO_SLOT && count < out.length) {
+                out[count++] = slot;
+            }
+        }
+        return count;
+    }
+
+    private float perSecond(District district, float watchPerSensor, long nowMillis) {
+        Storm storm = district.storm;
+        if (storm == null
+                || district.members.isEmpty()
+                || Math.abs(nowMillis - watch.districts().sweptMillis()) > Onset.WINDOW_MILLIS) {
+            return 0;
+        }
+        if (!storm.arrival().confirmed()) {
+            return URGENT_PER_SECOND * doubt(storm.arrival());
+        }
+        if (storm.departure().confirmed()) {
+            return 0;
+        }
+        float ageMillis = (float) (nowMillis - storm.arrival().middleMillis());
+        boolean measuring = watch.needsSamples(storm) && ageMillis < Onset.WINDOW_MILLIS / 2f;
+        float steady = watchPerSensor * district.members.size() / (1 + ageMillis / PATIENCE_MILLIS);
+        float suspicion = storm.departure().chance() < 0.05f ? 0 : doubt(storm.departure());
+        return steady + URGENT_PER_SECOND * (measuring ? 1 : suspicion);
+    }
+
+    private static float doubt(Front front) {
+        return Math.min(1, 3 * Maths.sqrt(front.chance()));
+    }
+
+    /** The most telling of a few members drawn at random, or none. */
+    private int witness(District district, long nowMillis) {
+        Storm storm = district.storm;
+        int best = SensorTable.NO_SLOT;
+        float bestWorth = 0;
+        for (int tries = 0; storm != null && !district.members.isEmpty() && tries < CANDIDATES; tries++) {
+            int slot = district.members.getInt(draw(district.members.size()));
+            if (table.misses(slot) == 0 && !table.has(slot, SensorTable.PAUSED | SensorTable.CHARGED)) {
+                Desk desk = rows.deskOf(slot);
+                synchronized (desk) {
+                    desk.load(slot);
+                    float worth = desk.track.isEmpty() ? 0 : worth(desk.model, storm, nowMillis);
+                    best = worth > bestWorth ? slot : best;
+                    bestWorth = Math.max(worth, bestWorth);
+                }
+            }
+        }
+        return best;
+    }
+
+    /** A witness was last read before the front, has room to move with it, and was read lately enough to surprise. */
+    private float worth(SensorModel model, Storm storm, long nowMillis) {
+        Track track = model.track;
+        long ageMillis = track.ageMillis(nowMillis);
+        if (ageMillis < REST_MILLIS) {
+            return 0;
+        }
+        float recency = 1 / (1 + (float) ageMillis / Profile.HOUR_MILLIS);
+        Front arrival = storm.arrival();
+        boolean forArrival = !arrival.confirmed()
+                || (watch.needsSamples(storm) && nowMillis - arrival.middleMillis() < Onset.WINDOW_MILLIS / 2);
+        if (forArrival) {
+            boolean telling =
+                    track.lastMillis < arrival.earliestMillis() && track.value != model.wall(storm.direction());
+            return telling ? recency : 0;
+        }
+        // With no witness of the end at hand, reading a sensor from before the storm may make one.
+        if (track.lastMillis < arrival.latestMillis()) {
+            return track.value == model.wall(storm.direction()) ? 0 : 0.1f * recency;
+        }
+        Front departure = storm.departure();
+        float early = departure.chance() < 0.05f || track.lastMillis < departure.middleMillis() ? 1 : 0.3f;
+        float older = Math.min(1, (float) ageMillis / Onset.WINDOW_MILLIS + 0.5f);
+        return model.isDisplaced(storm.direction(), model.kind.family() == Family.COUNT ? 1 : 0)
+                ? early * older * recency
+                : 0;
+    }
+
+    private int draw(int bound) {
+        return (int) ((HashCommon.murmurHash3(++draws + lastMillis) >>> 1) % bound);
+    }
+}

@@ -1,0 +1,71 @@
+package org.harbinger.core.forecast;
+
+import java.nio.ByteBuffer;
+
+/**
+ * What a storm does to a sensor, as far as a shard has learnt it. Immutable.
+ *
+ * @param sizes quantiles of the shift, in the storm's direction: as logarithms if it {@code multiplies}, as shares of
+ *     a sensor's size for counts, and otherwise in the kind's unit. Empty until some have been seen.
+ * @param riseMillis how long a front takes to have its full effect
+ * @param shares by {@link Pull}, the share of sensors that it takes
+ */
+@SuppressWarnings("ArrayRecordComponent") // Nothing compares shifts, or changes the arrays.
+record Shift(float[] sizes, boolean multiplies, long riseMillis, float[] shares) {
+    static final int QUANTILES = 32;
+    static final int BYTES = 2 + Long.BYTES + (QUANTILES + Pull.values().length) * Float.BYTES;
+
+    /**
+     * The ways in which a storm takes some sensors outright to an end of their range. One is displaced if the storm
+     * was seen to move it.
+     */
+    enum Pull {
+        ARRIVAL(0.4f),
+        HOLD(0.3f),
+        HOLD_DISPLACED(0.6f),
+        RETURN(0.1f),
+        RETURN_DISPLACED(0.6f);
+
+        final float firstGuess;
+
+        Pull(float firstGuess) {
+            this.firstGuess = firstGuess;
+        }
+
+        static Pull hold(boolean displaced) {
+            return displaced ? HOLD_DISPLACED : HOLD;
+        }
+
+        static Pull giveBack(boolean displaced) {
+            return displaced ? RETURN_DISPLACED : RETURN;
+        }
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    float share(Pull pull) {
+        return shares[pull.ordinal()];
+    }
+
+    void write(ByteBuffer out) {
+        out.put((byte) sizes.length).put((byte) (multiplies ? 1 : 0)).putLong(riseMillis);
+        Network.writeRows(out, sizes, shares);
+    }
+
+    static Shift read(ByteBuffer in) {
+        Shift shift = new Shift(new float[in.get()], in.get() != 0, in.getLong(), new float[Pull.values().length]);
+        Network.readRows(in, shift.sizes, shift.shares);
+        return shift;
+    }
+
+    /** How much of a front's effect is there some time after it. */
+    static float risen(float sinceMillis, float riseMillis) {
+        return sinceMillis <= 0 ? 0 : sinceMillis >= riseMillis ? 1 : sinceMillis / riseMillis;
+    }
+
+    /** How much of a storm's effect is there at a moment, taking its fronts at their likeliest times. */
+    static float strength(Storm storm, long timeMillis, float riseMillis) {
+        Front departure = storm.departure();
+        float gone = departure.chance() > 0.5f ? risen((float) (timeMillis - departure.middleMillis()), riseMillis) : 0;
+        return risen((float) (timeMillis - storm.arrival().middleMillis()), riseMillis) - gone;
+    }
+}

@@ -1,0 +1,184 @@
+package org.harbinger.core.forecast;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.Shift.Pull;
+
+/**
+ * Learns the {@link Shift} of a shard's storms in one direction, from pairs of readings in their districts.
+ *
+ * <p>Sizes are the last few seen, so no shape is assumed. A storm multiplies if the ratios agree better than the
+ * differences do. The rise time is the candidate that explains the most of the changes, by least squares.
+ */
+final class ShiftStudy {
+    private static final int SAMPLES = 128;
+    private static final int FEWEST_SAMPLES = 3;
+    private static final int RISES = 64;
+    private static final int PULLS = Pull.values().length;
+    /** A first guess at a share counts as this many readings. */
+    private static final float GUESS_WEIGHT = 4;
+
+    private static final float[] RISE_MILLIS = new float[RISES];
+    static final int BYTES = Integer.BYTES + 1 + Shift.BYTES + (3 * SAMPLES + 3 * RISES + 2 * PULLS) * Float.BYTES;
+
+    static {
+        for (int i = 1; i < RISES; i++) {
+            RISE_MILLIS[i] = 40_000 * Maths.exp(0.06f * i);
+        }
+    }
+
+    private final Kind kind;
+    private final float sign;
+    /** A ring of pairs that span an arrival: the change, its logarithm or NaN, and the time since the arrival. */
+    private final float[] differences = new float[SAMPLES];
+
+    private final float[] logRatios = new float[SAMPLES];
+    private final float[] sinceMillis = new float[SAMPLES];
+    /** By candidate rise time, sums of the change in strength times: itself, the difference, and the log ratio. */
+    private final float[][] riseSums = new float[3][RISES];
+    /** By pull, how many more sensors went its way than calm would explain, and how many could have. */
+    private final float[][] pullSums = new float[2][PULLS];
+
+    private final float[][] fields = {
+        differences, logRatios, sinceMillis, riseSums[0], riseSums[1], riseSums[2], pullSums[0], pullSums[1]
+    };
+    private int samples;
+    private boolean active;
+    private volatile Shift shift;
+
+    ShiftStudy(Kind kind, int direction) {
+        this.kind = kind;
+        sign = Profile.sign(direction);
+        shift = conclude();
+    }
+
+    /** As of the last {@link #review}. Any thread. */
+    Shift shift() {
+        return shift;
+    }
+
+    boolean needsSamples() {
+        return samples < SAMPLES / 2;
+    }
+
+    /** Takes a pair of readings, of which {@code model} holds the first. */
+    void noteChange(Storm storm, SensorModel model, double value, long timeMillis) {
+        double before = model.track.value;
+        float difference = sign * (float) (value - before) / model.size();
+        float logRatio = before > 0 && value > 0 ? sign * Maths.log((float) (value / before)) : Float.NaN;
+        if (storm.arrivedBetween(model.track.lastMillis, timeMillis) && hasRoom(model)) {
+            differences[samples % SAMPLES] = difference;
+            logRatios[samples % SAMPLES] = logRatio;
+            sinceMillis[samples % SAMPLES] =
+                    (float) (timeMillis - storm.arrival().middleMillis());
+            samples = samples + 1 == 2 * SAMPLES ? SAMPLES : samples + 1;
+        }
+        for (int i = 0; kind.family() == Family.CONTINUOUS && storm.arrival().confirmed() && i < RISES; i++) {
+            float change = Shift.strength(storm, timeMillis, RISE_MILLIS[i])
+                    - Shift.strength(storm, model.track.lastMillis, RISE_MILLIS[i]);
+            riseSums[0][i] += change * change;
+            riseSums[1][i] += change * difference;
+            riseSums[2][i] += Float.isNaN(logRatio) ? 0 : change * logRatio;
+        }
+    }
+
+    /** A count that runs into the end of its range would show only part of the shift. */
+    private boolean hasRoom(SensorModel model) {
+        float[] sizes = shift.sizes();
+        float needed = sizes.length == 0 ? 0.3f : Math.min(0.7f, sizes[sizes.length * 7 / 8] + 0.05f);
+        double room = sign > 0 ? model.size() - model.track.value : model.track.value - kind.min();
+        return kind.family() != Family.COUNT || room >= needed * model.size();
+    }
+
+    /** Notes whether a sensor went the way of a pull, which in calm had a chance of {@code calmChance}. */
+    @SuppressWarnings("EnumOrdinal")
+    void notePull(Pull pull, boolean went, float calmChance) {
+        pullSums[0][pull.ordinal()] += (went ? 1 : 0) - calmChance;
+        pullSums[1][pull.ordinal()] += 1 - calmChance;
+    }
+
+    /** Publishes what is known. The first storm after a calm starts afresh. */
+    void review(boolean stormy) {
+        if (stormy && !active) {
+            samples = 0;
+            Arrays.stream(fields).forEach(field -> Arrays.fill(field, 0));
+        }
+        active = stormy;
+        if (stormy) {
+            shift = conclude();
+        }
+    }
+
+    private Shift conclude() {
+        float[] shares = new float[PULLS];
+        int at = 0;
+        for (Pull pull : Pull.values()) {
+            float share = (pullSums[0][at] + GUESS_WEIGHT * pull.firstGuess) / (pullSums[1][at] + GUESS_WEIGHT);
+            shares[at++] = Math.clamp(share, 0, 0.99f);
+        }
+        float addingRise = bestRise(riseSums[1]);
+        float multiplyingRise = bestRise(riseSums[2]);
+        float[] added = quantiles(differences, addingRise);
+        float[] multiplied = kind.family() == Family.CONTINUOUS ? quantiles(logRatios, multiplyingRise) : new float[0];
+        return disagreement(multiplied) < disagreement(added)
+                ? new Shift(multiplied, true, (long) multiplyingRise, shares)
+                : new Shift(added, false, (long) addingRise, shares);
+    }
+
+    /** While a level is still rising all long times fit alike, and the longest is taken so that it goes on rising. */
+    private float bestRise(float[] products) {
+        int best = 0;
+        float bestFit = 0;
+        for (int i = 0; i < RISES; i++) {
+            float fit = products[i] > 0 ? products[i] * (products[i] / riseSums[0][i]) : 0;
+            if (fit > 0 && fit >= bestFit * (1 - 1e-5f)) {
+                best = i;
+                bestFit = Math.max(fit, bestFit);
+            }
+        }
+        return RISE_MILLIS[best];
+    }
+
+    /** Empty if there are too few, or if many are NaN. */
+    private float[] quantiles(float[] changes, float riseMillis) {
+        int seen = Math.min(samples, SAMPLES);
+        float[] sizes = new float[seen];
+        int count = 0;
+        for (int i = 0; i < seen; i++) {
+            if (!Float.isNaN(changes[i])) {
+                sizes[count++] = changes[i] / Shift.risen(Math.max(5000, sinceMillis[i]), riseMillis);
+            }
+        }
+        if (count < Math.max(FEWEST_SAMPLES, seen * 9 / 10)) {
+            return new float[0];
+        }
+        Arrays.sort(sizes, 0, count);
+        float[] quantiles = new float[Shift.QUANTILES];
+        for (int i = 0; i < quantiles.length; i++) {
+            quantiles[i] = sizes[(2 * i + 1) * count / (2 * quantiles.length)];
+        }
+        return quantiles;
+    }
+
+    /** The distance between the quartiles, over the median. */
+    private static float disagreement(float[] quantiles) {
+        int quarter = quantiles.length / 4;
+        return quarter == 0
+                ? Float.POSITIVE_INFINITY
+                : (quantiles[3 * quarter] - quantiles[quarter]) / (Math.abs(quantiles[2 * quarter]) + 1e-20f);
+    }
+
+    void write(ByteBuffer out) {
+        Network.writeRows(out.putInt(samples).put((byte) (active ? 1 : 0)), fields);
+        shift.write(out);
+    }
+
+    void read(ByteBuffer in) {
+        samples = in.getInt();
+        active = in.get() != 0;
+        Network.readRows(in, fields);
+        shift = Shift.read(in);
+    }
+}

@@ -1,0 +1,160 @@
+package org.harbinger.core.forecast;
+
+import static org.harbinger.core.forecast.Profile.DOWN;
+import static org.harbinger.core.forecast.Profile.UP;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.Shift.Pull;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches a shard's readings for errors that whole districts share. It runs on the writer thread, on nothing but
+ * committed readings and their times, so every replica knows of a storm and a new leader carries on with it.
+ *
+ * <p>Each reading votes in its district's {@link Onset}s. In a confirmed storm it also teaches the {@link ShiftStudy},
+ * and is then kept out of the sensor's habits and the kind's network.
+ */
+final class StormWatch {
+    /** A calm forecast is never trusted to rule a reading out more firmly than this. */
+    private static final float LEAST_TAIL = 1e-3f;
+    /** A shifted reading's place in the calm forecast's tail is taken to be a uniform number to the power 1 / this. */
+    private static final float TAIL_POWER = 0.2f;
+
+    private final Kind kind;
+    private final Districts districts;
+    private final ShiftStudy[] studies = new ShiftStudy[2];
+
+    StormWatch(Kind kind) {
+        this.kind = kind;
+        Arrays.setAll(studies, direction -> new ShiftStudy(kind, direction));
+        districts = new Districts(studies);
+    }
+
+    Districts districts() {
+        return districts;
+    }
+
+    /** Any thread. */
+    Shift shiftOf(Storm storm) {
+        return studies[storm.direction()].shift();
+    }
+
+    boolean needsSamples(Storm storm) {
+        return studies[storm.direction()].needsSamples();
+    }
+
+    /**
+     * Weighs a reading against the calm forecast from the one before, which {@code model} and {@code curve} hold.
+     * Returns the storm that the two may have met, if any.
+     */
+    @Nullable
+    Storm note(int slot, SensorModel model, Curve curve, double value, long timeMillis) {
+        District district = districts.of(slot);
+        long lastMillis = model.track.lastMillis;
+        long ageMillis = timeMillis - lastMillis;
+        // The chances, in calm, of a reading above this one and of one below it.
+        double next = kind.family() == Family.CONTINUOUS ? Math.nextUp(value) : value + 1;
+        float above = curve.atLeast(model.track.value, next, ageMillis);
+        float below = 1 - curve.atLeast(model.track.value, value, ageMillis);
+        float same = Math.max(0, 1 - above - below);
+        Storm storm = district.confirmed();
+        District.Past past = district.past;
+        for (int direction = UP; direction <= DOWN && (past == null || lastMillis >= past.endMillis()); direction++) {
+            boolean returning = storm != null && direction != storm.direction();
+            if (storm == null || !returning || lastMillis > storm.arrival().latestMillis()) {
+                float ratio = kind.family() == Family.TWO_STATE
+                        ? stateRatio(value == model.wall(direction), same)
+                        : tailRatio(direction == UP ? above : below, same);
+                float reach = reach(model, curve, direction, returning);
+                district.onsets[direction].add(lastMillis, timeMillis, 1 + reach * (ratio - 1));
+                if (storm == null) {
+                    districts.vote(direction, lastMillis, timeMillis, 1 + reach * (ratio - 1));
+                }
+            }
+        }
+        districts.assess(district, timeMillis);
+        storm = district.stormSince(lastMillis);
+        if (storm == null || storm.arrival().chance() < 0.5f || !Outlook.matters(storm, shiftOf(storm), lastMillis)) {
+            return null;
+        }
+        if (district.storm != null) {
+            study(storm, model, curve, value, timeMillis, same);
+        }
+        return storm;
+    }
+
+    /** How much likelier a reading is if the sensor was pulled to one state. */
+    private static float stateRatio(boolean inThatState, float calmChance) {
+        return inThatState ? 1 / Math.max(calmChance, 10 * LEAST_TAIL) : 0;
+    }
+
+    /** How much likelier a reading is after a shift of unknown size, from the calm chances beyond it and of it. */
+    private static float tailRatio(float beyond, float same) {
+        float from = Math.max(beyond, LEAST_TAIL / 100);
+        float to = Math.max(from + same, Math.max(from * 1.05f, LEAST_TAIL));
+        return (Maths.exp(TAIL_POWER * Maths.log(to)) - Maths.exp(TAIL_POWER * Maths.log(from))) / (to - from);
+    }
+
+    /** The chance that a front moves this sensor at all. */
+    private float reach(SensorModel model, Curve curve, int direction, boolean returning) {
+        int stormDirection = returning ? Profile.opposite(direction) : direction;
+        boolean displaced = model.isDisplaced(stormDirection, curve.unit);
+        if (kind.family() != Family.TWO_STATE) {
+            return !returning || displaced ? 0.95f : 0.2f;
+        }
+        if (!returning) {
+            return Math.clamp(studies[direction].shift().share(Pull.ARRIVAL), 0.25f, 0.7f);
+        }
+        return model.track.value == model.wall(stormDirection) ? Pull.giveBack(displaced).firstGuess : 0;
+    }
+
+    private void study(Storm storm, SensorModel model, Curve curve, double value, long timeMillis, float calmChance) {
+        ShiftStudy study = studies[storm.direction()];
+        study.noteChange(storm, model, value, timeMillis);
+        long lastMillis = model.track.lastMillis;
+        double wall = model.wall(storm.direction());
+        boolean displaced = model.isDisplaced(storm.direction(), curve.unit);
+        boolean twoStates = kind.family() == Family.TWO_STATE;
+        float wallChance = value == wall ? calmChance : 1 - calmChance;
+        if (twoStates && storm.arrivedBetween(lastMillis, timeMillis)) {
+            study.notePull(Pull.ARRIVAL, value == wall, wallChance);
+        } else if (model.track.value == wall && storm.isOn(lastMillis)) {
+            if (storm.isOn(timeMillis)) {
+                study.notePull(Pull.hold(displaced), value == wall, chanceOfStaying(model, curve, storm, timeMillis));
+            } else if (twoStates
+                    && storm.departure().chance() > 0.9f
+                    && timeMillis > storm.departure().latestMillis()) {
+                study.notePull(Pull.giveBack(displaced), value != wall, 1 - wallChance);
+            }
+        }
+    }
+
+    /** For a sensor at the end of its range. */
+    private float chanceOfStaying(SensorModel model, Curve curve, Storm storm, long timeMillis) {
+        long ageMillis = timeMillis - model.track.lastMillis;
+        double inward = kind.family() == Family.CONTINUOUS ? Math.nextUp(kind.min()) : kind.min() + 1;
+        return storm.direction() == UP
+                ? curve.atLeast(kind.max(), kind.max(), ageMillis)
+                : 1 - curve.atLeast(kind.min(), inward, ageMillis);
+    }
+
+    /** An upper bound. */
+    int bytes() {
+        return 2 * ShiftStudy.BYTES + districts.bytes();
+    }
+
+    void write(ByteBuffer out) {
+        studies[UP].write(out);
+        studies[DOWN].write(out);
+        districts.write(out);
+    }
+
+    void read(ByteBuffer in) {
+        studies[UP].read(in);
+        studies[DOWN].read(in);
+        districts.read(in);
+    }
+}
