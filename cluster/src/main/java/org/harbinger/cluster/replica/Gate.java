@@ -39,6 +39,7 @@ final class Gate {
     private int leaderlessTicks;
     private boolean askingWitnesses;
     private final Set<String> asked = new TreeSet<>();
+    private final Set<String> askedBack = new TreeSet<>();
 
     Gate(Replica replica) {
         this.replica = replica;
@@ -107,6 +108,7 @@ final class Gate {
         }
         if (due || (bar == null && leaderlessTicks < 2 * PATIENCE_TICKS)) {
             asked.clear();
+            askedBack.clear();
             review();
         }
         if (due) {
@@ -134,7 +136,7 @@ final class Gate {
                 }
             });
         }
-        if (bar == null && !survey.knowsReplicaOn(asker.server())) {
+        if (bar == null && !survey.knowsReplicaOn(asker.server()) && askedBack.add(asker.server())) {
             replica.send(asker, replica.envelope().setSurvey(nonce));
         }
     }

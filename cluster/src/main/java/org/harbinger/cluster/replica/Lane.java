@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class Lane {
     private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
     private static final long TICK_NANOS = Duration.ofMillis(200).toNanos();
+    private static final int MAX_WAITERS = 16_384;
 
     /** The least time between two batches of read rounds. A busy loop trades this much latency for far fewer frames. */
     private static final long ROUND_GAP_NANOS = Duration.ofMillis(1).toNanos();
@@ -184,6 +185,10 @@ final class Lane {
 
     void countSnapshot(int change) {
         snapshots += change;
+    }
+
+    boolean hasTooManyWaiters() {
+        return waiters.size() >= MAX_WAITERS;
     }
 
     boolean isDurable(long ticket) {

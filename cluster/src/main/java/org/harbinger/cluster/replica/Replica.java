@@ -204,8 +204,11 @@ final class Replica implements Group, Transport {
         lane.send(to.server(), envelope.build());
     }
 
+    /** Behind a disk that has stopped, the message may be dropped, as the network might drop it. */
     void sendWhenDurable(Seat to, Envelope.Builder envelope) {
-        store.whenDurable(() -> send(to, envelope));
+        if (store.isDurable() || !lane.hasTooManyWaiters()) {
+            store.whenDurable(() -> send(to, envelope));
+        }
     }
 
     /** The store has queued entries up to this one. */
