@@ -2,10 +2,10 @@ package org.harbinger.lab.baseline;
 
 import org.harbinger.lab.harness.World;
 
-/** For each sensor, the rate a second at which something has been added, averaged over about the last hour. */
+/** For each sensor, the rate a second at which something has been added, averaged over about the last quarter hour. */
 final class Demand {
     private static final long STEP_MILLIS = 60_000;
-    private static final float KEPT_EACH_STEP = 1 - 1f / 60;
+    private static final float KEPT_EACH_STEP = 1 - 1f / 15;
 
     private final float[] sums;
     private float seconds = STEP_MILLIS / 2000f;
