@@ -28,6 +28,8 @@ import org.harbinger.index.placement.Layout;
 final class Founder {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+    private static final long LISTEN_NANOS = 3_000_000_000L;
+
     private final Replicas replicas;
     private final MapCache map;
     private final MapWatch watch;
@@ -47,15 +49,18 @@ final class Founder {
         if (map.topology().version() > 0) {
             return Futures.done();
         }
-        return Futures.each(founders, watch::consult).thenCompose(replies -> {
-            if (map.topology().version() > 0) {
-                return Futures.done();
-            }
-            List<Entry> entries = firstEntries(founding, replies);
-            List<String> members = draft(entries).membersOf(Topology.MAP_GROUP);
-            return replicas.create(Topology.MAP_GROUP, GroupRole.MAP.descriptor(), members, TIMEOUT)
-                    .thenCompose(_ -> Futures.discard(map.write(Topology.EMPTY, entries)));
-        });
+        // A server without seeds can learn that it was wiped only from the cluster that calls it.
+        return Futures.after(map.loop(), founders.size() == 1 ? LISTEN_NANOS : 0)
+                .thenCompose(_ -> Futures.each(founders, watch::consult))
+                .thenCompose(replies -> {
+                    if (map.topology().version() > 0) {
+                        return Futures.done();
+                    }
+                    List<Entry> entries = firstEntries(founding, replies);
+                    List<String> members = draft(entries).membersOf(Topology.MAP_GROUP);
+                    return replicas.create(Topology.MAP_GROUP, GroupRole.MAP.descriptor(), members, TIMEOUT)
+                            .thenCompose(_ -> Futures.discard(map.write(Topology.EMPTY, entries)));
+                });
     }
 
     private static List<Entry> firstEntries(Founding founding, List<WatchReply> founders) {

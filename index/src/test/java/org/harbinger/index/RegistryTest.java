@@ -6,6 +6,7 @@ import static org.harbinger.index.TestCluster.KIND;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -39,6 +40,24 @@ class RegistryTest {
         assertThat(cluster.await(registry.delete("dock"))).isFalse();
         assertThat(cluster.refusal(registry.get("dock")).code()).isEqualTo(Code.NOT_FOUND);
         assertThat(cluster.await(registry.put(DOCK))).isEqualTo(new Saved(Change.CREATED, 4));
+    }
+
+    @Test
+    void shouldNotLetAWriteThatWasGivenUpUndoALaterOne() {
+        Sensor moved = Sensor.of("dock", KIND, "south", 48.8, 2.3);
+        cluster.await(registry.put(DOCK));
+        cluster.machine("s3").pause();
+        registry.delete("dock").cancel(false);
+        CompletableFuture<Saved> forgotten = registry.put(DOCK);
+        cluster.runSeconds(5);
+        cluster.await(cluster.registry().put(moved));
+        cluster.runSeconds(30);
+
+        cluster.machine("s3").resume();
+        cluster.runSeconds(5);
+
+        assertThat(cluster.refusal(forgotten).code()).isEqualTo(Code.UNAVAILABLE);
+        cluster.assertHolds(List.of(moved));
     }
 
     @Test

@@ -199,7 +199,7 @@ final class Diagnosis {
                 : GroupRole.of(group).name().toLowerCase(Locale.ROOT);
     }
 
-    private static boolean isOn(GroupEntry group, String server) {
+    static boolean isOn(GroupEntry group, String server) {
         return group.getMembersList().contains(server) || group.getWantedList().contains(server);
     }
 

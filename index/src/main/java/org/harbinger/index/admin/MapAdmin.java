@@ -22,7 +22,6 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.Directory;
-import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.map.ApiKey;
@@ -36,6 +35,7 @@ import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.placement.Layout;
 import org.harbinger.index.placement.Reporter;
+import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.SplitReply;
 import org.harbinger.index.placement.wire.SplitRequest;
 import org.harbinger.runtime.Host;
@@ -72,25 +72,22 @@ public final class MapAdmin implements Admin {
 
     @Override
     public CompletableFuture<Topology> currentTopology() {
-        return edit(_ -> List.of());
+        return map.serve(patience -> patience.retry(map::refresh));
     }
 
     @Override
     public CompletableFuture<Void> putKind(Kind kind) {
         Predicate<GroupEntry> unready =
                 group -> !group.getCreated() && group.getShard().getKind().equals(kind.name());
-        return reporter.survey(map.topology().serverNames())
-                .thenCompose(reports -> edit(topology -> kindEntries(
-                        topology,
-                        kind,
-                        name -> reports.stream()
-                                .anyMatch(report -> report.getServer().equals(name)))))
-                .thenCompose(_ -> awaitNone(unready, "the kind's first shard is not created yet"));
+        return map.serve(patience -> reporter.survey(map.topology().serverNames())
+                .thenApply(reports -> reports.stream().map(Heartbeat::getServer).toList())
+                .thenCompose(alive -> map.edit(patience, topology -> kindEntries(topology, kind, alive)))
+                .thenCompose(_ -> awaitNone(unready, "the kind's first shard is not created yet", patience)));
     }
 
     @Override
     public CompletableFuture<Void> putGateways(List<Gateway> gateways) {
-        return Futures.discard(edit(topology -> {
+        return edit(topology -> {
             Set<String> ids = new HashSet<>();
             gateways.forEach(
                     gateway -> Refusal.require(ids.add(gateway.id()), "gateway", gateway.id() + " is given twice"));
@@ -98,44 +95,51 @@ public final class MapAdmin implements Admin {
                     .filter(gateway -> !gateway.equals(topology.gateway(gateway.id())))
                     .map(Entries::of)
                     .toList();
-        }));
+        });
     }
 
     @Override
     public CompletableFuture<Boolean> deleteGateway(String id) {
-        return currentTopology()
-                .thenCompose(topology -> topology.gateway(id) == null ? Futures.done() : requireUnused(topology, id))
+        return map.serve(patience -> patience.retry(map::refresh)
+                .thenCompose(topology ->
+                        topology.gateway(id) == null ? Futures.done() : requireUnused(topology, id, patience))
                 .thenCompose(_ -> delete(
-                        topology -> Stream.ofNullable(topology.gateway(id)).map(Entries::of)));
+                        patience,
+                        topology -> Stream.ofNullable(topology.gateway(id)).map(Entries::of))));
     }
 
     @Override
     public CompletableFuture<Settings> changeSettings(UnaryOperator<Settings> change) {
-        return edit(topology -> List.of(
-                        Entries.of(Entries.withSettings(topology.cluster(), change.apply(topology.settings())))))
-                .thenApply(Topology::settings);
+        return map.serve(patience -> map.edit(
+                        patience,
+                        topology -> List.of(Entries.of(
+                                Entries.withSettings(topology.cluster(), change.apply(topology.settings())))))
+                .thenApply(Topology::settings));
     }
 
     @Override
     public CompletableFuture<Void> putKey(ApiKey key) {
-        return Futures.discard(edit(_ -> List.of(Entries.of(key))));
+        return edit(_ -> List.of(Entries.of(key)));
     }
 
     @Override
     public CompletableFuture<Boolean> deleteKey(String name) {
-        return delete(topology ->
-                topology.keys().stream().filter(key -> key.name().equals(name)).map(Entries::of));
+        return map.serve(patience -> delete(
+                patience,
+                topology -> topology.keys().stream()
+                        .filter(key -> key.name().equals(name))
+                        .map(Entries::of)));
     }
 
     @Override
     public CompletableFuture<Void> setOperatorTokenHash(String hash) {
-        return Futures.discard(edit(
-                topology -> List.of(Entries.of(topology.cluster().toBuilder().setOperatorTokenHash(hash)))));
+        return edit(
+                topology -> List.of(Entries.of(topology.cluster().toBuilder().setOperatorTokenHash(hash))));
     }
 
     @Override
     public CompletableFuture<Void> drain(String name, boolean draining) {
-        return Futures.discard(edit(topology -> {
+        return edit(topology -> {
             Server server = topology.requireServer(name);
             long others = topology.servers().stream()
                     .filter(other -> other.isAvailable() && !other.name().equals(name))
@@ -145,45 +149,24 @@ public final class MapAdmin implements Admin {
                         "draining " + name + " would leave " + others + " servers for 3 copies; start another first");
             }
             return List.of(Entries.of(server.withDraining(draining)));
-        }));
+        });
     }
 
     @Override
     public CompletableFuture<Void> removeServer(String name) {
-        return reporter.survey(List.of(name))
-                .thenCompose(reports -> Futures.discard(edit(topology -> {
-                    Server server = topology.requireServer(name);
-                    long replicas = topology.groups().stream()
-                            .filter(group -> group.getMembersList().contains(name)
-                                    || group.getWantedList().contains(name))
-                            .count();
-                    if (replicas > 0) {
-                        throw conflict(name + " still has " + replicas
-                                + " replicas; drain it, and wait until status shows none");
-                    }
-                    if (!reports.isEmpty()) {
-                        throw conflict(name + " is still running; stop it first");
-                    }
-                    return List.of(Entries.deleted(Entries.of(server)));
-                })));
+        return map.serve(patience -> reporter.survey(List.of(name))
+                .thenCompose(reports ->
+                        Futures.discard(map.edit(patience, topology -> removal(topology, name, !reports.isEmpty())))));
     }
 
     @Override
     public CompletableFuture<Integer> splitBusiest(int count) {
-        return patience()
-                .retry(() -> {
-                    Refusal.require(count >= 1, "count", "must be at least 1");
-                    return map.refresh().thenCompose(topology -> askToSplit(topology, count));
-                })
-                .thenCompose(children -> patience()
-                        .retry(map::refresh)
-                        .thenCompose(_ -> awaitNone(
-                                group -> children.contains(group.getId())
-                                        && group.getShard().getParent() != 0,
-                                "the split has begun, and will finish by itself"))
-                        .thenApply(_ -> (int) children.stream()
-                                .filter(child -> map.topology().group(child) != null)
-                                .count()));
+        return map.serve(patience -> {
+            Refusal.require(count >= 1, "count", "must be at least 1");
+            return patience.retry(() -> map.refresh().thenCompose(topology -> askToSplit(topology, count)))
+                    .thenCompose(
+                            children -> patience.retry(map::refresh).thenCompose(_ -> awaitSplits(children, patience)));
+        });
     }
 
     @Override
@@ -202,12 +185,12 @@ public final class MapAdmin implements Admin {
         return Futures.attempt(() -> recovery.distrustAll(highestSeq));
     }
 
-    private static List<Entry> kindEntries(Topology topology, Kind kind, Predicate<String> alive) {
+    private static List<Entry> kindEntries(Topology topology, Kind kind, List<String> alive) {
         List<Entry> entries = new ArrayList<>(List.of(Entries.of(kind)));
         Kind old = topology.kind(kind.name());
         if (old == null) {
             Refusal.require(topology.kinds().size() < MAX_KINDS, "kind", "cannot be added: the limit is " + MAX_KINDS);
-            Layout layout = new Layout(topology, Map.of(), alive);
+            Layout layout = new Layout(topology, Map.of(), alive::contains);
             layout.addKind(kind);
             entries.addAll(layout.changes());
         } else if (old.family() != kind.family() || old.min() != kind.min() || old.max() != kind.max()) {
@@ -217,8 +200,7 @@ public final class MapAdmin implements Admin {
         return entries;
     }
 
-    private CompletableFuture<Void> requireUnused(Topology topology, String gateway) {
-        Patience patience = patience();
+    private CompletableFuture<Void> requireUnused(Topology topology, String gateway, Patience patience) {
         return Futures.gather(
                         topology.kinds(),
                         kind -> shards.readAll(
@@ -244,17 +226,42 @@ public final class MapAdmin implements Admin {
                 .thenApply(reply -> Futures.parse(SplitReply.parser(), reply).getNewGroupsList());
     }
 
-    private CompletableFuture<Void> awaitNone(Predicate<GroupEntry> unready, String why) {
-        return patience()
-                .retry(() -> map.topology().groups().stream().anyMatch(unready)
-                        ? CompletableFuture.failedFuture(Patience.notYet(why))
-                        : Futures.done());
+    /** Gives the number of {@code children} that took over a range; the others were abandoned. */
+    private CompletableFuture<Integer> awaitSplits(List<Long> children, Patience patience) {
+        return awaitNone(
+                        group -> children.contains(group.getId())
+                                && group.getShard().getParent() != 0,
+                        "the split has begun, and will finish by itself",
+                        patience)
+                .thenApply(_ -> (int) children.stream()
+                        .filter(child -> map.topology().group(child) != null)
+                        .count());
+    }
+
+    private CompletableFuture<Void> awaitNone(Predicate<GroupEntry> unready, String why, Patience patience) {
+        return patience.retry(() -> map.topology().groups().stream().anyMatch(unready)
+                ? CompletableFuture.failedFuture(Patience.notYet(why))
+                : Futures.done());
+    }
+
+    private static List<Entry> removal(Topology topology, String name, boolean running) {
+        Server server = topology.requireServer(name);
+        long replicas = topology.groups().stream()
+                .filter(group -> Diagnosis.isOn(group, name))
+                .count();
+        if (replicas > 0) {
+            throw conflict(name + " still has " + replicas + " replicas; drain it, and wait until status shows none");
+        }
+        if (running) {
+            throw conflict(name + " is still running; stop it first");
+        }
+        return List.of(Entries.deleted(Entries.of(server)));
     }
 
     /** Deletes the entries that {@code find} gives, and says whether there were any. */
-    private CompletableFuture<Boolean> delete(Function<Topology, Stream<Entry>> find) {
+    private CompletableFuture<Boolean> delete(Patience patience, Function<Topology, Stream<Entry>> find) {
         AtomicBoolean existed = new AtomicBoolean();
-        return edit(topology -> {
+        return map.edit(patience, topology -> {
                     List<Entry> doomed =
                             find.apply(topology).map(Entries::deleted).toList();
                     existed.compareAndSet(false, !doomed.isEmpty());
@@ -263,15 +270,8 @@ public final class MapAdmin implements Admin {
                 .thenApply(_ -> existed.get());
     }
 
-    private CompletableFuture<Topology> edit(Function<Topology, Collection<Entry>> change) {
-        return patience().retry(() -> {
-            map.topology().requireJoined();
-            return map.edit(change);
-        });
-    }
-
-    private Patience patience() {
-        return new Patience(host, Registry.PATIENCE_NANOS);
+    private CompletableFuture<Void> edit(Function<Topology, Collection<Entry>> change) {
+        return map.serve(patience -> Futures.discard(map.edit(patience, change)));
     }
 
     private static Refusal conflict(String message) {

@@ -73,7 +73,7 @@ final class Recovery {
     /** See {@link Admin#beginRestore}. */
     CompletableFuture<Void> distrustAll(long highestSeq) {
         Refusal.require(highestSeq >= 0 && highestSeq < MAX_SEQ, "highest_seq", "must be from 0 to 2^52");
-        return retry(() -> map.edit(seen -> List.of(raisedFloor(seen, highestSeq))))
+        return map.edit(patience(), seen -> List.of(raisedFloor(seen, highestSeq)))
                 .thenCompose(topology -> Futures.discard(Futures.each(
                         topology.kinds(), kind -> shards.submitToAll(kind.name(), distrust(), patience()))));
     }
@@ -145,7 +145,7 @@ final class Recovery {
         List<GroupEntry> left = found.leaderless().stream()
                 .filter(group -> !gone.contains(group))
                 .toList();
-        return retry(() -> map.edit(seen -> writeOff(seen, found, lost, gone)))
+        return map.edit(patience(), seen -> writeOff(seen, found, lost, gone))
                 .thenCompose(_ -> Futures.each(
                         left,
                         group -> revive(

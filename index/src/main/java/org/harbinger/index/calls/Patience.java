@@ -21,6 +21,9 @@ import org.harbinger.runtime.Loop;
  * in the background, one after another.
  */
 public final class Patience {
+    /** Outlasts a failover and a split together. */
+    public static final long USUAL_NANOS = 30_000_000_000L;
+
     private static final long FIRST_PAUSE_NANOS = 10_000_000;
     private static final long LONGEST_PAUSE_NANOS = 500_000_000;
 
@@ -28,12 +31,37 @@ public final class Patience {
     private final Loop loop;
     private final Executor background;
     private final long deadlineNanos;
+    private volatile boolean cancelled;
 
     public Patience(Host host, long nanos) {
         this.clock = host.clock();
         this.loop = host.loops().getFirst();
         this.background = host.background();
         this.deadlineNanos = clock.monotonicNanos() + nanos;
+    }
+
+    /** Runs {@code request} in the background. Cancelling the future that this returns ends its patience. */
+    public static <T> CompletableFuture<T> run(
+            Host host, long nanos, Function<Patience, CompletableFuture<T>> request) {
+        Patience patience = new Patience(host, nanos);
+        CompletableFuture<T> result = Futures.done().thenComposeAsync(_ -> request.apply(patience), host.background());
+        result.whenComplete((_, _) -> patience.cancelled = result.isCancelled());
+        return result;
+    }
+
+    /**
+     * Refuses a write that nobody is waiting for any more. Its sender may have repeated it elsewhere and written
+     * again since, while this server was paused. Call it after the read on which the write is conditional: a write
+     * that passes here cannot undo anything that came after that read.
+     */
+    public void requireStillWanted() {
+        if (isOver()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "the request was given up before it could be saved");
+        }
+    }
+
+    private boolean isOver() {
+        return cancelled || clock.monotonicNanos() - deadlineNanos >= 0;
     }
 
     /** The failure of a step that should simply be tried again. */
@@ -82,8 +110,7 @@ public final class Patience {
             } else if (!(Futures.cause(failure) instanceof ClusterException cause)
                     || cause.reason() == ClusterException.Reason.FAILED) {
                 result.completeExceptionally(Futures.cause(failure));
-            } else if (clock.monotonicNanos() - deadlineNanos >= 0
-                    || cause.reason() == ClusterException.Reason.DISK_FULL) {
+            } else if (isOver() || cause.reason() == ClusterException.Reason.DISK_FULL) {
                 result.completeExceptionally(new Refusal(
                         Refusal.Code.UNAVAILABLE,
                         "the cluster cannot do this now (" + cause.getMessage() + "); see status"));

@@ -5,14 +5,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Names;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
-import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.BulkRows.Outcome;
 import org.harbinger.index.directory.Resolver.Found;
@@ -62,7 +60,7 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change) {
-        return call(patience -> {
+        return map.serve(patience -> {
             Names.requireId("id", id);
             UnaryOperator<Sensor> checked = old -> {
                 Sensor changed = change.apply(old);
@@ -92,7 +90,7 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<List<Registered>> getAll(List<String> ids, boolean withModels) {
-        return call(patience -> {
+        return map.serve(patience -> {
             BulkRows.requireBatch(ids.size());
             ids.forEach(id -> Names.requireId("id", id));
             return registered(ids, withModels, patience);
@@ -101,7 +99,7 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<Boolean> delete(String id) {
-        return call(patience -> {
+        return map.serve(patience -> {
             Names.requireId("id", id);
             return sensors.remove(id, patience);
         });
@@ -109,7 +107,7 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<Page> list(@Nullable String cursor, int limit, boolean withModels) {
-        return call(patience -> {
+        return map.serve(patience -> {
             Refusal.require(limit >= 1 && limit <= MAX_BATCH, "limit", "must be from 1 to " + MAX_BATCH);
             ListCursor at = ListCursor.parse(cursor, map.topology());
             return patience.retry(() -> partitions.page(at.partition(), at.row(), limit))
@@ -131,7 +129,7 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<Void> putKindModel(String kind, ByteString model) {
-        return call(patience -> {
+        return map.serve(patience -> {
             requireSize(model, MAX_KIND_MODEL_BYTES);
             return models.putShared(kind, model, patience);
         });
@@ -139,7 +137,7 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<ByteString> kindModel(String kind) {
-        return call(patience -> patience.retry(() -> map.refresh()
+        return map.serve(patience -> patience.retry(() -> map.refresh()
                         .thenCompose(topology -> shards.read(
                                 topology.shardAt(topology.requireKind(kind).name(), 0)
                                         .group(),
@@ -156,7 +154,7 @@ public final class Directory implements Registry {
             List<Sensor> rows,
             BiFunction<List<Sensor>, Patience, CompletableFuture<List<Saved>>> write,
             BiFunction<BulkRows<Sensor>, List<Outcome>, R> report) {
-        return call(patience -> topologyFor(rows, patience)
+        return map.serve(patience -> topologyFor(rows, patience)
                 .thenComposeAsync(
                         topology -> {
                             BulkRows<Sensor> bulk = new BulkRows<>(rows, Sensor::id, sensor -> check(sensor, topology));
@@ -170,7 +168,7 @@ public final class Directory implements Registry {
 
     private <R> CompletableFuture<R> withModels(
             List<ModelUpload> uploads, BiFunction<BulkRows<ModelUpload>, List<Outcome>, R> report) {
-        return call(patience -> {
+        return map.serve(patience -> {
             BulkRows<ModelUpload> bulk = new BulkRows<>(uploads, ModelUpload::id, upload -> {
                 Names.requireId("id", upload.id());
                 requireSize(upload.model(), MAX_MODEL_BYTES);
@@ -193,17 +191,6 @@ public final class Directory implements Registry {
         return rows.stream().allMatch(row -> cached.kind(row.kind()) != null && cached.gateway(row.gateway()) != null)
                 ? CompletableFuture.completedFuture(cached)
                 : patience.retry(map::refresh);
-    }
-
-    private <R> CompletableFuture<R> call(Function<Patience, CompletableFuture<R>> work) {
-        Patience patience = new Patience(host, PATIENCE_NANOS);
-        return Futures.done()
-                .thenComposeAsync(
-                        _ -> {
-                            map.topology().requireJoined();
-                            return work.apply(patience);
-                        },
-                        host.background());
     }
 
     private static void check(Sensor sensor, Topology topology) {

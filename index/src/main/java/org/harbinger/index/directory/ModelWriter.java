@@ -46,14 +46,16 @@ final class ModelWriter {
                 "the sensor is moving, or its shard is being split",
                 open -> resolver.resolve(
                                 open.stream().map(Registry.ModelUpload::id).toList(), false, patience)
-                        .thenCompose(
-                                found -> shards.tryWrite(address(open, found), Addressed::home, ModelWriter::command)
-                                        .thenApply(results -> outcomes(found, results.iterator()))));
+                        .thenCompose(found -> {
+                            patience.requireStillWanted();
+                            return shards.tryWrite(address(open, found), Addressed::home, ModelWriter::command)
+                                    .thenApply(results -> outcomes(found, results.iterator()));
+                        }));
     }
 
     /** Rewriting the kind's entry in the map gives the upload a version above every earlier one's. */
     CompletableFuture<Void> putShared(String kind, ByteString model, Patience patience) {
-        return patience.retry(() -> map.edit(seen -> List.of(Entries.of(seen.requireKind(kind)))))
+        return map.edit(patience, seen -> List.of(Entries.of(seen.requireKind(kind))))
                 .thenCompose(topology -> shards.submitToAll(
                         kind,
                         Command.newBuilder()

@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.calls.Patience;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every call is linearizable, and a write is on a majority's disks when it completes. A call fails with a
  * {@link Refusal}: {@code UNAVAILABLE} after {@link #PATIENCE_NANOS}, when a write may or may not take effect and is
- * safe to repeat, and any other code when nothing was changed.
+ * safe to repeat, and any other code when nothing was changed. Cancel the future of a write that you stop waiting for:
+ * it then cannot undo a write that you make afterwards.
  */
 public interface Registry {
     /** The most rows in one call. A bulk load is fastest with about four full calls under way. */
     int MAX_BATCH = 10_000;
 
-    long PATIENCE_NANOS = 30_000_000_000L;
+    long PATIENCE_NANOS = Patience.USUAL_NANOS;
 
     /** What a write did. The version is the sensor's, or the model's. */
     record Saved(Change change, long version) {}

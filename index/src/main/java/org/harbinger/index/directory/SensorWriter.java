@@ -101,6 +101,7 @@ final class SensorWriter {
 
     /** Records and finishes each row's intent, and gives the ids of those rows that had changed first. */
     private CompletableFuture<Set<String>> carryOut(List<Row> rows, Patience patience) {
+        patience.requireStillWanted();
         return directory.commit(Step.STEP_INTEND, rows, patience).thenCompose(applied -> {
             List<Row> recorded = new ArrayList<>();
             Set<String> overtaken = new HashSet<>();

@@ -90,6 +90,14 @@ public final class MapCache {
         return new MapMachine(applied -> adopt(applied.since(topology.version())));
     }
 
+    /** Runs a user's request, as {@link Patience#run} does, unless this server has yet to join a cluster. */
+    public <T> CompletableFuture<T> serve(Function<Patience, CompletableFuture<T>> request) {
+        return Patience.run(host, Patience.USUAL_NANOS, patience -> {
+            topology.requireJoined();
+            return request.apply(patience);
+        });
+    }
+
     /** Brings this copy up to date with every change acknowledged before the call. Tries once. */
     public CompletableFuture<Topology> refresh() {
         Watch since = Watch.newBuilder().setVersion(topology.version()).build();
@@ -102,6 +110,14 @@ public final class MapCache {
      */
     public CompletableFuture<Topology> edit(Function<Topology, Collection<Entry>> change) {
         return refresh().thenCompose(seen -> write(seen, change.apply(seen)));
+    }
+
+    /** As {@link #edit(Function)}, until it succeeds or its author no longer waits for it. */
+    public CompletableFuture<Topology> edit(Patience patience, Function<Topology, Collection<Entry>> change) {
+        return patience.retry(() -> edit(seen -> {
+            patience.requireStillWanted();
+            return change.apply(seen);
+        }));
     }
 
     /** Writes {@code entries} if none has changed since {@code seen}; otherwise as {@link #edit}. */
