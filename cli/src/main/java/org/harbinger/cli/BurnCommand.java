@@ -28,7 +28,7 @@ final class BurnCommand implements Callable<Integer> {
     @Option(names = "--threads", description = "How many seeds to run at a time.")
     int threads = Runtime.getRuntime().availableProcessors();
 
-    @Option(names = "--trace", description = "Print each fault and each step of the operator, one seed at a time.")
+    @Option(names = "--trace", description = "Print each fault and each step of the operator among the servers' logs, one seed at a time.")
     boolean traced;
 
     @Override
@@ -44,6 +44,10 @@ final class BurnCommand implements Callable<Integer> {
         }
         if (threads < 1 || threads > 1_024) {
             throw new IllegalArgumentException("--threads must be from 1 to 1024");
+        }
+        if (!traced) {
+            // The servers would log every fault that they are put through.
+            System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
         }
         boolean passed = new Campaign(spec.commandLine().getOut(), traced).run(first, last, traced ? 1 : threads);
         return passed ? ExitCode.OK : ExitCode.SOFTWARE;

@@ -60,6 +60,11 @@ public final class Burn {
         this.simulation = replay.rig().simulation();
         this.operator = new Operator(replay, this::log);
         this.chaos = new Chaos(replay.rig(), operator, random.split());
+        replay.client().onTrouble(trouble -> {
+            if (operator.hasSeenHealth()) {
+                log(trouble);
+            }
+        });
     }
 
     /** Runs a seed against the product. {@code trace} hears of each fault and each step of the operator. */
@@ -120,10 +125,11 @@ public final class Burn {
         at(episode.toMillis() + 5_000, operator::episodeEnds);
     }
 
-    private static List<String> failuresIn(Report report) {
+    private List<String> failuresIn(Report report) {
         List<String> failures = new ArrayList<>(report.failures());
         failures.addAll(violationsIn(report));
-        if (report.promises().pressedSensors() < LEAST_PRESSED_SENSORS) {
+        // A forced recovery counts budgets as spent, and so rests their sensors for the remainder of the run.
+        if (report.promises().pressedSensors() < LEAST_PRESSED_SENSORS && operator.forcedRecoveries() == 0) {
             failures.add("only " + report.promises().pressedSensors() + " sensors were driven to their limit");
         }
         return failures;

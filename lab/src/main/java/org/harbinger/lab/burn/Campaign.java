@@ -55,6 +55,7 @@ public final class Campaign {
         count("events", result.events());
         count("faults", result.faults());
         count("forced recoveries", result.forcedRecoveries());
+        count("seeds that forced one", Math.min(1, result.forcedRecoveries()));
         Report report = result.report();
         if (report != null) {
             count("queries", report.queries().sent());

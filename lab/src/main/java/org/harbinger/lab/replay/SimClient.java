@@ -1,5 +1,6 @@
 package org.harbinger.lab.replay;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -29,10 +30,16 @@ public final class SimClient implements ClusterUnderTest {
 
     private final Rig rig;
     private final RandomGenerator random;
+    private Consumer<String> troubles = _ -> {};
 
     SimClient(Rig rig) {
         this.rig = rig;
         this.random = rig.simulation().newRandom();
+    }
+
+    /** Has {@code listener} told, in words, of each page that fails or is incomplete. */
+    public void onTrouble(Consumer<String> listener) {
+        troubles = listener;
     }
 
     @Override
@@ -57,7 +64,11 @@ public final class SimClient implements ClusterUnderTest {
 
     @Override
     public CompletableFuture<Answer> search(Request request, Query page) {
-        return new SimSearch(rig, page, random.nextInt(rig.servers().size())).start();
+        return new SimSearch(rig, page, random.nextInt(rig.servers().size())).start().whenComplete((answer, failure) -> {
+            if (failure != null || !answer.complete()) {
+                troubles.accept("a query of " + page.kind() + (failure == null ? " is incomplete" : " failed: " + failure));
+            }
+        });
     }
 
     @Override

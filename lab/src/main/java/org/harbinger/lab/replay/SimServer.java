@@ -1,5 +1,6 @@
 package org.harbinger.lab.replay;
 
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,29 +89,36 @@ public final class SimServer implements Station {
             atClient(() -> result.completeExceptionally(unavailable("is down")));
             return result;
         }
-        Cancellable timer =
-                simulation.after(timeout, () -> result.completeExceptionally(unavailable("did not answer")));
         long number = calls++;
+        List<Loop> loops = called.host().loops();
+        Loop loop = loops.get(Math.floorMod(number, loops.size()));
+        CompletableFuture<CompletableFuture<T>> begun = new CompletableFuture<>();
+        loop.schedule(HOP_NANOS, () -> begun.complete(begin(() -> request.apply(called, loop))));
+        // The reply is a task of its own, so that a pause can fall between the last check and the send.
+        begun.thenCompose(work -> work).whenComplete((value, failure) -> loop.execute(() -> reply(result, value, failure)));
+        Cancellable timer = simulation.after(timeout, () -> {
+            result.completeExceptionally(unavailable("did not answer"));
+            // The client hangs up, which the server learns once it has read the request.
+            loop.schedule(HOP_NANOS, () -> begun.thenAccept(work -> work.cancel(false)));
+        });
         openCalls.put(number, result);
         result.whenComplete((_, _) -> {
             timer.cancel();
             openCalls.remove(number);
         });
-        List<Loop> loops = called.host().loops();
-        Loop loop = loops.get(Math.floorMod(number, loops.size()));
-        loop.schedule(
-                HOP_NANOS,
-                () -> CompletableFuture.completedFuture(called)
-                        .thenCompose(_ -> request.apply(called, loop))
-                        // The reply is a task of its own, so that a pause can fall between the last check and the send.
-                        .whenComplete((value, failure) -> loop.execute(() -> atClient(() -> {
-                            if (failure == null) {
-                                result.complete(value);
-                            } else {
-                                result.completeExceptionally(failure);
-                            }
-                        }))));
         return result;
+    }
+
+    private static <T> CompletableFuture<T> begin(Supplier<CompletableFuture<T>> request) {
+        try {
+            return request.get();
+        } catch (Refusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    private <T> void reply(CompletableFuture<T> result, T value, @Nullable Throwable failure) {
+        atClient(failure == null ? () -> result.complete(value) : () -> result.completeExceptionally(failure));
     }
 
     void retire() {
