@@ -56,7 +56,7 @@ public final class Bugs {
 
     /** The log starts each fsync, and does not wait for it. */
     public static final class AcknowledgedBeforeTheSync {
-        @Replaces(call = "AppendFile.sync", in = "cluster.store.Segments")
+        @Replaces(call = "AppendFile.sync", in = "cluster.store.SharedLog")
         public static CompletableFuture<Void> sync(AppendFile file) {
             file.sync();
             return CompletableFuture.completedFuture(null);
