@@ -28,7 +28,9 @@ final class BurnCommand implements Callable<Integer> {
     @Option(names = "--threads", description = "How many seeds to run at a time.")
     int threads = Runtime.getRuntime().availableProcessors();
 
-    @Option(names = "--trace", description = "Print each fault and each step of the operator among the servers' logs, one seed at a time.")
+    @Option(
+            names = "--trace",
+            description = "Print each fault and each step of the operator among the servers' logs, one seed at a time.")
     boolean traced;
 
     @Override

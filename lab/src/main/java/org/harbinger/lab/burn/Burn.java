@@ -21,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One seed of random faults: seventy minutes of a small town on five or six servers.
  *
- * <p>It passes if no promise is broken, no server halts, enough sensors are driven to their limit, queries are answered
+ * <p>It passes if no promise is broken, no server halts, the sensors are kept busy, queries are answered
  * whole between episodes, every write is acknowledged in the end, and the cluster finishes healthy.
  */
 public final class Burn {
-    private static final int LEAST_PRESSED_SENSORS = 100;
+
+    /** Half the legal limit. Ledgers stand still while a shard has no leader, so a seed with long outages gets no closer. */
+    private static final double LEAST_CONTACTS_A_SENSOR_HOUR = 15;
+
     private static final Duration LAST_RECOVERY = Duration.ofMinutes(5);
 
     /**
@@ -129,8 +132,9 @@ public final class Burn {
         List<String> failures = new ArrayList<>(report.failures());
         failures.addAll(violationsIn(report));
         // A forced recovery counts budgets as spent, and so rests their sensors for the remainder of the run.
-        if (report.promises().pressedSensors() < LEAST_PRESSED_SENSORS && operator.forcedRecoveries() == 0) {
-            failures.add("only " + report.promises().pressedSensors() + " sensors were driven to their limit");
+        double contacts = report.contacts().perSensorHour();
+        if (contacts < LEAST_CONTACTS_A_SENSOR_HOUR && operator.forcedRecoveries() == 0) {
+            failures.add("sensors were not driven hard: " + contacts + " contacts a sensor-hour");
         }
         return failures;
     }

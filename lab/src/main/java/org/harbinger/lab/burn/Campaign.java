@@ -59,7 +59,8 @@ public final class Campaign {
         Report report = result.report();
         if (report != null) {
             count("queries", report.queries().sent());
-            count("sensors at their limit", report.promises().pressedSensors());
+            count("sensors at 25 an hour", report.promises().pressedSensors());
+            count("seeds that reached 30", report.promises().mostInAnyHour() >= 30 ? 1 : 0);
             report.promises().byName().forEach((promise, verdict) -> count("cases of " + promise, verdict.checked()));
         }
     }

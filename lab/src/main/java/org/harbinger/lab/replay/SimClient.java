@@ -1,10 +1,10 @@
 package org.harbinger.lab.replay;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.harbinger.api.Answer;
@@ -64,11 +64,14 @@ public final class SimClient implements ClusterUnderTest {
 
     @Override
     public CompletableFuture<Answer> search(Request request, Query page) {
-        return new SimSearch(rig, page, random.nextInt(rig.servers().size())).start().whenComplete((answer, failure) -> {
-            if (failure != null || !answer.complete()) {
-                troubles.accept("a query of " + page.kind() + (failure == null ? " is incomplete" : " failed: " + failure));
-            }
-        });
+        return new SimSearch(rig, page, random.nextInt(rig.servers().size()))
+                .start()
+                .whenComplete((answer, failure) -> {
+                    if (failure != null || !answer.complete()) {
+                        troubles.accept("a query of " + page.kind()
+                                + (failure == null ? " is incomplete" : " failed: " + failure));
+                    }
+                });
     }
 
     @Override

@@ -1,12 +1,12 @@
 package org.harbinger.lab.replay;
 
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.ClusterConfig;
@@ -95,7 +95,8 @@ public final class SimServer implements Station {
         CompletableFuture<CompletableFuture<T>> begun = new CompletableFuture<>();
         loop.schedule(HOP_NANOS, () -> begun.complete(begin(() -> request.apply(called, loop))));
         // The reply is a task of its own, so that a pause can fall between the last check and the send.
-        begun.thenCompose(work -> work).whenComplete((value, failure) -> loop.execute(() -> reply(result, value, failure)));
+        begun.thenCompose(work -> work)
+                .whenComplete((value, failure) -> loop.execute(() -> reply(result, value, failure)));
         Cancellable timer = simulation.after(timeout, () -> {
             result.completeExceptionally(unavailable("did not answer"));
             // The client hangs up, which the server learns once it has read the request.
