@@ -59,8 +59,17 @@ final class DemoCommand implements Callable<Integer> {
         WorldOptions worldOptions = new WorldOptions();
         worldOptions.file = scenario == null ? Demo.builtInScenario(folder) : scenario;
         worldOptions.tracesFolder = traces;
+        boolean fewCores = Runtime.getRuntime().availableProcessors() <= servers + 1;
+        List<String> jvmOptions = fewCores ? Layout.QUICK_START : List.of();
         Layout layout = new Layout(
-                folder, Main.class.getName(), worldOptions.arguments(), servers, port, List.of(), List.of(), List.of());
+                folder,
+                Main.class.getName(),
+                worldOptions.arguments(),
+                servers,
+                port,
+                List.of(),
+                jvmOptions,
+                List.of());
         Demo demo = new Demo(layout, worldOptions.scenario(), traces != null);
         if (traces == null) {
             System.out.println("No --traces given: the sensors replay generated traces.");

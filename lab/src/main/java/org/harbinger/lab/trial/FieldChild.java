@@ -8,6 +8,7 @@ import java.util.List;
 final class FieldChild {
     private static final long BASE_MEGABYTES = 512;
     private static final long BYTES_PER_SENSOR = 150;
+    private static final int SMALL_CITY_SENSORS = 50_000;
 
     private final Child child;
     private final Iterator<String> replies;
@@ -15,7 +16,8 @@ final class FieldChild {
 
     FieldChild(Layout layout, int sensors, int basePort, long originUnixMillis) throws IOException {
         this.basePort = basePort;
-        List<String> command = layout.harbinger(BASE_MEGABYTES + sensors * BYTES_PER_SENSOR / 1_000_000, List.of());
+        List<String> jvmOptions = sensors <= SMALL_CITY_SENSORS ? Layout.QUICK_START : List.of();
+        List<String> command = layout.harbinger(BASE_MEGABYTES + sensors * BYTES_PER_SENSOR / 1_000_000, jvmOptions);
         command.add("field");
         command.addAll(layout.worldArguments());
         command.addAll(List.of(

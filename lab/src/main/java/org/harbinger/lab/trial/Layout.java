@@ -24,6 +24,9 @@ public record Layout(
         List<String> pins,
         List<String> serverJvmOptions,
         List<String> indexOptions) {
+    /** JVM flags that halve the CPU time of a start, and give up peak speed for it. */
+    public static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+
     public Layout {
         Refusal.require(servers >= 1 && servers <= 1000, "--servers", "must be from 1 to 1000");
         Refusal.require(pins.isEmpty() || pins.size() == servers, "--pin", "needs one range of cores for each server");

@@ -1,0 +1,55 @@
+package org.harbinger.cli;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/** The {@code harbinger} command in a process of its own, with all that it has printed. */
+final class Launched implements AutoCloseable {
+    private final Process process;
+    private final Iterator<String> lines;
+    private final StringBuilder output = new StringBuilder();
+
+    Launched(String... arguments) throws IOException {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        List<String> command = new ArrayList<>(List.of(java, "-Xmx512m", "--sun-misc-unsafe-memory-access=allow"));
+        command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-cp", System.getProperty("java.class.path")));
+        command.add(Main.class.getName());
+        command.addAll(List.of(arguments));
+        process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        lines = process.inputReader(StandardCharsets.UTF_8).lines().iterator();
+    }
+
+    Process process() {
+        return process;
+    }
+
+    /** Reads up to the first line with this start, and returns the rest of it. */
+    String awaitLine(String start) {
+        while (lines.hasNext()) {
+            String line = lines.next();
+            output.append(line).append('\n');
+            if (line.startsWith(start)) {
+                return line.substring(start.length());
+            }
+        }
+        throw new AssertionError("it ended without a line '" + start + "':\n" + output);
+    }
+
+    int awaitExit() {
+        lines.forEachRemaining(line -> output.append(line).append('\n'));
+        return process.onExit().join().exitValue();
+    }
+
+    String output() {
+        return output.toString();
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+}
