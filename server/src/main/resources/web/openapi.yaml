@@ -109,6 +109,14 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sensors/{id}/contacts:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      tags: [Sensors]
+      summary: List a sensor's contacts in the past hour, and why each was made
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PastHour"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sensors/{id}/model:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
@@ -350,6 +358,8 @@ paths:
       tags: [Cluster]
       summary: Whether the server has joined its cluster
       security: []
+      parameters:
+        - {name: caught_up, in: query, schema: {type: boolean}, description: "Also require that every replica here is up to date"}
       responses:
         "200": {description: OK, content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -494,6 +504,22 @@ components:
       properties:
         sensors: {type: array, items: {$ref: "#/components/schemas/SensorState"}}
         next_cursor: {type: [string, "null"]}
+    PastHour:
+      type: object
+      required: [contacts, complete]
+      properties:
+        contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: "Oldest first"}
+        complete: {type: boolean, description: "False if a server did not answer"}
+    Contact:
+      type: object
+      required: [seq, at, gateway, purpose, result, value]
+      properties:
+        seq: {type: integer}
+        at: {type: string, format: date-time}
+        gateway: {type: string}
+        purpose: {enum: [query, verify, ahead, audit, learn, sentinel, retry]}
+        result: {enum: [reading, stale-reading, no-reply, unknown]}
+        value: {type: [number, "null"]}
     Ids:
       type: object
       required: [ids]

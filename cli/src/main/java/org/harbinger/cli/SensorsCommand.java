@@ -58,6 +58,18 @@ final class SensorsCommand {
         report(cluster.call("PATCH", pathOf(id), Map.of("reads_per_hour", readsPerHour)));
     }
 
+    @Command(
+            description = "Lists a sensor's contacts in the past hour, and why each was made.",
+            footer = "  harbinger sensors contacts d17")
+    void contacts(@Parameters(paramLabel = "ID") String id) {
+        JsonNode pastHour = cluster.call("GET", pathOf(id) + "/contacts", null);
+        Table.of(pastHour.path("contacts"), "at", "seq", "purpose", "gateway", "result", "value")
+                .print();
+        if (!pastHour.path("complete").asBoolean()) {
+            System.err.println("A server did not answer, so contacts that only it recorded are missing.");
+        }
+    }
+
     @Command(description = "Removes a sensor.", footer = "  harbinger sensors remove d17")
     void remove(@Parameters(paramLabel = "ID") String id) {
         cluster.remove(pathOf(id), "sensor " + id);

@@ -3,6 +3,7 @@ package org.harbinger.cli;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.wire.Url;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,8 +34,15 @@ final class ServersCommand {
             description = "Goes on without servers that are lost for good, when groups have no majority left."
                     + " Stop them first. Writes that only they held are lost, and the affected budgets count as spent.",
             footer = "  harbinger servers recover --lost s2,s3")
-    void recover(@Option(names = "--lost", required = true, split = ",", paramLabel = "NAME") List<String> lost) {
-        cluster.call("POST", "/v1/recoveries", Map.of("lost_servers", lost))
+    void recover(
+            @Option(
+                            names = "--lost",
+                            description = "The servers that will not return, if any.",
+                            split = ",",
+                            paramLabel = "NAME")
+                    @Nullable
+                    List<String> lost) {
+        cluster.call("POST", "/v1/recoveries", Map.of("lost_servers", lost == null ? List.of() : lost))
                 .path("done")
                 .forEach(line -> System.out.println(line.asString()));
     }

@@ -31,7 +31,7 @@ public final class ApiServer implements AutoCloseable {
     public ApiServer(RealHost host, Clock clock, IndexNode node) {
         Metrics metrics = new Metrics();
         routes.add(new SearchRoute(node, new SteadyClock(clock)).route());
-        routes.addAll(new SensorRoutes(node.registry()).routes());
+        routes.addAll(new SensorRoutes(node).routes());
         routes.addAll(new CatalogRoutes(node).routes());
         routes.addAll(new AccessRoutes(node.admin()).routes());
         routes.addAll(new ClusterRoutes(node).routes());
@@ -41,6 +41,8 @@ public final class ApiServer implements AutoCloseable {
 
         metrics.gauge("http.connections", "Open connections from clients", front::connections);
         metrics.gauge("loop.lag.seconds", "How far behind the slowest event loop is", () -> front.lagNanos() / 1e9);
+        metrics.countContacts(node.audit());
+        metrics.gauge("caught.up", "1 if every replica here is up to date", () -> node.isCaughtUp() ? 1 : 0);
         metrics.gauge("ready", "1 once this server can serve", () -> ClusterRoutes.isReady(node) ? 1 : 0);
         metrics.gauge(
                 "map.version",

@@ -1,5 +1,6 @@
 package org.harbinger.server;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -14,6 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.WireNames;
+import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Route;
@@ -38,6 +42,15 @@ final class Metrics implements HttpFront.Observer {
 
     void gauge(String name, String description, Supplier<Number> value) {
         Gauge.builder("harbinger." + name, value).description(description).register(registry);
+    }
+
+    void countContacts(ContactAudit audit) {
+        for (Purpose purpose : Purpose.values()) {
+            FunctionCounter.builder("harbinger.contacts", audit, counts -> (double) counts.contacts(purpose))
+                    .description("Sensor contacts made by the shards that this server leads")
+                    .tag("purpose", WireNames.of(purpose))
+                    .register(registry);
+        }
     }
 
     @Override

@@ -170,7 +170,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 front.guard().check(route.access(), head.headers());
                 requireBodyFits(route, HttpUtil.getContentLength(head, 0L));
                 Parameters parameters = url.parameters();
-                if (route.access() != Route.Access.ANYONE) { // Links to pages may carry anything.
+                if (route.access() != Route.Access.ANYONE
+                        || !route.parameters().isEmpty()) { // Links to pages may carry anything.
                     parameters.allowOnly(route.parameters());
                 }
                 request = new Request(head.headers(), parameters, match.pathValue(), lane.loop(), arrivedNanos);

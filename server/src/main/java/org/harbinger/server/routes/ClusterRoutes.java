@@ -35,7 +35,7 @@ public final class ClusterRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.onLoop("GET /healthz", ANYONE, _ -> ok()),
-                Route.onLoop("GET /readyz", ANYONE, _ -> readiness()),
+                Route.onLoop("GET /readyz", ANYONE, this::readiness).taking("caught_up"),
                 Route.of("GET /v1/status", OPERATOR, _ -> admin.status().join()),
                 Route.of(
                         "GET /v1/settings",
@@ -57,9 +57,12 @@ public final class ClusterRoutes {
         return CompletableFuture.completedFuture(Reply.of("text/plain", OK));
     }
 
-    private CompletableFuture<Reply> readiness() {
+    private CompletableFuture<Reply> readiness(Request request) {
         if (!isReady(node)) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has not heard from its cluster yet");
+        }
+        if (request.parameters().flag("caught_up") && !node.isCaughtUp()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "some of this server's replicas are still catching up");
         }
         return ok();
     }

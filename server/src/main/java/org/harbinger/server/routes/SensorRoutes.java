@@ -8,10 +8,14 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Names;
+import org.harbinger.api.Purpose;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WireNames;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.audit.Contact;
+import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
@@ -29,10 +33,22 @@ public final class SensorRoutes {
     private static final int DEFAULT_PAGE = 1000;
     private static final int MAX_LOOKUP_BYTES = 2 << 20;
 
-    private final Registry registry;
+    private record ContactView(
+            long seq,
+            Instant at,
+            String gateway,
+            Purpose purpose,
+            Contact.Result result,
+            @Nullable Double value) {}
 
-    public SensorRoutes(Registry registry) {
-        this.registry = registry;
+    private record PastHour(List<ContactView> contacts, boolean complete) {}
+
+    private final Registry registry;
+    private final ContactAudit audit;
+
+    public SensorRoutes(IndexNode node) {
+        this.registry = node.registry();
+        this.audit = node.audit();
     }
 
     public List<Route> routes() {
@@ -51,6 +67,7 @@ public final class SensorRoutes {
                         "DELETE /v1/sensors/{id}",
                         OPERATOR,
                         request -> new Removal(registry.delete(idIn(request)).join())),
+                Route.of("GET /v1/sensors/{id}/contacts", OPERATOR, this::contacts),
                 Route.of("GET /v1/sensors/{id}/model", APP, this::model),
                 Route.of("PUT /v1/sensors/{id}/model", OPERATOR, this::putModel),
                 Route.of("POST /v1/models", OPERATOR, this::putModels).withBodyUpTo(JsonLines.MAX_BYTES));
@@ -73,9 +90,7 @@ public final class SensorRoutes {
                 old.capacity(),
                 fields.integer("reads_per_hour", old.readsPerHour()),
                 fields.flag("paused", old.paused()));
-        return written(
-                idIn(request),
-                registry.put(change.apply(registered(request).sensor())).join());
+        return written(idIn(request), registry.change(idIn(request), change).join());
     }
 
     private BulkReport putAll(Request request) {
@@ -107,6 +122,24 @@ public final class SensorRoutes {
         List<Registry.Registered> found = registry.getAll(ids, models).join();
         return new SensorState.Page(
                 found.stream().map(sensor -> stateOf(sensor, models)).toList(), null);
+    }
+
+    /** A sensor that was removed within the hour still has its contacts. */
+    private PastHour contacts(Request request) {
+        Contact.History history = audit.pastHour(idIn(request)).join();
+        if (history.contacts().isEmpty()) {
+            registry.get(idIn(request)).join(); // A mistyped id must not look like a sensor left in peace.
+        }
+        List<ContactView> contacts = history.contacts().stream()
+                .map(contact -> new ContactView(
+                        contact.seq(),
+                        Instant.ofEpochMilli(contact.atMillis()),
+                        contact.gateway(),
+                        contact.purpose(),
+                        contact.result(),
+                        Double.isNaN(contact.value()) ? null : contact.value()))
+                .toList();
+        return new PastHour(contacts, history.complete());
     }
 
     private Model model(Request request) {

@@ -1,0 +1,341 @@
+package org.harbinger.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.harbinger.api.Area;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Sensor;
+import org.harbinger.client.HarbingerClient;
+import org.harbinger.index.Founding;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.NodeConfig;
+import org.harbinger.index.map.Settings;
+import org.harbinger.runtime.Credentials;
+import org.harbinger.runtime.HostPort;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.Role;
+import org.harbinger.server.http.Route;
+import org.harbinger.wire.BulkReport;
+import org.harbinger.wire.Format;
+import org.harbinger.wire.Json;
+import org.harbinger.wire.SensorState;
+import org.harbinger.wire.Url;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+
+/** A real one-server cluster, used through HTTP. Every exchange is also checked against the OpenAPI file. */
+@Timeout(120)
+class ApiTest {
+    private static final String SEARCH = "/v1/search?kind=bike-dock&gte=5&wait_ms=0&lat=-37.814&lon=144.963&radius=2km";
+    private static final String DOCK = "'kind':'bike-dock','gateway':'g','lat':-37.814,'lon':144.963";
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+    private static RealHost host;
+    private static IndexNode node;
+    private static ApiServer server;
+    private static OpenApi openApi;
+    private static String url;
+    private static String token;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        ClusterFolder.create(folder);
+        token = ClusterFolder.token(folder);
+        host = RealHost.start(2, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
+        node = IndexNode.start(host, new NodeConfig("s1", freeAddress(), "", "", Map.of()));
+        server = new ApiServer(host, host.clock(), node);
+        url = "http://127.0.0.1:" + server.listen(HostPort.parse("127.0.0.1:0"), null);
+        openApi = new OpenApi(fetch("GET", "/openapi.yaml", "", Map.of()).body());
+        call(200, "GET", "/healthz", "", Map.of());
+        call(503, "GET", "/readyz", "", Map.of());
+        call(503, "GET", SEARCH, "", Map.of());
+        node.createCluster(new Founding(Secrets.hash(token), Settings.DEFAULT, 2))
+                .join();
+        ok("PUT", "/v1/gateways/g", "{'address':'" + freeAddress() + "','reads_per_s':50}");
+    }
+
+    private static String freeAddress() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return "127.0.0.1:" + socket.getLocalPort();
+        }
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        server.close();
+        host.close();
+    }
+
+    @Test
+    void theOpenApiFileDescribesExactlyTheRoutesServed() {
+        Map<String, List<String>> served = server.routes().stream()
+                .filter(route -> !route.path().equals("/*"))
+                .collect(Collectors.toMap(route -> route.method() + " " + route.path(), Route::parameters));
+        assertThat(openApi.operations()).isEqualTo(served);
+    }
+
+    @Test
+    void everyWriteNeedsTheOperatorsToken() throws Exception {
+        for (Route route : server.routes()) {
+            if (!route.method().name().equals("GET") || route.access() == Route.Access.OPERATOR) {
+                String path = route.path().replaceAll("\\{\\w+}", "x");
+                call(401, route.method().name(), path, "", Map.of());
+                call(401, route.method().name(), path, "", Map.of("Authorization", "Bearer " + token + "x"));
+            }
+        }
+    }
+
+    @Test
+    void aSensorFromRegistrationToRemoval() throws Exception {
+        String path = "/v1/sensors/" + Url.encode("a/b é");
+        assertThat(ok("PUT", path, "{" + DOCK + "}").path("change").asString()).isEqualTo("created");
+        assertThat(ok("PUT", path, "{" + DOCK + "}").path("change").asString()).isEqualTo("unchanged");
+        ok("PATCH", path, "{'paused':true,'reads_per_hour':6}");
+        assertThat(refusal(400, "PATCH", path, "{'reads_per_hour':31}")).isEqualTo("reads_per_hour");
+        assertThat(refusal(400, "PUT", path, "{" + DOCK.replace("'g'", "'nowhere'") + "}"))
+                .isEqualTo("gateway");
+
+        Sensor expected = new Sensor("a/b é", "bike-dock", "g", -37.814, 144.963, "", 0, 6, true);
+        assertThat(Json.MAPPER
+                        .treeToValue(ok("GET", path, ""), SensorState.class)
+                        .sensor())
+                .isEqualTo(expected);
+        assertThat(ok("GET", SEARCH, "").path("candidates").findValuesAsString("id"))
+                .contains("a/b é");
+        assertThat(ok("GET", SEARCH + "&format=geojson", "").path("features").findValuesAsString("id"))
+                .contains("a/b é");
+        assertThat(ok("GET", path + "/contacts", "").path("contacts")).isEmpty();
+
+        String model = "{'id':'a/b é','model':" + ok("GET", path + "/model", "").path("model") + "}";
+        long version = ok("PUT", path + "/model", model).path("version").asLong();
+        assertThat(ok("GET", path + "/model", "").path("version").asLong())
+                .isEqualTo(version)
+                .isPositive();
+        assertThat(ok("POST", "/v1/models", model).path("refused")).isEmpty();
+        assertThat(refusal(400, "PUT", path + "/model", "{'model':'AAAA'}")).isEqualTo("model");
+
+        assertThat(ok("DELETE", path, "").path("existed").asBoolean()).isTrue();
+        assertThat(ok("DELETE", path, "").path("existed").asBoolean()).isFalse();
+        refusal(404, "GET", path, "");
+        refusal(404, "GET", path + "/contacts", "");
+    }
+
+    @Test
+    void aBulkLoadReportsEachRefusedLineAndLoadsTheRest() throws Exception {
+        String lines = String.join(
+                "\r\n",
+                "\uFEFF{'id':7," + DOCK + "}",
+                "",
+                "{oops",
+                "{'id':'007'," + DOCK + "}",
+                "{'id':'7'," + DOCK.replace("-37", "-36") + "}",
+                "{'id':'x','kind':'bike-dock','gateway':'g','lon':1}");
+
+        JsonNode rehearsal = call(200, "POST", "/v1/sensors?dry_run=true", lines, operator());
+        refusal(404, "GET", "/v1/sensors/7", "");
+        JsonNode report = call(200, "POST", "/v1/sensors", lines, operator());
+
+        assertThat(report).isEqualTo(rehearsal);
+        assertThat(report.path("created").asInt()).isEqualTo(2);
+        assertThat(report.findValuesAsString("line")).containsExactly("3", "5", "6");
+        assertThat(report.at("/refused/2/parameter").asString()).isEqualTo("lat");
+        assertThat(ok("POST", "/v1/sensor-lookups", "{'ids':['007','x','7']}").findValuesAsString("id"))
+                .containsExactly("007", "7");
+        assertThat(ok("GET", "/v1/sensors?min_misses=100&limit=5", "").path("sensors"))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"JSON", "BINARY"})
+    void theClientPagesThroughEverySensorOnce(Format format) {
+        List<Sensor> bays = IntStream.range(0, 12_000)
+                .mapToObj(i -> Sensor.of("bay-" + i, "parking-bay", "g", 48.85 + i * 1e-6, 2.35 + i % 100 * 1e-4))
+                .collect(Collectors.toCollection(ArrayList::new));
+        bays.add(Sensor.of("bay-0", "parking-bay", "g", 0, 0));
+        try (HarbingerClient client = HarbingerClient.to(url).format(format).build()) {
+            BulkReport report = client.operator(token).putSensors(bays, false).join();
+            assertThat(report.refused()).map(BulkReport.RefusedLine::line).containsExactly(12_001);
+
+            List<String> ids = new ArrayList<>();
+            Query query = Query.of("parking-bay", new Area.Circle(48.85, 2.35, 9000), Range.atLeast(1), Mode.RELIABLE);
+            client.newSession()
+                    .forEachPage(query.withWaitMillis(0), page -> {
+                        assertThat(page.counts().inScope()).isEqualTo(12_000);
+                        IntStream.range(0, page.rows().size())
+                                .mapToObj(page.rows()::id)
+                                .forEach(ids::add);
+                    })
+                    .join();
+            assertThat(ids).hasSize(12_000);
+            assertThat(Set.copyOf(ids)).hasSize(12_000);
+        }
+    }
+
+    @Test
+    void keysHaveQuotasAndCanBeRevokedAndAnonymousUseCanBeShutOff() throws Exception {
+        Map<String, String> key = Map.of(
+                "X-Api-Key",
+                ok("PUT", "/v1/keys/app", "{'queries_per_s':0.001}")
+                        .path("secret")
+                        .asString());
+        ok("PATCH", "/v1/settings", "{'anonymous_queries_per_s':0}");
+        call(401, "GET", SEARCH, "", Map.of());
+        call(200, "GET", SEARCH, "", key);
+        assertThat(fetch("GET", SEARCH, "", key).headers().firstValue("Retry-After"))
+                .isPresent();
+        call(429, "GET", SEARCH, "", key);
+
+        assertThat(ok("PUT", "/v1/keys/app", "{'queries_per_s':100}").has("secret"))
+                .isFalse();
+        call(200, "GET", SEARCH, "", key);
+        assertThat(ok("GET", "/v1/keys", "").toString()).contains("app").doesNotContain("secret");
+        ok("DELETE", "/v1/keys/app", "");
+        ok("PATCH", "/v1/settings", "{'anonymous_queries_per_s':1000}");
+        call(401, "GET", SEARCH, "", key);
+        call(200, "GET", SEARCH, "", Map.of());
+    }
+
+    @Test
+    void aReplacedTokenStopsWorking() throws Exception {
+        assertThat(refusal(400, "PUT", "/v1/operator-token", "{'token':'short'}"))
+                .isEqualTo("token");
+        String fresh = Secrets.newOperatorToken();
+        ok("PUT", "/v1/operator-token", "{'token':'" + fresh + "'}");
+        refusal(401, "GET", "/v1/settings", "");
+        token = fresh;
+        ok("GET", "/v1/settings", "");
+    }
+
+    @Test
+    void kindsAndGateways() throws Exception {
+        JsonNode noise = ok("PUT", "/v1/kinds/noise", "{'unit':'dB','family':'continuous','min':0,'max':140}");
+        assertThat(ok("GET", "/v1/kinds/noise", "")).isEqualTo(noise);
+        assertThat(ok("GET", "/v1/kinds", "").path("kinds")).contains(noise);
+        assertThat(ok("GET", "/v1/kinds/noise/model", "").path("model").asString())
+                .isEmpty();
+        assertThat(refusal(400, "PUT", "/v1/kinds/noise/model", "{'model':'AAAA'}"))
+                .isEqualTo("model");
+        assertThat(refusal(400, "GET", "/v1/search?kind=nois&gte=1", "")).isEqualTo("kind");
+
+        String line = "{'id':'h','address':'" + freeAddress() + "','reads_per_s':5}";
+        assertThat(refusal(400, "POST", "/v1/gateways", line + "\n{'id':'i'}")).isEqualTo("address");
+        refusal(404, "GET", "/v1/gateways/h", "");
+        ok("POST", "/v1/gateways", line);
+        ok("PATCH", "/v1/gateways/h", "{'paused':true}");
+        assertThat(ok("GET", "/v1/gateways/h", "").path("paused").asBoolean()).isTrue();
+        ok("DELETE", "/v1/gateways/h", "");
+        assertThat(ok("GET", "/v1/gateways", "").findValuesAsString("id")).containsExactly("g");
+    }
+
+    @Test
+    void operations() throws Exception {
+        ok("GET", "/readyz", "");
+        assertThat(ok("GET", "/v1/status", "").at("/servers/0/name").asString()).isEqualTo("s1");
+        assertThat(refusal(400, "PATCH", "/v1/settings", "{'dead_after_s':1}")).isEqualTo("dead_after_s");
+        ok("PATCH", "/v1/servers/s1", "{'draining':false}");
+        ok("DELETE", "/v1/servers/s9", "");
+        refusal(409, "DELETE", "/v1/servers/s1", "");
+        ok("POST", "/v1/restores", "{'highest_seq':5}");
+        ok("POST", "/v1/recoveries", "{'lost_servers':[]}");
+        ok("POST", "/v1/splits", "{'count':1}");
+        assertThat(fetch("GET", "/metrics", "", Map.of()).body())
+                .contains(
+                        "harbinger_contacts_total{purpose=\"audit\"}",
+                        "path=\"/v1/status\",status=\"200\"",
+                        "harbinger_ready 1");
+    }
+
+    @Test
+    void servesTheBrowsablePageAndNothingElseFromTheClassPath() throws Exception {
+        Matcher links = Pattern.compile("\"([\\w./-]+\\.(js|css))\"")
+                .matcher(fetch("GET", "/docs.html", "", Map.of()).body());
+        List<String> files = links.results().map(link -> "/" + link.group(1)).toList();
+        assertThat(files)
+                .hasSize(3)
+                .allSatisfy(file -> assertThat(fetch("GET", file, "", Map.of()).statusCode())
+                        .isEqualTo(200));
+        assertThat(List.of("/webjars/../../../web/docs.js", "/%2E%2E%2Fweb%2Fdocs.js", "/v1/docs.js", "/webjars"))
+                .allSatisfy(file -> assertThat(fetch("GET", file, "", Map.of()).statusCode())
+                        .isEqualTo(404));
+    }
+
+    @Test
+    void servesHttpsToAClientThatTrustsItsCertificate(@TempDir Path folder) throws Exception {
+        X509Bundle bundle = new CertificateBuilder()
+                .subject("CN=test")
+                .addSanIpAddress("127.0.0.1")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        Path certificate = Files.writeString(folder.resolve("cert.pem"), bundle.getCertificatePEM());
+        Path key = Files.writeString(folder.resolve("key.pem"), bundle.getPrivateKeyPEM());
+        try (ApiServer secure = new ApiServer(host, host.clock(), node)) {
+            int port = secure.listen(HostPort.parse("127.0.0.1:0"), ApiServer.tls(certificate, key));
+            try (HarbingerClient client = HarbingerClient.to("https://127.0.0.1:" + port)
+                    .trust(certificate)
+                    .build()) {
+                assertThat(client.operator(token).kinds().join()).contains(Kind.BIKE_DOCK);
+            }
+        }
+    }
+
+    private static Map<String, String> operator() {
+        return Map.of("Authorization", "Bearer " + token);
+    }
+
+    private static JsonNode ok(String method, String target, String body) throws Exception {
+        openApi.checkRequest(openApi.operationOf(method, target), body.replace('\'', '"'));
+        return call(200, method, target, body, operator());
+    }
+
+    /** Returns the parameter that the refusal names. */
+    private static String refusal(int status, String method, String target, String body) throws Exception {
+        return call(status, method, target, body, operator()).path("parameter").asString("");
+    }
+
+    private static JsonNode call(int status, String method, String target, String body, Map<String, String> headers)
+            throws Exception {
+        HttpResponse<String> response = fetch(method, target, body.replace('\'', '"'), headers);
+        assertThat(response.statusCode())
+                .as("%s %s: %s", method, target, response.body())
+                .isEqualTo(status);
+        String mediaType = response.headers().firstValue("Content-Type").orElseThrow();
+        openApi.checkResponse(openApi.operationOf(method, target), status, mediaType, response.body());
+        return Json.MAPPER.readTree(mediaType.endsWith("json") ? response.body() : "{}");
+    }
+
+    private static HttpResponse<String> fetch(String method, String target, String body, Map<String, String> headers)
+            throws Exception {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + target))
+                .method(method, HttpRequest.BodyPublishers.ofString(body));
+        headers.forEach(request::header);
+        return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+}
