@@ -26,6 +26,7 @@ final class Codec {
 
     static void write(DataOutput out, Outcome outcome) throws IOException {
         out.writeLong(outcome.plannedMillis());
+        out.writeInt((int) (outcome.endedMillis() - outcome.plannedMillis()));
         out.writeShort(outcome.waitMillis());
         out.writeInt(outcome.latencyMicros());
         out.writeBoolean(outcome.large());
@@ -34,8 +35,15 @@ final class Codec {
     }
 
     static Outcome readOutcome(DataInput in) throws IOException {
+        long plannedMillis = in.readLong();
         return new Outcome(
-                in.readLong(), in.readShort(), in.readInt(), in.readBoolean(), in.readBoolean(), in.readBoolean());
+                plannedMillis,
+                plannedMillis + in.readInt(),
+                in.readShort(),
+                in.readInt(),
+                in.readBoolean(),
+                in.readBoolean(),
+                in.readBoolean());
     }
 
     static void write(DataOutput out, Write write) throws IOException {

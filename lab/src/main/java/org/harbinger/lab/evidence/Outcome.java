@@ -8,7 +8,13 @@ package org.harbinger.lab.evidence;
  * @param complete whether every page that came called itself complete
  */
 public record Outcome(
-        long plannedMillis, int waitMillis, int latencyMicros, boolean large, boolean failed, boolean complete) {
+        long plannedMillis,
+        long endedMillis,
+        int waitMillis,
+        int latencyMicros,
+        boolean large,
+        boolean failed,
+        boolean complete) {
     public static final int LARGE_SCOPE = 5000;
 
     public boolean isWhole() {

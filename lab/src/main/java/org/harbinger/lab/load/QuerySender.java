@@ -114,8 +114,8 @@ public final class QuerySender {
             long plannedMillis =
                     schedule.timeline().unixMillis(Math.floorDiv(request.atNanos(), Schedule.NANOS_PER_MILLI));
             int latencyMicros = Math.clamp(slowestNanos / 1000, 0, Integer.MAX_VALUE);
-            witness.outcome(
-                    new Outcome(plannedMillis, request.query().waitMillis(), latencyMicros, large, failed, complete));
+            witness.outcome(new Outcome(
+                    plannedMillis, endedMillis, request.query().waitMillis(), latencyMicros, large, failed, complete));
             if (request.isJudged()) {
                 witness.exchange(new Exchange(request, plannedMillis, endedMillis, pages, failed));
             }

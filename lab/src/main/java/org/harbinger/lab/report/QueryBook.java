@@ -78,7 +78,7 @@ public final class QueryBook {
         } else {
             (outcome.large() ? large : noWait).recordValue(outcome.latencyMicros());
         }
-        long endedMillis = outcome.plannedMillis() + outcome.latencyMicros() / 1000;
+        long endedMillis = outcome.endedMillis();
         if (faults.overlaps(outcome.plannedMillis(), endedMillis)) {
             // The latest fault takes the blame, since the time to recover from one can run into the next.
             faults.entries().stream()
