@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A run takes up to a minute, so there are few. Strain is close to a power of the setting, and the search is the secant
  * method on their logarithms: it strides until one run has passed and one failed, then narrows the gap between them. It
- * ends when no setting in that gap could save 1.5% of the contacts.
+ * ends when no setting in that gap could save 1.5% of the contacts. If the run that passed there had room to
+ * spare, its neighbour failed by chance, and the search strides on.
  */
 final class Tuner {
     private static final int MOST_RUNS = 12;
     private static final double CLOSE_ENOUGH = 1.015;
     private static final double AIMED_STRAIN = 0.998;
+    private static final double UNLUCKY_BELOW_STRAIN = 0.95;
 
     private Tuner() {}
 
@@ -35,6 +37,9 @@ final class Tuner {
                 setting = Math.clamp(stride(point, previous, knob), knob.least(), knob.most());
             } else if (passed.contacts() > CLOSE_ENOUGH * failed.contacts()) {
                 setting = between(passed, failed);
+            } else if (passed.strain() < UNLUCKY_BELOW_STRAIN) {
+                failed = null;
+                setting = Math.min(stride(passed, null, knob), knob.most());
             }
             if (setting == point.setting()) {
                 break;
