@@ -19,7 +19,8 @@ final class Plot {
     private static final int GAP = 62;
     private static final int WIDTH = LEFT + 2 * PANEL_WIDTH + GAP + 24;
     private static final int LEGEND_COLUMNS = 6;
-    private static final Axis CONTACTS = new Axis(0.2, 40, List.of("0.2", "0.5", "1", "2", "5", "10", "20", "30"));
+    private static final Axis CONTACTS =
+            new Axis(0.1, 40, List.of("0.1", "0.2", "0.5", "1", "2", "5", "10", "20", "30"));
     private static final Axis ERROR = new Axis(0.15, 6, List.of("0.25", "0.5", "1", "2", "4"));
     private static final String PRODUCT_COLOUR = "#d11141";
     private static final List<String> COLOURS = List.of(
@@ -77,7 +78,7 @@ final class Plot {
     }
 
     private void frame(String kind) {
-        add("<text y='-8' font-size='14' font-weight='bold'>%s</text>", escaped(kind));
+        add("<text x='12' y='-9' font-size='14' font-weight='bold'>%s</text>", escaped(kind));
         add("<rect y='%.1f' width='%d' height='%.1f' fill='#eef7ee'/>", y(1), PANEL_WIDTH, PANEL_HEIGHT - y(1));
         for (String tick : CONTACTS.ticks()) {
             double x = x(Double.parseDouble(tick));
@@ -105,7 +106,9 @@ final class Plot {
                     .sorted(Comparator.comparingDouble(Point::setting))
                     .map(point -> String.format(Locale.ROOT, "%.1f,%.1f", x(point.contacts()), y(point.strain())))
                     .collect(Collectors.joining(" "));
-            add("<polyline points='%s' fill='none' stroke='%s' stroke-width='1.5'/>", line, colour(i));
+            if (curve.points().size() > 1) {
+                add("<polyline points='%s' fill='none' stroke='%s' stroke-width='1.5'/>", line, colour(i));
+            }
             Point best = curve.best();
             add(
                     "<circle cx='%.1f' cy='%.1f' r='%d' fill='%s' stroke='%s' stroke-width='2'><title>%s: %.2f</title></circle>",
