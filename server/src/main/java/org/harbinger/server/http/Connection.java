@@ -174,7 +174,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
                         || !route.parameters().isEmpty()) { // Links to pages may carry anything.
                     parameters.allowOnly(route.parameters());
                 }
-                request = new Request(head.headers(), parameters, match.pathValue(), lane.loop(), arrivedNanos);
+                request = new Request(
+                        head.headers(), parameters, match.pathValue(), context.channel(), lane.loop(), arrivedNanos);
                 if (HttpUtil.is100ContinueExpected(head)) {
                     context.writeAndFlush(
                             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));

@@ -54,13 +54,13 @@ public final class AccessRoutes {
                 .findAny();
         String secret = Secrets.newApiKey();
         ApiKey key = new ApiKey(name, keptHash.orElse(Secrets.hash(secret)), fields.number("queries_per_s"));
-        admin.putKey(key).join();
+        request.write(() -> admin.putKey(key));
         LOG.info("Key '{}' now allows {} queries a second", name, key.queriesPerSecond());
         return view(key, keptHash.isPresent() ? null : secret);
     }
 
     private Removal revokeKey(Request request) {
-        boolean existed = admin.deleteKey(request.pathValue()).join();
+        boolean existed = request.write(() -> admin.deleteKey(request.pathValue()));
         if (existed) {
             LOG.info("Key '{}' was revoked", request.pathValue());
         }
@@ -70,8 +70,7 @@ public final class AccessRoutes {
     /** The caller chooses the token, so that a lost reply cannot lock the operator out. */
     private Map<String, Integer> replaceToken(Request request) {
         String token = request.fields().allowOnly(List.of("token")).text("token");
-        admin.setOperatorTokenHash(Secrets.hash(Secrets.requireUsable("token", token)))
-                .join();
+        request.write(() -> admin.setOperatorTokenHash(Secrets.hash(Secrets.requireUsable("token", token))));
         LOG.info("The operator's token was replaced");
         return Map.of("saved", 1);
     }

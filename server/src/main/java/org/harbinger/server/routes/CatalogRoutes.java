@@ -47,13 +47,12 @@ public final class CatalogRoutes {
                 Route.of(
                         "PUT /v1/gateways/{id}",
                         OPERATOR,
-                        request -> save(Bodies.gateway(request.fields(), request.pathValue()))),
+                        request -> save(request, Bodies.gateway(request.fields(), request.pathValue()))),
                 Route.of("PATCH /v1/gateways/{id}", OPERATOR, this::changeGateway),
                 Route.of(
                         "DELETE /v1/gateways/{id}",
                         OPERATOR,
-                        request -> new Removal(
-                                admin.deleteGateway(request.pathValue()).join())));
+                        request -> new Removal(request.write(() -> admin.deleteGateway(request.pathValue())))));
     }
 
     private Kind kind(Request request) {
@@ -62,7 +61,7 @@ public final class CatalogRoutes {
 
     private Kind putKind(Request request) {
         Kind kind = Bodies.kind(request.fields(), request.pathValue());
-        admin.putKind(kind).join();
+        request.write(() -> admin.putKind(kind));
         return kind;
     }
 
@@ -73,7 +72,7 @@ public final class CatalogRoutes {
 
     private Map<String, Integer> putKindModel(Request request) {
         Model model = Bodies.model(request.fields(), kind(request).name());
-        registry.putKindModel(model.id(), ByteString.copyFrom(model.model())).join();
+        request.write(() -> registry.putKindModel(model.id(), ByteString.copyFrom(model.model())));
         return Map.of("saved", 1);
     }
 
@@ -84,15 +83,17 @@ public final class CatalogRoutes {
     private Gateway changeGateway(Request request) {
         Fields fields = request.fields().allowOnly(List.of("paused", "reads_per_s"));
         Gateway old = gateway(request);
-        return save(new Gateway(
-                old.id(),
-                old.address(),
-                fields.number("reads_per_s", old.readsPerSecond()),
-                fields.flag("paused", old.paused())));
+        return save(
+                request,
+                new Gateway(
+                        old.id(),
+                        old.address(),
+                        fields.number("reads_per_s", old.readsPerSecond()),
+                        fields.flag("paused", old.paused())));
     }
 
-    private Gateway save(Gateway gateway) {
-        admin.putGateways(List.of(gateway)).join();
+    private Gateway save(Request request, Gateway gateway) {
+        request.write(() -> admin.putGateways(List.of(gateway)));
         return gateway;
     }
 
@@ -102,8 +103,8 @@ public final class CatalogRoutes {
             BulkReport.RefusedLine bad = lines.refused().getFirst();
             throw new Refusal(Refusal.Code.INVALID, bad.parameter(), "line " + bad.line() + ": " + bad.detail());
         }
-        admin.putGateways(lines.rows().stream().map(JsonLines.Row::value).toList())
-                .join();
+        request.write(() -> admin.putGateways(
+                lines.rows().stream().map(JsonLines.Row::value).toList()));
         return Map.of("saved", lines.rows().size());
     }
 

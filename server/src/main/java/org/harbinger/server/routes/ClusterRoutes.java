@@ -77,21 +77,21 @@ public final class ClusterRoutes {
                 fields.number("anonymous_queries_per_s", old.anonymousQueriesPerSecond()),
                 fields.integer("dead_after_s", old.deadAfterSeconds()));
         Objects.requireNonNull(change.apply(Settings.DEFAULT)); // Refuses bad values here, not on one of the loops.
-        return admin.changeSettings(change).join();
+        return request.write(() -> admin.changeSettings(change));
     }
 
     private Map<String, Boolean> drain(Request request) {
         Fields fields = request.fields().allowOnly(List.of("draining"));
         Refusal.require(fields.has("draining"), "draining", "is required");
         boolean draining = fields.flag("draining", false);
-        admin.drain(request.pathValue(), draining).join();
+        request.write(() -> admin.drain(request.pathValue(), draining));
         return Map.of("draining", draining);
     }
 
     private Removal removeServer(Request request) {
         boolean exists = admin.currentTopology().join().server(request.pathValue()) != null;
         if (exists) {
-            admin.removeServer(request.pathValue()).join();
+            request.write(() -> admin.removeServer(request.pathValue()));
         }
         return new Removal(exists);
     }
@@ -99,18 +99,18 @@ public final class ClusterRoutes {
     private Map<String, Integer> split(Request request) {
         int count = request.fields().allowOnly(List.of("count")).integer("count", 1);
         Refusal.require(count >= 1 && count <= 1000, "count", "must be from 1 to 1000");
-        return Map.of("split", admin.splitBusiest(count).join());
+        return Map.of("split", request.write(() -> admin.splitBusiest(count)));
     }
 
     private Map<String, List<String>> forceRecovery(Request request) {
         List<String> lost = request.fields().allowOnly(List.of("lost_servers")).texts("lost_servers");
-        return Map.of("done", admin.forceRecovery(lost).join());
+        return Map.of("done", request.write(() -> admin.forceRecovery(lost)));
     }
 
     private Map<String, Integer> beginRestore(Request request) {
         long highestSeq = request.fields().allowOnly(List.of("highest_seq")).wholeNumber("highest_seq");
         Refusal.require(highestSeq >= 0 && highestSeq < 1L << 52, "highest_seq", "must be from 0 to 2^52");
-        admin.beginRestore(highestSeq).join();
+        request.write(() -> admin.beginRestore(highestSeq));
         return Map.of("saved", 1);
     }
 }

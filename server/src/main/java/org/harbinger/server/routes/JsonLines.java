@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.directory.Registry;
+import org.harbinger.server.http.Request;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Fields;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ record JsonLines<T>(List<Row<T>> rows, List<BulkReport.RefusedLine> refused) {
     }
 
     /** Hands the rows to {@code write} in batches, one after another, and reports on every line. Call it once. */
-    BulkReport writeTo(Function<List<T>, CompletableFuture<Registry.BulkResult>> write) {
+    BulkReport writeTo(Request request, Function<List<T>, CompletableFuture<Registry.BulkResult>> write) {
         // Rows with one id stay together and in order, so that the registry sees when they contradict each other.
         if (rows.size() > Registry.MAX_BATCH) {
             rows.sort(Comparator.comparing(Row::id));
@@ -64,8 +65,8 @@ record JsonLines<T>(List<Row<T>> rows, List<BulkReport.RefusedLine> refused) {
         int unchanged = 0;
         for (int from = 0; from < rows.size(); ) {
             List<Row<T>> batch = rows.subList(from, endOfBatch(from));
-            Registry.BulkResult result =
-                    write.apply(batch.stream().map(Row::value).toList()).join();
+            Registry.BulkResult result = request.write(
+                    () -> write.apply(batch.stream().map(Row::value).toList()));
             created += result.created();
             updated += result.updated();
             unchanged += result.unchanged();

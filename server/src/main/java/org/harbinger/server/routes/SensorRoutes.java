@@ -66,7 +66,7 @@ public final class SensorRoutes {
                 Route.of(
                         "DELETE /v1/sensors/{id}",
                         OPERATOR,
-                        request -> new Removal(registry.delete(idIn(request)).join())),
+                        request -> new Removal(request.write(() -> registry.delete(idIn(request))))),
                 Route.of("GET /v1/sensors/{id}/contacts", OPERATOR, this::contacts),
                 Route.of("GET /v1/sensors/{id}/model", APP, this::model),
                 Route.of("PUT /v1/sensors/{id}/model", OPERATOR, this::putModel),
@@ -75,7 +75,7 @@ public final class SensorRoutes {
 
     private Written put(Request request) {
         Sensor sensor = Bodies.sensor(request.fields(), idIn(request));
-        return written(sensor.id(), registry.put(sensor).join());
+        return written(sensor.id(), request.write(() -> registry.put(sensor)));
     }
 
     private Written change(Request request) {
@@ -90,13 +90,13 @@ public final class SensorRoutes {
                 old.capacity(),
                 fields.integer("reads_per_hour", old.readsPerHour()),
                 fields.flag("paused", old.paused()));
-        return written(idIn(request), registry.change(idIn(request), change).join());
+        return written(idIn(request), request.write(() -> registry.change(idIn(request), change)));
     }
 
     private BulkReport putAll(Request request) {
         boolean dryRun = request.parameters().flag("dry_run");
         return JsonLines.parse(request.body(), fields -> Bodies.sensor(fields, null))
-                .writeTo(dryRun ? registry::checkAll : registry::putAll);
+                .writeTo(request, dryRun ? registry::checkAll : registry::putAll);
     }
 
     private SensorState.Page list(Request request) {
@@ -149,11 +149,11 @@ public final class SensorRoutes {
 
     private Written putModel(Request request) {
         Registry.ModelUpload upload = uploadOf(request.fields(), idIn(request));
-        return written(upload.id(), registry.putModel(upload).join());
+        return written(upload.id(), request.write(() -> registry.putModel(upload)));
     }
 
     private BulkReport putModels(Request request) {
-        return JsonLines.parse(request.body(), fields -> uploadOf(fields, null)).writeTo(registry::putModels);
+        return JsonLines.parse(request.body(), fields -> uploadOf(fields, null)).writeTo(request, registry::putModels);
     }
 
     private Registry.Registered registered(Request request) {

@@ -24,7 +24,9 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPInputStream;
 import org.harbinger.api.Refusal;
@@ -46,6 +48,9 @@ class HttpFrontTest {
     private static final BlockingQueue<Integer> SERVED = new LinkedBlockingQueue<>();
     private static final AtomicInteger PIECES = new AtomicInteger();
 
+    private static final BlockingQueue<CompletableFuture<String>> WRITES = new LinkedBlockingQueue<>();
+    private static final Semaphore WRITES_ENDED = new Semaphore(0);
+
     private static RealHost host;
     private static HttpFront front;
     private static int port;
@@ -57,6 +62,7 @@ class HttpFrontTest {
         List<Route> routes = List.of(
                 Route.of("GET /echo/{word}", APP, Request::pathValue),
                 Route.of("PUT /size", APP, request -> request.body().length).withBodyUpTo(100),
+                Route.of("PUT /write", APP, HttpFrontTest::write),
                 Route.of("PUT /locked", OPERATOR, _ -> "unlocked"),
                 Route.of("GET /bug", ANYONE, _ -> Map.of().entrySet().iterator().next()),
                 Route.of("GET /large", APP, _ -> Reply.of("text/plain", new byte[1 << 20])),
@@ -136,6 +142,38 @@ class HttpFrontTest {
                     .startsWith("HTTP/1.1 " + entry.getValue())
                     .contains(Problem.MEDIA_TYPE, "\"status\":" + entry.getValue());
         }
+    }
+
+    private static String write(Request request) {
+        try {
+            return request.write(() -> {
+                CompletableFuture<String> endless = new CompletableFuture<>();
+                WRITES.add(endless);
+                return endless;
+            });
+        } finally {
+            WRITES_ENDED.release();
+        }
+    }
+
+    @Test
+    void hangingUpCancelsAWrite() throws Exception {
+        CompletableFuture<String> write;
+        try (Socket _ = send("PUT /write HTTP/1.1\r\n\r\n")) {
+            write = WRITES.take();
+        }
+        WRITES_ENDED.acquire();
+        assertThat(write).isCancelled();
+    }
+
+    @Test
+    void aWriteThatWasAbandonedDuringAPauseIsNeverStarted() throws Exception {
+        Semaphore pause = new Semaphore(0);
+        host.loops().getFirst().execute(pause::acquireUninterruptibly);
+        send("PUT /write HTTP/1.1\r\n\r\n").close();
+        pause.release();
+        WRITES_ENDED.acquire();
+        assertThat(WRITES).isEmpty();
     }
 
     @Test
