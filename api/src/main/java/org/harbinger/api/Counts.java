@@ -8,6 +8,15 @@ public record Counts(int verifiedMatch, int predictedMatch, int unchecked, int r
         return verifiedMatch + predictedMatch + unchecked + rejected;
     }
 
+    public int of(Label label) {
+        return switch (label) {
+            case VERIFIED_MATCH -> verifiedMatch;
+            case PREDICTED_MATCH -> predictedMatch;
+            case UNCHECKED -> unchecked;
+            case REJECTED -> rejected;
+        };
+    }
+
     public Counts plus(Counts other) {
         return new Counts(
                 verifiedMatch + other.verifiedMatch,

@@ -23,11 +23,22 @@ public final class Names {
     }
 
     private static void requireLength(String field, String text, int maxBytes) {
+        if (text.length() <= maxBytes && isAscii(text)) {
+            return;
+        }
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
         if (bytes.length > maxBytes) {
             throw Refusal.invalid(field, "must be at most " + maxBytes + " bytes long");
         }
         // Half a surrogate pair would be stored as '?', and two different ids would become one.
         Refusal.require(new String(bytes, StandardCharsets.UTF_8).equals(text), field, "must be valid Unicode");
+    }
+
+    private static boolean isAscii(String text) {
+        int bits = 0;
+        for (int i = 0; i < text.length(); i++) {
+            bits |= text.charAt(i);
+        }
+        return bits < 0x80;
     }
 }

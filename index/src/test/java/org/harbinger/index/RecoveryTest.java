@@ -145,7 +145,7 @@ class RecoveryTest {
                 .extracting(one -> cluster.transmissions.get(one.id()).size())
                 .isEqualTo(before);
 
-        cluster.runSeconds((int) (Ledger.waitMillis(Ledger.SPENT_MILLIS, 0) / 1000) + 10);
+        cluster.runSeconds((int) (Ledger.waitMillis(Ledger.spentMillis(30), 0) / 1000) + 10);
         sensors.forEach(cluster::demand);
         for (int i = 0; i < sensors.size(); i++) {
             assertThat(cluster.transmissions.get(sensors.get(i).id()))

@@ -17,9 +17,6 @@ public final class Ledger {
     private static final long EARLY_MILLIS = 260_000;
     private static final long WINDOW_MILLIS = 3_640_000;
 
-    /** The debt of a sensor about which nothing can be trusted: no read for a whole window. */
-    public static final long SPENT_MILLIS = WINDOW_MILLIS + EARLY_MILLIS;
-
     /** The most reads that a bucket holds. */
     public static final int BURST = (int) (1 + EARLY_MILLIS / intervalMillis(Sensor.MAX_READS_PER_HOUR));
 
@@ -39,6 +36,11 @@ public final class Ledger {
         return Math.max(fullAtMillis, nowMillis) + intervalMillis(readsPerHour);
     }
 
+    /** The debt to assume when a ledger is lost: the most that one can owe, an empty bucket and an open charge. */
+    public static long spentMillis(int readsPerHour) {
+        return EARLY_MILLIS + 2 * intervalMillis(readsPerHour);
+    }
+
     /** The reads in the bucket, fractions included. A read needs 1. */
     public static double available(long fullAtMillis, long nowMillis, int readsPerHour) {
         long debtMillis = Math.max(0, fullAtMillis - nowMillis);
@@ -46,6 +48,6 @@ public final class Ledger {
     }
 
     private static long intervalMillis(int readsPerHour) {
-        return Math.ceilDiv(SPENT_MILLIS, readsPerHour);
+        return Math.ceilDiv(WINDOW_MILLIS + EARLY_MILLIS, readsPerHour);
     }
 }

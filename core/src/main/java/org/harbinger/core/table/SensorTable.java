@@ -52,7 +52,7 @@ public final class SensorTable {
     private static final int FULL_AT = 7;
     private static final int STRIDE = 8;
 
-    /** Slots that searches scan one by one before the index is rebuilt to include them. */
+    /** Searches scan new slots one by one until there are this many, and a sixteenth of all, to merge in at once. */
     private static final int MOST_UNINDEXED = 64;
 
     private record Columns(
@@ -96,6 +96,26 @@ public final class SensorTable {
                 .resized(expectedSensors);
     }
 
+    /** A copy that later writes to this table do not change, and that cannot find a slot by id. */
+    public SensorTable frozenCopy() {
+        SensorTable copy = new SensorTable(0);
+        copy.columns = columns.resized(slots);
+        copy.view = view;
+        copy.slots = slots;
+        copy.removedChange.putAll(removedChange);
+        copy.names.putAll(names);
+        copy.gatewayIds.addAll(gatewayIds);
+        return copy;
+    }
+
+    /** Merges in the slots that searches would scan one by one. */
+    public void indexAll() {
+        View current = view;
+        if (current.slots - current.index.size() > MOST_UNINDEXED) {
+            view = new View(current.slots, current.change, current.index.extendedTo(current.slots, this));
+        }
+    }
+
     /** Gives a sensor a new slot as part of the next change. A slot that its id had before must be removed first. */
     public int add(Sensor sensor, long version) {
         return add(sensor, version, change() + 1);
@@ -127,7 +147,9 @@ public final class SensorTable {
             gatewayIds.add(id);
             return gatewayIds.size() - 1;
         });
-        names.compute(slot, (_, _) -> sensor.name().isEmpty() ? null : sensor.name());
+        if (!sensor.name().isEmpty() || !names.isEmpty()) {
+ names.compute(slot, (_, _) -> sensor.name().isEmpty() ? null : sensor.name());
+}
         setBits(
                 slot,
                 PAUSED | 0xFF << BUDGET_SHIFT,
@@ -148,7 +170,7 @@ public final class SensorTable {
 
     public void publish(int change) {
         CellIndex index = view.index;
-        if (slots - index.size() > MOST_UNINDEXED) {
+        if (slots - index.size() > Math.max(MOST_UNINDEXED, slots / 16)) {
             index = index.extendedTo(slots, this);
         }
         view = new View(slots, change, index);
@@ -271,19 +293,9 @@ public final class SensorTable {
         return slotById.get(id.getBytes(StandardCharsets.UTF_8));
     }
 
-    /** The sensor as registered. Writer thread only. */
-    public Sensor sensor(int slot, String kind) {
-        String name = names.getOrDefault(slot, "");
-        return new Sensor(
-                id(slot),
-                kind,
-                gatewayId(slot),
-                lat(slot),
-                lon(slot),
-                name,
-                capacity(slot),
-                readsPerHour(slot),
-                has(slot, PAUSED));
+    /** Writer thread only. */
+    public String name(int slot) {
+        return names.isEmpty() ? "" : names.getOrDefault(slot, "");
     }
 
     /** Writer thread only. */

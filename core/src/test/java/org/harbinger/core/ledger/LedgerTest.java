@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class LedgerTest {
     @Property(seed = "2", tries = 200)
-    void noHourHoldsMoreContactsThanTheBudgetHoweverChargesAreTimed(@ForAll long seed) {
+    void noHourHoldsMoreContactsThanTheBudgetHoweverChargesAreTimedOrLost(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         int budget = random.nextBoolean() ? 30 : random.nextInt(1, 30);
         List<Long> contacts = new ArrayList<>();
@@ -22,6 +22,13 @@ class LedgerTest {
             long closed = now + (random.nextInt(10) == 0 ? random.nextInt(600_000) : 0);
             contacts.add(random.nextBoolean() ? now : closed);
             fullAt = Ledger.afterContact(fullAt, closed, budget);
+            if (random.nextInt(25) == 0) {
+                // The ledger is lost, perhaps with one more probe on its way.
+                if (Ledger.allows(fullAt, closed)) {
+                    contacts.add(closed + 2_000);
+                }
+                fullAt = closed + Ledger.spentMillis(budget);
+            }
             now = closed;
         }
         for (int i = budget; i < contacts.size(); i++) {
@@ -39,8 +46,4 @@ class LedgerTest {
         assertThat(Ledger.waitMillis(fullAt, 0)).isEqualTo(130_000);
     }
 
-    @Test
-    void aSpentLedgerAllowsNothingForOverAnHour() {
-        assertThat(Ledger.waitMillis(Ledger.SPENT_MILLIS, 0)).isEqualTo(3_640_000);
-    }
 }

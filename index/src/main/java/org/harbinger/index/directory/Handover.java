@@ -110,7 +110,7 @@ final class Handover {
     private CompletableFuture<List<Boolean>> keep(List<Row> rows, Map<String, Carried> carried, Patience patience) {
         List<Row> tombstones = rows.stream()
                 .map(row -> {
-                    Carried left = carried.getOrDefault(row.getId(), unknownPast());
+                    Carried left = carried.getOrDefault(row.getId(), unknownPast(1));
                     Carried.Builder tombstone =
                             Carried.newBuilder().setDebtMs(left.getDebtMs()).setLastSeq(left.getLastSeq());
                     if (left.hasOpenCharge()) {
@@ -130,7 +130,7 @@ final class Handover {
         } else if (row.hasTombstone()) {
             registration.setCarried(row.getTombstone());
         } else if (row.getEpoch() > 0 || map.topology().cluster().getSeqFloor() > 0) {
-            registration.setCarried(unknownPast());
+            registration.setCarried(unknownPast(registration.getReadsPerHour()));
         }
         return registration.build();
     }
@@ -139,9 +139,9 @@ final class Handover {
      * The safe assumption about a sensor that its home does not have. Usually its true state has been saved already, and
      * this one is ignored; it counts only after a forced recovery or a restore.
      */
-    private Carried unknownPast() {
+    private Carried unknownPast(int readsPerHour) {
         return Carried.newBuilder()
-                .setDebtMs(Ledger.SPENT_MILLIS)
+                .setDebtMs(Ledger.spentMillis(readsPerHour))
                 .setLastSeq(map.topology().cluster().getSeqFloor())
                 .build();
     }

@@ -1,5 +1,7 @@
 package org.harbinger.index.search;
 
+import java.util.ArrayList;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -89,17 +91,7 @@ public final class Coordinator {
     }
 
     private CompletableFuture<Answer> count(Query query, Topology map, Gathering gathering) {
-        List<ShardRange> ranges = rangesOf(query, map);
-        return gathering.settle(() -> gathering.fetchAll(query, ranges, 0, 1)).thenApply(all -> {
-            Parts parts = new Parts(all);
-            return answer(
-                    parts.counts(),
-                    parts.expectedMatches(),
-                    new Rows(0),
-                    parts.complete(),
-                    parts.missing(query.area()),
-                    null);
-        });
+        return Census.take(gathering, query, map, rangesOf(query, map), 0).thenApply(census -> answer(census.counts(), census.expectedMatches(), new Rows(0), census.complete(), census.parts().missing(query.area()), null));
     }
 
     /** City-wide counts are all alike, so those within a second of each other share their work. */
@@ -122,6 +114,16 @@ public final class Coordinator {
         return all.subList(first, last + 1).stream()
                 .filter(range -> footprint.touches(range.fromCell(), range.toCell()))
                 .toList();
+    }
+
+    /** The shards that hold a range of cells, each cut to it. */
+    static List<ShardRange> rangesOf(String kind, long fromCell, long toCell, Topology map) {
+        List<ShardRange> ranges = new ArrayList<>();
+        for (long cell = fromCell; cell < toCell; cell = ranges.getLast().toCell()) {
+            ShardRange shard = map.shardAt(kind, cell);
+            ranges.add(new ShardRange(shard.group(), kind, cell, Math.min(toCell, shard.toCell()), shard.members()));
+        }
+        return ranges;
     }
 
     private CompletableFuture<ByteString> serve(ByteString message) {

@@ -95,7 +95,7 @@ final class Gathering {
                 asOfChange,
                 after,
                 waitLeftMillis(),
-                !counted.isEmpty() && counted.contains(range.fromCell()) ? 0 : share);
+                !counted.isEmpty() && counted.contains(range.fromCell()) ? 0 : share, List.of());
         return coordinator.fetcher().fetch(request, range.members(), loop);
     }
 
@@ -106,6 +106,16 @@ final class Gathering {
             pieces.add(fetch(query, range, rowLimit, PartRequest.NOW, null, weight / ranges.size()));
         }
         return PartFetcher.concat(pieces);
+    }
+
+    /** Some sensors' rows in a range, as of a change. */
+    CompletableFuture<List<Part>> fetchOnly(Query query, ShardRange range, int asOfChange, List<String> ids) {
+        PartRequest request = new PartRequest(query, range.group(), range.fromCell(), range.toCell(), ids.size(), asOfChange, null, 0, 0, ids);
+        return coordinator.fetcher().fetch(request, range.members(), loop);
+    }
+
+    long nowNanos() {
+        return coordinator.clock().monotonicNanos();
     }
 
     private int waitLeftMillis() {

@@ -33,7 +33,6 @@ final class Listing {
     /** With more shards than this in cell order, it is cheaper to count first and fetch rows only from the first few. */
     private static final int MOST_SHARDS_AT_ONCE = 3;
 
-    private static final int MOST_ROUNDS = 5;
     private static final int MOST_MOVERS_IN_CURSOR = 200;
 
     private final Coordinator coordinator;
@@ -41,7 +40,6 @@ final class Listing {
     private final Topology topology;
     private final Gathering gathering;
     private final boolean inCellOrder;
-    private final Set<String> movesSeen = new HashSet<>();
 
     Listing(Coordinator coordinator, Query query, Topology topology, Gathering gathering) {
         this.coordinator = coordinator;
@@ -53,52 +51,34 @@ final class Listing {
 
     CompletableFuture<Answer> answer() {
         return query.cursor() == null
-                ? firstPage(Coordinator.rangesOf(query, topology), 1)
+                ? firstPage()
                 : laterPage(Cursors.decode(query.cursor(), query), List.of());
     }
 
-    private CompletableFuture<Answer> firstPage(List<ShardRange> ranges, int round) {
+    private CompletableFuture<Answer> firstPage() {
+        List<ShardRange> ranges = Coordinator.rangesOf(query, topology);
         boolean countFirst = inCellOrder && ranges.size() > MOST_SHARDS_AT_ONCE;
-        long startedNanos = coordinator.clock().monotonicNanos();
         int rowLimit = countFirst ? 0 : query.limit();
-        return gathering
-                .settle(() -> gathering.fetchAll(query, ranges, rowLimit, round == 1 ? 1 : 0))
-                .thenCompose(all -> {
-                    Parts parts = new Parts(all);
-                    // With slack for clocks that run at different rates.
-                    long roundNanos = (coordinator.clock().monotonicNanos() - startedNanos) * 101 / 100;
-                    boolean tooSlow = all.size() > 1 && roundNanos > Movers.LIFE_NANOS;
-                    boolean inDoubt = movesSeen.addAll(parts.movesInDoubt(query.area(), roundNanos)) || tooSlow;
-                    if (inDoubt && round < MOST_ROUNDS) {
-                        return firstPage(ranges, round + 1);
-                    }
-                    Set<String> movers = parts.movers(roundNanos);
-                    List<Area.Box> missing = parts.missing(query.area());
-                    boolean complete = parts.complete() && !inDoubt;
-                    if (parts.counts().inScope() > rowLimit) {
-                        Cursor start = pin(parts, complete, movers);
-                        return countFirst
-                                ? laterPage(start, missing)
-                                : CompletableFuture.completedFuture(page(start, parts, null, missing));
-                    }
-                    Rows rows = withoutRepeats(parts.rows(), movers, new TreeSet<>());
-                    Counts counts = movers.isEmpty() ? parts.counts() : rows.counts();
-                    return CompletableFuture.completedFuture(
-                            coordinator.answer(counts, parts.expectedMatches(), rows, complete, missing, null));
-                });
+        return Census.take(gathering, query, topology, ranges, rowLimit).thenCompose(census -> {
+            Parts parts = census.parts();
+            List<Area.Box> missing = parts.missing(query.area());
+            if (parts.counts().inScope() > rowLimit) {
+                return countFirst ? laterPage(pin(census), missing) : CompletableFuture.completedFuture(page(pin(census), parts, null, missing));
+            }
+            Rows rows = withoutRepeats(parts.rows(), census.repeats(), new TreeSet<>());
+            return CompletableFuture.completedFuture(coordinator.answer(census.counts(), census.expectedMatches(), rows, census.complete(), missing, null));
+        });
     }
 
-    private static Cursor pin(Parts parts, boolean complete, Set<String> movers) {
-        if (movers.size() > MOST_MOVERS_IN_CURSOR) {
-            throw new Refusal(
-                    Refusal.Code.UNAVAILABLE,
-                    "too many sensors in this area are moving to list it in pages; try again shortly");
+    private static Cursor pin(Census census) {
+        if (census.repeats().size() > MOST_MOVERS_IN_CURSOR) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "too many sensors in this area are moving to list it in pages; try again shortly");
         }
         Cursor.Builder cursor = Cursor.newBuilder()
-                .setTotals(PartCodec.totals(parts.counts(), parts.expectedMatches()))
-                .setIncomplete(!complete)
-                .addAllUnlistedMovers(movers);
-        for (Part part : parts.all()) {
+                .setTotals(PartCodec.totals(census.counts(), census.expectedMatches()))
+                .setIncomplete(!census.complete())
+                .addAllUnlistedMovers(census.repeats());
+        for (Part part : census.parts().all()) {
             if (part.counts().inScope() > 0) {
                 cursor.addPins(Pin.newBuilder()
                         .setFromCell(part.fromCell())
@@ -118,7 +98,7 @@ final class Listing {
         Gathering.Round round = () -> {
             List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
             for (Pin pin : pins.subList(0, needed)) {
-                for (ShardRange range : rangesOf(pin)) {
+                for (ShardRange range : Coordinator.rangesOf(query.kind(), pin.getFromCell(), pin.getFromCell() + pin.getCells(), topology)) {
                     pieces.add(gathering.fetch(query, range, query.limit(), pin.getChange(), after, 0));
                 }
             }
@@ -152,18 +132,6 @@ final class Listing {
             sensors += cursor.hasAfter() && cursor.getAfter().getKey() >= pin.getFromCell() ? 0 : pin.getSensors();
         }
         return needed;
-    }
-
-    /** The shards that now hold a pin's cells, each cut to them. */
-    private List<ShardRange> rangesOf(Pin pin) {
-        List<ShardRange> ranges = new ArrayList<>();
-        long end = pin.getFromCell() + pin.getCells();
-        for (long cell = pin.getFromCell(); cell < end; cell = ranges.getLast().toCell()) {
-            ShardRange shard = topology.shardAt(query.kind(), cell);
-            ranges.add(
-                    new ShardRange(shard.group(), shard.kind(), cell, Math.min(end, shard.toCell()), shard.members()));
-        }
-        return ranges;
     }
 
     private Answer page(Cursor cursor, Parts parts, @Nullable Pin firstUnasked, List<Area.Box> missing) {

@@ -23,7 +23,7 @@ final class LocalParts {
     static final long PATIENCE_MILLIS = 200;
 
     private static final long RETRY_NANOS = 20_000_000;
-    private static final long TOTALS_LIFE_NANOS = 500_000_000;
+    static final long TOTALS_LIFE_NANOS = 500_000_000;
     private static final int MOST_SHARED_TOTALS = 4_096;
     /** Work on more sensors than this leaves the event loops, so that a huge answer never delays a small one. */
     private static final int LARGE_SCOPE = 8_000;
@@ -53,7 +53,8 @@ final class LocalParts {
     /** Completes on {@code loop}, where it must be called. */
     CompletableFuture<Part> read(PartRequest request, Loop loop) {
         Query query = request.query();
-        if (!Coordinator.isSharedCount(query)) {
+        // A request that carries no demand is a second look, and must be a fresh one.
+if (!Coordinator.isSharedCount(query) || request.demandShare() == 0) {
             return new Read(request, loop).start();
         }
         return totals.get(

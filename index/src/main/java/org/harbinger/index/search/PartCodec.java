@@ -34,7 +34,7 @@ final class PartCodec {
                 .setRowLimit(request.rowLimit())
                 .setAsOfChange(request.asOfChange())
                 .setWaitLeftMs(request.waitLeftMillis())
-                .setDemandShare(request.demandShare());
+                .setDemandShare(request.demandShare()).addAllOnlyIds(request.onlyIds());
         return (request.after() == null ? ask : ask.setAfter(request.after())).build();
     }
 
@@ -48,7 +48,7 @@ final class PartCodec {
                 ask.getAsOfChange(),
                 ask.hasAfter() ? ask.getAfter() : null,
                 ask.getWaitLeftMs(),
-                ask.getDemandShare());
+                ask.getDemandShare(), ask.getOnlyIdsList());
     }
 
     static QuerySpec encode(Query query) {

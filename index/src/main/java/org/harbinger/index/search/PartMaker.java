@@ -1,5 +1,8 @@
 package org.harbinger.index.search;
 
+import java.util.HashSet;
+import java.util.Set;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -86,7 +89,7 @@ final class PartMaker {
                 expectedMatches,
                 rows,
                 rowsLeft,
-                query.mode() == Mode.RELIABLE && !pinned
+                query.mode() != Mode.TOP && !pinned
                         ? contents.movers().within(query.area(), clock.monotonicNanos())
                         : List.of(),
                 toCell < request.toCell() ? contents.successors() : List.of(),
@@ -106,6 +109,10 @@ final class PartMaker {
         int[] slots = scope.slots();
         if (fromCell > contents.fromCell() || toCell < contents.toCell()) {
             scope.retain(i -> fromCell <= table.cell(slots[i]) && table.cell(slots[i]) < toCell);
+        }
+        if (!request.onlyIds().isEmpty()) {
+            Set<String> ids = new HashSet<>(request.onlyIds());
+            scope.retain(i -> ids.contains(table.id(slots[i])));
         }
         int left = 0;
         if (request.asOfChange() != PartRequest.NOW) {

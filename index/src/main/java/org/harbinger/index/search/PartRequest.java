@@ -1,5 +1,7 @@
 package org.harbinger.index.search;
 
+import java.util.List;
+
 import org.harbinger.api.Query;
 import org.harbinger.index.search.wire.PagePosition;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param after the last row of the page before, if any
  * @param waitLeftMillis how much longer the query could wait for sensors
  * @param demandShare this shard's part of the query's weight; 0 if it has been counted already
+ * @param onlyIds unless empty, the scope is cut down to these
  */
 record PartRequest(
         Query query,
@@ -23,10 +26,11 @@ record PartRequest(
         int asOfChange,
         @Nullable PagePosition after,
         int waitLeftMillis,
-        float demandShare) {
+        float demandShare,
+List<String> onlyIds) {
     static final int NOW = -1;
 
     PartRequest forRange(long otherGroup, long from, long to) {
-        return new PartRequest(query, otherGroup, from, to, rowLimit, asOfChange, after, waitLeftMillis, demandShare);
+        return new PartRequest(query, otherGroup, from, to, rowLimit, asOfChange, after, waitLeftMillis, demandShare, onlyIds);
     }
 }

@@ -59,7 +59,7 @@ public final class Accounts {
         state.openCharges.clear();
         for (int slot = 0; slot < table.slots(); slot++) {
             if (table.isLive(slot)) {
-                state.owe(slot, Ledger.SPENT_MILLIS, table.change());
+                state.owe(slot, Ledger.spentMillis(table.readsPerHour(slot)), table.change());
                 table.setLastSeq(slot, Math.max(table.lastSeq(slot) + LOST_CHARGES, seqFloor));
                 table.setReading(slot, Double.NaN, 0, 0, 0);
                 table.setFlag(slot, SensorTable.CHARGED, false);

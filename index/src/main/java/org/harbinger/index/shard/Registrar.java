@@ -127,7 +127,7 @@ final class Registrar {
     }
 
     private void moveWithin(int oldSlot, Registration row) {
-        Carried carried = state.registration(oldSlot, true).getCarried();
+        Carried carried = state.rows().registration(oldSlot, true).getCarried();
         state.retire(oldSlot, change);
         int slot = state.install(row.toBuilder().setCarried(carried).build(), change, table.sentTickMillis(oldSlot));
         table.setFullAtMillis(slot, table.fullAtMillis(oldSlot));
@@ -144,7 +144,7 @@ final class Registrar {
         note(leaver.getId(), table.version(slot), Step.STEP_FROZEN, point(table.lat(slot), table.lon(slot)), null);
         table.setFlag(slot, SensorTable.FROZEN, true);
         return RowResult.newBuilder()
-                .setCarried(state.registration(slot, true).getCarried())
+                .setCarried(state.rows().registration(slot, true).getCarried())
                 .build();
     }
 

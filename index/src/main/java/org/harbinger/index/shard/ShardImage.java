@@ -1,5 +1,7 @@
 package org.harbinger.index.shard;
 
+import java.util.function.Supplier;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -39,29 +41,22 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
                 List.of());
     }
 
-    static ShardImage of(ShardState state) {
-        return of(state, state.info(), state.contents.oldestChange());
+    static Supplier<ShardImage> capture(ShardState state) {
+        return capture(state, state.info(), state.contents.oldestChange());
     }
 
-    /** Copies the sensors in {@code range}, and the departure records that listings since a change still need. */
-    static ShardImage of(ShardState state, ShardInfo range, int oldestChange) {
-        SensorTable table = state.table;
-        boolean whole =
-                range.getFromCell() == state.contents.fromCell() && range.getToCell() == state.contents.toCell();
-        List<StoredSensor> rows = new ArrayList<>();
-        for (int slot : table.slotsInCellOrder()) {
-            boolean needed = table.isLive(slot) || table.removedChange(slot) > oldestChange;
-            if (needed && (whole || holds(range, table.cell(slot)))) {
-                rows.add(stored(state, slot));
-            }
-        }
+    /**
+     * Captures the sensors in {@code range}, and the departure records that listings since a change still need. This is
+     * quick; the supplier does the work, on any thread.
+     */
+    static Supplier<ShardImage> capture(ShardState state, ShardInfo range, int oldestChange) {
+        SensorRows frozen = state.frozenRows();
         StateHeader.Builder header = StateHeader.newBuilder()
                 .setFormat(FORMAT)
                 .setKind(state.kindSpec)
                 .setInfo(range)
                 .setAwaitsActivation(state.awaitsActivation)
-                .setRows(rows.size())
-                .setChange(table.change())
+                .setChange(state.table.change())
                 .setOldestChange(oldestChange)
                 .setTime(state.time)
                 .addAllFences(state.fences.values())
@@ -73,25 +68,14 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
                         range,
                         Cells.of(mover.getPlace().getLat(), mover.getPlace().getLon())))
                 .forEach(header::addMovers);
-        return new ShardImage(header.build(), rows);
+        return () -> {
+            List<StoredSensor> rows = frozen.stored(range.getFromCell(), range.getToCell(), oldestChange);
+            return new ShardImage(header.setRows(rows.size()).build(), rows);
+        };
     }
 
     private static boolean holds(ShardInfo range, long cell) {
         return range.getFromCell() <= cell && cell < range.getToCell();
-    }
-
-    private static StoredSensor stored(ShardState state, int slot) {
-        SensorTable table = state.table;
-        Registration registration = state.registration(slot, true).build();
-        ShardState.Unanchored waiting = state.unanchored.get(registration.getId());
-        return StoredSensor.newBuilder()
-                .setRegistration(registration)
-                .setPlacedChange(table.placedChange(slot))
-                .setRemovedChange(table.isLive(slot) ? 0 : table.removedChange(slot))
-                .setFrozen(table.has(slot, SensorTable.FROZEN))
-                .setUnanchoredChange(waiting == null || !table.isLive(slot) ? 0 : waiting.change())
-                .setSentTickMs(table.sentTickMillis(slot))
-                .build();
     }
 
     ShardImage with(StateHeader.Builder changedHeader) {
@@ -110,6 +94,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
             }
         }
         state.table.publish(header.getChange());
+        state.table.indexAll();
         if (!header.getPlanner().isEmpty()) {
             state.contents.planner().importState(header.getPlanner().toByteArray());
         }

@@ -1,5 +1,7 @@
 package org.harbinger.index.shard;
 
+import java.util.function.Supplier;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -48,17 +50,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardMachine implements StateMachine {
     private static final long TEND_PERIOD_NANOS = 1_000_000_000;
-    /** A departure record, and so a cursor, lasts at least this long. */
-    private static final long DEPARTURE_LIFE_NANOS = 300_000_000_000L;
-    /** A table is tidied once it has been left alone this long. */
-    private static final long QUIET_NANOS = 5_000_000_000L;
-
-    private record Moment(int change, long nanos) {}
 
     private final Group group;
     private final Shards shards;
     private final Clock clock;
     private final RandomGenerator random;
+    private final Tidying tidying;
     private final Cancellable tending;
     private final LongAdder queriesServed = new LongAdder();
     private volatile @Nullable Contents contents;
@@ -66,19 +63,13 @@ public final class ShardMachine implements StateMachine {
     private @Nullable ShardState state;
     private @Nullable Prober prober;
     private boolean leading;
-    private int slotsWhenBuilt;
-    private Moment lastChange;
-    private Moment ageing;
-    /** Departure records up to this change have outlived every cursor. */
-    private int expiredChange;
 
     ShardMachine(Group group, Shards shards) {
         this.group = group;
         this.shards = shards;
         this.clock = shards.clock();
         this.random = shards.host().newRandom();
-        this.lastChange = new Moment(0, clock.monotonicNanos());
-        this.ageing = lastChange;
+        this.tidying = new Tidying(shards, group.loop(), this::become);
         this.tending = group.loop().repeat(TEND_PERIOD_NANOS + random.nextLong(TEND_PERIOD_NANOS / 10), this::tend);
     }
 
@@ -108,7 +99,7 @@ public final class ShardMachine implements StateMachine {
         if (current == null || slot == SensorTable.NO_SLOT) {
             return null;
         }
-        Registration.Builder row = current.registration(slot, withModel);
+        Registration.Builder row = current.rows().registration(slot, withModel);
         if (current.table.has(slot, SensorTable.FROZEN)) {
             row.getCarriedBuilder().clearReading();
         }
@@ -164,8 +155,8 @@ public final class ShardMachine implements StateMachine {
         }
         if (state != null && !command.hasContacts()) {
             info = state.info();
-            lastChange = new Moment(state.table.change(), clock.monotonicNanos());
         }
+        tidying.applied(command);
         return (command.hasContacts() ? result : result.setInfo(info)).build().toByteString();
     }
 
@@ -224,7 +215,7 @@ public final class ShardMachine implements StateMachine {
 
     private void redefine(ShardState current, KindSpec kind) {
         if (kind.getVersion() > current.kindSpec.getVersion()) {
-            ShardImage image = ShardImage.of(current);
+            ShardImage image = ShardImage.capture(current).get();
             become(image.with(image.header().toBuilder().setKind(kind)));
         }
     }
@@ -234,7 +225,8 @@ public final class ShardMachine implements StateMachine {
         if (current.writableToCell == toCell && current.contents.fromCell() < atCell && atCell < toCell) {
             current.writableToCell = atCell;
         }
-        if (current.awaitsActivation || current.writableToCell != atCell || atCell == toCell) {
+        // Only the proposer gets the result, so the others need not make it.
+        if (!leading || current.awaitsActivation || current.writableToCell != atCell || atCell == toCell) {
             return ByteString.EMPTY;
         }
         ShardInfo range = ShardInfo.newBuilder()
@@ -242,7 +234,7 @@ public final class ShardMachine implements StateMachine {
                 .setToCell(toCell)
                 .setWritableToCell(atCell)
                 .build();
-        ShardImage image = ShardImage.of(current, range, current.contents.oldestChange());
+        ShardImage image = ShardImage.capture(current, range, current.contents.oldestChange()).get();
         ByteString.Output out = ByteString.newOutput();
         try {
             image.with(image.header().toBuilder().setAwaitsActivation(true)).writeTo(out);
@@ -259,16 +251,19 @@ public final class ShardMachine implements StateMachine {
                     .setToCell(atCell)
                     .addSuccessors(successor)
                     .build();
-            become(ShardImage.of(current, range, current.contents.oldestChange()));
+            become(ShardImage.capture(current, range, current.contents.oldestChange()).get());
         }
     }
 
     private void become(ShardImage image) {
-        ShardState next = image.toState(random, clock.monotonicNanos());
+        become(image.toState(random, clock.monotonicNanos()));
+    }
+
+    private void become(ShardState next) {
+        tidying.builtFrom(next);
         state = next;
         contents = next.contents;
         info = next.info();
-        slotsWhenBuilt = next.table.slots();
         if (prober != null) {
             prober.adopt(next);
         } else if (leading) {
@@ -282,19 +277,9 @@ public final class ShardMachine implements StateMachine {
         if (current == null) {
             return;
         }
-        long nowNanos = clock.monotonicNanos();
-        current.contents.movers().forgetOld(nowNanos);
-        if (nowNanos - ageing.nanos > DEPARTURE_LIFE_NANOS) {
-            expiredChange = ageing.change;
-            ageing = new Moment(current.table.change(), nowNanos);
-        }
-        // Slots in cell order make a search read memory in order, and a rebuilt table has no room to spare.
-        boolean untidy = current.table.slots() - slotsWhenBuilt > Math.max(1000, slotsWhenBuilt / 4);
-        if (untidy && nowNanos - lastChange.nanos > QUIET_NANOS && shards.mayTidy()) {
-            become(ShardImage.of(current, current.info(), Math.max(expiredChange, current.contents.oldestChange())));
-        } else {
-            shards.shareDemand(group, leading, current.contents.planner());
-        }
+        current.contents.movers().forgetOld(clock.monotonicNanos());
+        shards.shareDemand(group, leading, current.contents.planner());
+        tidying.tend(current);
     }
 
     void hear(DemandNews news) {
@@ -310,7 +295,11 @@ public final class ShardMachine implements StateMachine {
 
     @Override
     public Snapshot snapshot() {
-        return state == null ? _ -> {} : ShardImage.of(state)::writeTo;
+        if (state == null) {
+            return _ -> {};
+        }
+        Supplier<ShardImage> image = ShardImage.capture(state);
+        return out -> image.get().writeTo(out);
     }
 
     @Override
@@ -349,6 +338,7 @@ public final class ShardMachine implements StateMachine {
     @Override
     public void close() {
         tending.cancel();
+        tidying.abandon();
         leadershipChanged(false);
     }
 }

@@ -1,5 +1,8 @@
 package org.harbinger.index.shard;
 
+import java.util.Arrays;
+import java.util.HashMap;
+
 import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Collections;
@@ -180,44 +183,19 @@ public final class ShardState {
                 row.getPaused());
     }
 
-    /** A slot as it would be placed anywhere else. Its debt counts from the last tick, so it errs on the high side. */
-    Registration.Builder registration(int slot, boolean withModel) {
-        Sensor sensor = table.sensor(slot, kindSpec.getName());
-        Registration.Builder row = Registration.newBuilder()
-                .setId(sensor.id())
-                .setVersion(table.version(slot))
-                .setGateway(sensor.gateway())
-                .setLat(sensor.lat())
-                .setLon(sensor.lon())
-                .setName(sensor.name())
-                .setCapacity(sensor.capacity())
-                .setReadsPerHour(sensor.readsPerHour())
-                .setPaused(sensor.paused());
-        if (!table.isLive(slot)) {
-            return row;
-        }
-        Unanchored waiting = unanchored.get(sensor.id());
-        Carried.Builder carried = Carried.newBuilder()
-                .setDebtMs(
-                        waiting != null ? waiting.debtMillis : Math.max(0, table.fullAtMillis(slot) - time.getTickMs()))
-                .setLastSeq(table.lastSeq(slot))
-                .setKind(kindSpec.getName())
-                .setModelVersion(modelVersions.getInt(slot))
-                .setMisses(table.misses(slot));
-        OpenCharge open = openCharges.get(sensor.id());
-        if (open != null) {
-            carried.setOpenCharge(open);
-        }
-        if (table.seq(slot) != 0) {
-            carried.setReading(LastReading.newBuilder()
-                    .setValue(table.value(slot))
-                    .setSeq(table.seq(slot))
-                    .setTakenAtMs(table.takenAtMillis(slot)));
-        }
-        if (withModel) {
-            carried.setModel(
-                    UnsafeByteOperations.unsafeWrap(contents.forecaster().exportModel(slot)));
-        }
-        return row.setCarried(carried);
+    /** The sensors as they are, for use before the next change. */
+    SensorRows rows() {
+        return new SensorRows(kindSpec.getName(), time.getTickMs(), table, modelVersions, openCharges, unanchored, contents.forecaster()::exportModel);
+    }
+
+    /** The sensors as they are, for any one thread to use later. It only copies arrays, in about a millisecond. */
+    SensorRows frozenRows() {
+        return new SensorRows(kindSpec.getName(), time.getTickMs(), table.frozenCopy(), modelVersions.clone(), new HashMap<>(openCharges), new HashMap<>(unanchored), captureModels());
+    }
+
+    private java.util.function.IntFunction<byte[]> captureModels() {
+        byte[][] models = new byte[table.slots()][];
+        Arrays.setAll(models, contents.forecaster()::exportModel);
+        return slot -> models[slot];
     }
 }

@@ -33,7 +33,7 @@ import org.harbinger.runtime.SteadyClock;
 public final class Shards {
     private static final int DEMAND_SERVICE = 34;
     private static final int AUDIT_SERVICE = 35;
-    /** Tidying a shard holds up its loop, so a server spaces it out. */
+    /** A shard being tidied is in memory twice, so a server spaces them out. */
     private static final long TIDY_GAP_NANOS = 200_000_000;
 
     private final Host host;

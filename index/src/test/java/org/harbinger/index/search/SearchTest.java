@@ -47,9 +47,12 @@ class SearchTest {
                     moves.add(cluster.registry().put(TestCluster.sensor("d" + random.nextInt(300), random)));
                     cluster.sim.runFor(Duration.ofNanos(random.nextInt(3_000_000)));
                 }
+                Query count = Query.of(KIND, query.area(), query.range(), Mode.COUNT);
+                assertThat(cluster.search("s" + random.nextInt(5), count).counts().inScope()).isEqualTo(all.size());
                 Answer page = cluster.search("s" + random.nextInt(5), query);
                 assertThat(page.complete()).isTrue();
                 assertThat(page.rows().size()).isLessThanOrEqualTo(query.limit());
+                assertThat(page.counts().inScope()).isEqualTo(all.size());
                 listed.addAll(ids(page));
                 query = query.withCursor(page.nextCursor());
             } while (query.cursor() != null);

@@ -105,8 +105,8 @@ class ShardStateTest {
 
         assertThat(state.table.seq(0)).isZero();
         assertThat(read(1_000_000)).isZero();
-        assertThat(read(4_600_000)).isZero();
-        assertThat(read(4_640_000)).isGreaterThan(1L << 40);
+        assertThat(read(1_259_999)).isZero();
+        assertThat(read(1_260_000)).isGreaterThan(1L << 40);
     }
 
     @Test
@@ -117,13 +117,13 @@ class ShardStateTest {
         long open = charge(10);
         new Registrar(state, 0)
                 .depart(Depart.newBuilder().addRows(leaver(5).setId("gone")).build());
-        ShardImage before = ShardImage.of(state);
+        ShardImage before = ShardImage.capture(state).get();
         ByteArrayOutputStream saved = new ByteArrayOutputStream();
         before.writeTo(saved);
 
         state = ShardImage.read(new ByteArrayInputStream(saved.toByteArray())).toState(new SplittableRandom(1), 0);
 
-        assertThat(ShardImage.of(state).rows()).isEqualTo(before.rows());
+        assertThat(ShardImage.capture(state).get().rows()).isEqualTo(before.rows());
         assertThat(state.fences).containsKey("gone");
         close(20, open, Ending.ENDING_NO_REPLY, 0);
         assertThat(read(100_000)).isZero();

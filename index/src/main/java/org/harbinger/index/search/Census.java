@@ -1,0 +1,94 @@
+package org.harbinger.index.search;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
+import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.map.ShardRange;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.shard.Movers;
+
+/**
+ * A query's first look at all its shards, put right for sensors that were changing shards: none is missed, and one that
+ * two parts hold is counted once.
+ *
+ * @param repeats the ids that are in more than one part
+ */
+record Census(Parts parts, Counts counts, double expectedMatches, Set<String> repeats, boolean complete) {
+    private static final int MOST_ROUNDS = 5;
+
+    /** Takes a census whose parts have up to {@code rowLimit} rows each. */
+    static CompletableFuture<Census> take(Gathering gathering, Query query, Topology map, List<ShardRange> ranges, int rowLimit) {
+        return new Taker(gathering, query, map, ranges, rowLimit, new HashSet<>()).round(1);
+    }
+
+    private record Taker(Gathering gathering, Query query, Topology map, List<ShardRange> ranges, int rowLimit, Set<String> movesSeen) {
+        CompletableFuture<Census> round(int round) {
+            boolean shared = round == 1 && Coordinator.isSharedCount(query);
+            long startedNanos = gathering.nowNanos() - (shared ? LocalParts.TOTALS_LIFE_NANOS : 0);
+            return gathering.settle(() -> gathering.fetchAll(query, ranges, rowLimit, round == 1 ? 1 : 0)).thenCompose(all -> {
+                Parts parts = new Parts(all);
+                // With slack for clocks that run at different rates.
+                long roundNanos = (gathering.nowNanos() - startedNanos) * 101 / 100;
+                boolean tooSlow = all.size() > 1 && roundNanos > Movers.LIFE_NANOS;
+                boolean inDoubt = movesSeen.addAll(parts.movesInDoubt(query.area(), roundNanos)) || tooSlow;
+                if (inDoubt && round < MOST_ROUNDS) {
+                    return round(round + 1);
+                }
+                Census raw = new Census(parts, parts.counts(), parts.expectedMatches(), Set.of(), parts.complete() && !inDoubt);
+                Set<String> suspects = parts.movers(roundNanos);
+                // A replica that is not current may hold a sensor that left long ago, without knowing.
+                if (all.size() == 1 || (suspects.isEmpty() && parts.complete())) {
+                    return CompletableFuture.completedFuture(raw);
+                }
+                if (rowLimit > 0 && (parts.rowsLeft() == 0 || !parts.complete())) {
+                    return CompletableFuture.completedFuture(raw.lessRepeatsAmong(parts));
+                }
+                return parts.complete()
+                        ? rowsOf(List.copyOf(suspects), all).thenApply(found -> raw.lessRepeatsAmong(new Parts(found)))
+                        : CompletableFuture.completedFuture(raw);
+            });
+        }
+
+        /** Asks each shard which of some sensors it had at the change that its part showed. */
+        private CompletableFuture<List<Part>> rowsOf(List<String> ids, List<Part> parts) {
+            return Futures.gather(
+                    parts,
+                    part -> Futures.gather(
+                            Coordinator.rangesOf(query.kind(), part.fromCell(), part.toCell(), map),
+                            range -> gathering.fetchOnly(query, range, part.change(), ids)));
+        }
+    }
+
+    private Census lessRepeatsAmong(Parts found) {
+        Rows rows = found.rows();
+        Set<String> seen = new HashSet<>();
+        Set<String> twice = new TreeSet<>();
+        Counts corrected = counts;
+        double expected = expectedMatches;
+        for (int row = 0; row < rows.size(); row++) {
+            if (!seen.add(rows.id(row))) {
+                twice.add(rows.id(row));
+                corrected = lessOne(corrected, rows.label(row));
+                expected -= rows.probability(row) > 0 ? rows.probability(row) : 0;
+            }
+        }
+        return new Census(parts, corrected, Math.max(0, expected), twice, complete && found.complete());
+    }
+
+    /** The sensor's label may have changed since it was counted, in which case any that was counted will do. */
+    private static Counts lessOne(Counts counts, Label label) {
+        Label counted = Stream.concat(Stream.of(label), Stream.of(Label.values()))
+                .filter(candidate -> counts.of(candidate) > 0)
+                .findFirst()
+                .orElseThrow();
+        return counts.plus(counted, -1);
+    }
+}

@@ -1,0 +1,94 @@
+package org.harbinger.index.shard;
+
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.LastReading;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.StoredSensor;
+
+import java.util.function.IntFunction;
+
+/** Reads a shard's columns out as whole sensors. */
+record SensorRows(String kind, long tickMillis, SensorTable table, IntArrayList modelVersions, Map<String, OpenCharge> openCharges, Map<String, ShardState.Unanchored> unanchored, IntFunction<byte[]> models) {
+
+    /** A slot as it would be placed anywhere else. Its debt counts from the last tick, so it errs on the high side. */
+    Registration.Builder registration(int slot, boolean withModel) {
+        String id = table.id(slot);
+        Registration.Builder row = Registration.newBuilder()
+                .setId(id)
+                .setVersion(table.version(slot))
+                .setGateway(table.gatewayId(slot))
+                .setLat(table.lat(slot))
+                .setLon(table.lon(slot))
+                .setName(table.name(slot))
+                .setCapacity(table.capacity(slot))
+                .setReadsPerHour(table.readsPerHour(slot))
+                .setPaused(table.has(slot, SensorTable.PAUSED));
+        if (!table.isLive(slot)) {
+            return row;
+        }
+        ShardState.Unanchored waiting = unanchored.get(id);
+        Carried.Builder carried = Carried.newBuilder()
+                .setDebtMs(waiting != null ? waiting.debtMillis() : Math.max(0, table.fullAtMillis(slot) - tickMillis))
+                .setLastSeq(table.lastSeq(slot))
+                .setKind(kind)
+                .setModelVersion(modelVersions.getInt(slot))
+                .setMisses(table.misses(slot));
+        OpenCharge open = openCharges.get(id);
+        if (open != null) {
+            carried.setOpenCharge(open);
+        }
+        if (table.seq(slot) != 0) {
+            carried.setReading(LastReading.newBuilder()
+                    .setValue(table.value(slot))
+                    .setSeq(table.seq(slot))
+                    .setTakenAtMs(table.takenAtMillis(slot)));
+        }
+        if (withModel) {
+            carried.setModel(UnsafeByteOperations.unsafeWrap(models.apply(slot)));
+        }
+        return row.setCarried(carried);
+    }
+
+    /** The sensors in a range, in cell order, with the departure records that listings since a change still need. */
+    List<StoredSensor> stored(long fromCell, long toCell, int oldestChange) {
+        int[] slots = table.slotsInCellOrder();
+        return Arrays.stream(slots, firstFrom(fromCell, slots), firstFrom(toCell, slots))
+                .filter(slot -> table.isLive(slot) || table.removedChange(slot) > oldestChange)
+                .mapToObj(this::stored)
+                .toList();
+    }
+
+    private int firstFrom(long cell, int[] slots) {
+        int low = 0;
+        int high = slots.length;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (table.cell(slots[middle]) < cell) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private StoredSensor stored(int slot) {
+        Registration registration = registration(slot, true).build();
+        ShardState.Unanchored waiting = unanchored.get(registration.getId());
+        return StoredSensor.newBuilder()
+                .setRegistration(registration)
+                .setPlacedChange(table.placedChange(slot))
+                .setRemovedChange(table.isLive(slot) ? 0 : table.removedChange(slot))
+                .setFrozen(table.has(slot, SensorTable.FROZEN))
+                .setUnanchoredChange(waiting == null || !table.isLive(slot) ? 0 : waiting.change())
+                .setSentTickMs(table.sentTickMillis(slot))
+                .build();
+    }
+}

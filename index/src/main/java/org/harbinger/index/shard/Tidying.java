@@ -1,0 +1,97 @@
+package org.harbinger.index.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds a replica's state once many sensors have come or gone. Slots in cell order make a search read memory in
+ * order, and a new table has no dead slots and no room to spare.
+ *
+ * <p>The new state is built in the background from a capture. The contacts applied meanwhile are then applied to it too,
+ * so it takes over unchanged. Any other command abandons the attempt. For the group's loop.
+ */
+final class Tidying {
+    /** A departure record, and so a cursor, lasts at least this long. */
+    private static final long DEPARTURE_LIFE_NANOS = 300_000_000_000L;
+
+    private static final long QUIET_NANOS = 3_000_000_000L;
+    private static final int LEAST_NEW_SLOTS = 500;
+
+    private final Shards shards;
+    private final Loop loop;
+    private final Consumer<ShardState> takeOver;
+    private @Nullable List<Contacts> sinceCapture;
+    private int slotsWhenBuilt;
+    private long changedNanos;
+    private long ageingSinceNanos;
+    private int ageingChange;
+    /** Departure records up to this change have outlived every cursor. */
+    private int expiredChange;
+
+    Tidying(Shards shards, Loop loop, Consumer<ShardState> takeOver) {
+        this.shards = shards;
+        this.loop = loop;
+        this.takeOver = takeOver;
+        this.changedNanos = shards.clock().monotonicNanos();
+        this.ageingSinceNanos = changedNanos;
+    }
+
+    void applied(Command command) {
+        if (!command.hasContacts()) {
+            changedNanos = shards.clock().monotonicNanos();
+            abandon();
+        } else if (sinceCapture != null) {
+            sinceCapture.add(command.getContacts());
+        }
+    }
+
+    void builtFrom(ShardState state) {
+        slotsWhenBuilt = state.table.slots();
+        abandon();
+    }
+
+    void abandon() {
+        sinceCapture = null;
+    }
+
+    void tend(ShardState state) {
+        long nowNanos = shards.clock().monotonicNanos();
+        if (nowNanos - ageingSinceNanos > DEPARTURE_LIFE_NANOS) {
+            expiredChange = ageingChange;
+            ageingChange = state.table.change();
+            ageingSinceNanos = nowNanos;
+        }
+        if (nowNanos - changedNanos < QUIET_NANOS) {
+            return;
+        }
+        state.table.indexAll();
+        boolean untidy = state.table.slots() - slotsWhenBuilt > Math.max(LEAST_NEW_SLOTS, slotsWhenBuilt / 8);
+        if (untidy && sinceCapture == null && shards.mayTidy()) {
+            start(state, nowNanos);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The list stands for this attempt.
+    private void start(ShardState state, long nowNanos) {
+        List<Contacts> contacts = new ArrayList<>();
+        sinceCapture = contacts;
+        Supplier<ShardImage> image = ShardImage.capture(state, state.info(), Math.max(expiredChange, state.contents.oldestChange()));
+        RandomGenerator random = shards.host().newRandom();
+        shards.host().background().execute(() -> {
+            ShardState tidy = image.get().toState(random, nowNanos);
+            loop.execute(() -> {
+                if (sinceCapture == contacts) {
+                    contacts.forEach(entry -> Accounts.apply(tidy, entry, (_, _) -> {}));
+                    takeOver.accept(tidy);
+                }
+            });
+        });
+    }
+}
