@@ -148,8 +148,8 @@ public final class SensorTable {
             return gatewayIds.size() - 1;
         });
         if (!sensor.name().isEmpty() || !names.isEmpty()) {
- names.compute(slot, (_, _) -> sensor.name().isEmpty() ? null : sensor.name());
-}
+            names.compute(slot, (_, _) -> sensor.name().isEmpty() ? null : sensor.name());
+        }
         setBits(
                 slot,
                 PAUSED | 0xFF << BUDGET_SHIFT,

@@ -45,5 +45,4 @@ class LedgerTest {
         }
         assertThat(Ledger.waitMillis(fullAt, 0)).isEqualTo(130_000);
     }
-
 }

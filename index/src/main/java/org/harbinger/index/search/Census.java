@@ -25,36 +25,47 @@ record Census(Parts parts, Counts counts, double expectedMatches, Set<String> re
     private static final int MOST_ROUNDS = 5;
 
     /** Takes a census whose parts have up to {@code rowLimit} rows each. */
-    static CompletableFuture<Census> take(Gathering gathering, Query query, Topology map, List<ShardRange> ranges, int rowLimit) {
+    static CompletableFuture<Census> take(
+            Gathering gathering, Query query, Topology map, List<ShardRange> ranges, int rowLimit) {
         return new Taker(gathering, query, map, ranges, rowLimit, new HashSet<>()).round(1);
     }
 
-    private record Taker(Gathering gathering, Query query, Topology map, List<ShardRange> ranges, int rowLimit, Set<String> movesSeen) {
+    private record Taker(
+            Gathering gathering,
+            Query query,
+            Topology map,
+            List<ShardRange> ranges,
+            int rowLimit,
+            Set<String> movesSeen) {
         CompletableFuture<Census> round(int round) {
             boolean shared = round == 1 && Coordinator.isSharedCount(query);
             long startedNanos = gathering.nowNanos() - (shared ? LocalParts.TOTALS_LIFE_NANOS : 0);
-            return gathering.settle(() -> gathering.fetchAll(query, ranges, rowLimit, round == 1 ? 1 : 0)).thenCompose(all -> {
-                Parts parts = new Parts(all);
-                // With slack for clocks that run at different rates.
-                long roundNanos = (gathering.nowNanos() - startedNanos) * 101 / 100;
-                boolean tooSlow = all.size() > 1 && roundNanos > Movers.LIFE_NANOS;
-                boolean inDoubt = movesSeen.addAll(parts.movesInDoubt(query.area(), roundNanos)) || tooSlow;
-                if (inDoubt && round < MOST_ROUNDS) {
-                    return round(round + 1);
-                }
-                Census raw = new Census(parts, parts.counts(), parts.expectedMatches(), Set.of(), parts.complete() && !inDoubt);
-                Set<String> suspects = parts.movers(roundNanos);
-                // A replica that is not current may hold a sensor that left long ago, without knowing.
-                if (all.size() == 1 || (suspects.isEmpty() && parts.complete())) {
-                    return CompletableFuture.completedFuture(raw);
-                }
-                if (rowLimit > 0 && (parts.rowsLeft() == 0 || !parts.complete())) {
-                    return CompletableFuture.completedFuture(raw.lessRepeatsAmong(parts));
-                }
-                return parts.complete()
-                        ? rowsOf(List.copyOf(suspects), all).thenApply(found -> raw.lessRepeatsAmong(new Parts(found)))
-                        : CompletableFuture.completedFuture(raw);
-            });
+            return gathering
+                    .settle(() -> gathering.fetchAll(query, ranges, rowLimit, round == 1 ? 1 : 0))
+                    .thenCompose(all -> {
+                        Parts parts = new Parts(all);
+                        // With slack for clocks that run at different rates.
+                        long roundNanos = (gathering.nowNanos() - startedNanos) * 101 / 100;
+                        boolean tooSlow = all.size() > 1 && roundNanos > Movers.LIFE_NANOS;
+                        boolean inDoubt = movesSeen.addAll(parts.movesInDoubt(query.area(), roundNanos)) || tooSlow;
+                        if (inDoubt && round < MOST_ROUNDS) {
+                            return round(round + 1);
+                        }
+                        Census raw = new Census(
+                                parts, parts.counts(), parts.expectedMatches(), Set.of(), parts.complete() && !inDoubt);
+                        Set<String> suspects = parts.movers(roundNanos);
+                        // A replica that is not current may hold a sensor that left long ago, without knowing.
+                        if (all.size() == 1 || (suspects.isEmpty() && parts.complete())) {
+                            return CompletableFuture.completedFuture(raw);
+                        }
+                        if (rowLimit > 0 && (parts.rowsLeft() == 0 || !parts.complete())) {
+                            return CompletableFuture.completedFuture(raw.lessRepeatsAmong(parts));
+                        }
+                        return parts.complete()
+                                ? rowsOf(List.copyOf(suspects), all)
+                                        .thenApply(found -> raw.lessRepeatsAmong(new Parts(found)))
+                                : CompletableFuture.completedFuture(raw);
+                    });
         }
 
         /** Asks each shard which of some sensors it had at the change that its part showed. */

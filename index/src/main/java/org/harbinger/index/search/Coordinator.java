@@ -1,8 +1,7 @@
 package org.harbinger.index.search;
 
-import java.util.ArrayList;
-
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -91,7 +90,14 @@ public final class Coordinator {
     }
 
     private CompletableFuture<Answer> count(Query query, Topology map, Gathering gathering) {
-        return Census.take(gathering, query, map, rangesOf(query, map), 0).thenApply(census -> answer(census.counts(), census.expectedMatches(), new Rows(0), census.complete(), census.parts().missing(query.area()), null));
+        return Census.take(gathering, query, map, rangesOf(query, map), 0)
+                .thenApply(census -> answer(
+                        census.counts(),
+                        census.expectedMatches(),
+                        new Rows(0),
+                        census.complete(),
+                        census.parts().missing(query.area()),
+                        null));
     }
 
     /** City-wide counts are all alike, so those within a second of each other share their work. */

@@ -95,7 +95,8 @@ final class Gathering {
                 asOfChange,
                 after,
                 waitLeftMillis(),
-                !counted.isEmpty() && counted.contains(range.fromCell()) ? 0 : share, List.of());
+                !counted.isEmpty() && counted.contains(range.fromCell()) ? 0 : share,
+                List.of());
         return coordinator.fetcher().fetch(request, range.members(), loop);
     }
 
@@ -110,7 +111,8 @@ final class Gathering {
 
     /** Some sensors' rows in a range, as of a change. */
     CompletableFuture<List<Part>> fetchOnly(Query query, ShardRange range, int asOfChange, List<String> ids) {
-        PartRequest request = new PartRequest(query, range.group(), range.fromCell(), range.toCell(), ids.size(), asOfChange, null, 0, 0, ids);
+        PartRequest request = new PartRequest(
+                query, range.group(), range.fromCell(), range.toCell(), ids.size(), asOfChange, null, 0, 0, ids);
         return coordinator.fetcher().fetch(request, range.members(), loop);
     }
 

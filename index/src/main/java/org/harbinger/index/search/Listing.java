@@ -1,7 +1,6 @@
 package org.harbinger.index.search;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -9,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
-import org.harbinger.api.Counts;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
@@ -19,7 +17,6 @@ import org.harbinger.index.search.wire.Cursor;
 import org.harbinger.index.search.wire.PagePosition;
 import org.harbinger.index.search.wire.Pin;
 import org.harbinger.index.search.wire.Totals;
-import org.harbinger.index.shard.Movers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +47,7 @@ final class Listing {
     }
 
     CompletableFuture<Answer> answer() {
-        return query.cursor() == null
-                ? firstPage()
-                : laterPage(Cursors.decode(query.cursor(), query), List.of());
+        return query.cursor() == null ? firstPage() : laterPage(Cursors.decode(query.cursor(), query), List.of());
     }
 
     private CompletableFuture<Answer> firstPage() {
@@ -63,16 +58,21 @@ final class Listing {
             Parts parts = census.parts();
             List<Area.Box> missing = parts.missing(query.area());
             if (parts.counts().inScope() > rowLimit) {
-                return countFirst ? laterPage(pin(census), missing) : CompletableFuture.completedFuture(page(pin(census), parts, null, missing));
+                return countFirst
+                        ? laterPage(pin(census), missing)
+                        : CompletableFuture.completedFuture(page(pin(census), parts, null, missing));
             }
             Rows rows = withoutRepeats(parts.rows(), census.repeats(), new TreeSet<>());
-            return CompletableFuture.completedFuture(coordinator.answer(census.counts(), census.expectedMatches(), rows, census.complete(), missing, null));
+            return CompletableFuture.completedFuture(coordinator.answer(
+                    census.counts(), census.expectedMatches(), rows, census.complete(), missing, null));
         });
     }
 
     private static Cursor pin(Census census) {
         if (census.repeats().size() > MOST_MOVERS_IN_CURSOR) {
-            throw new Refusal(Refusal.Code.UNAVAILABLE, "too many sensors in this area are moving to list it in pages; try again shortly");
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    "too many sensors in this area are moving to list it in pages; try again shortly");
         }
         Cursor.Builder cursor = Cursor.newBuilder()
                 .setTotals(PartCodec.totals(census.counts(), census.expectedMatches()))
@@ -98,7 +98,8 @@ final class Listing {
         Gathering.Round round = () -> {
             List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
             for (Pin pin : pins.subList(0, needed)) {
-                for (ShardRange range : Coordinator.rangesOf(query.kind(), pin.getFromCell(), pin.getFromCell() + pin.getCells(), topology)) {
+                for (ShardRange range : Coordinator.rangesOf(
+                        query.kind(), pin.getFromCell(), pin.getFromCell() + pin.getCells(), topology)) {
                     pieces.add(gathering.fetch(query, range, query.limit(), pin.getChange(), after, 0));
                 }
             }

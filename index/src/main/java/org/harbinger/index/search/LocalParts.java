@@ -54,7 +54,7 @@ final class LocalParts {
     CompletableFuture<Part> read(PartRequest request, Loop loop) {
         Query query = request.query();
         // A request that carries no demand is a second look, and must be a fresh one.
-if (!Coordinator.isSharedCount(query) || request.demandShare() == 0) {
+        if (!Coordinator.isSharedCount(query) || request.demandShare() == 0) {
             return new Read(request, loop).start();
         }
         return totals.get(

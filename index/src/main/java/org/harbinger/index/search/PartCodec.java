@@ -34,7 +34,8 @@ final class PartCodec {
                 .setRowLimit(request.rowLimit())
                 .setAsOfChange(request.asOfChange())
                 .setWaitLeftMs(request.waitLeftMillis())
-                .setDemandShare(request.demandShare()).addAllOnlyIds(request.onlyIds());
+                .setDemandShare(request.demandShare())
+                .addAllOnlyIds(request.onlyIds());
         return (request.after() == null ? ask : ask.setAfter(request.after())).build();
     }
 
@@ -48,7 +49,8 @@ final class PartCodec {
                 ask.getAsOfChange(),
                 ask.hasAfter() ? ask.getAfter() : null,
                 ask.getWaitLeftMs(),
-                ask.getDemandShare(), ask.getOnlyIdsList());
+                ask.getDemandShare(),
+                ask.getOnlyIdsList());
     }
 
     static QuerySpec encode(Query query) {

@@ -1,11 +1,10 @@
 package org.harbinger.index.search;
 
-import java.util.HashSet;
-import java.util.Set;
-
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Mode;

@@ -1,7 +1,6 @@
 package org.harbinger.index.search;
 
 import java.util.List;
-
 import org.harbinger.api.Query;
 import org.harbinger.index.search.wire.PagePosition;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +26,11 @@ record PartRequest(
         @Nullable PagePosition after,
         int waitLeftMillis,
         float demandShare,
-List<String> onlyIds) {
+        List<String> onlyIds) {
     static final int NOW = -1;
 
     PartRequest forRange(long otherGroup, long from, long to) {
-        return new PartRequest(query, otherGroup, from, to, rowLimit, asOfChange, after, waitLeftMillis, demandShare, onlyIds);
+        return new PartRequest(
+                query, otherGroup, from, to, rowLimit, asOfChange, after, waitLeftMillis, demandShare, onlyIds);
     }
 }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
@@ -12,10 +13,15 @@ import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.StoredSensor;
 
-import java.util.function.IntFunction;
-
 /** Reads a shard's columns out as whole sensors. */
-record SensorRows(String kind, long tickMillis, SensorTable table, IntArrayList modelVersions, Map<String, OpenCharge> openCharges, Map<String, ShardState.Unanchored> unanchored, IntFunction<byte[]> models) {
+record SensorRows(
+        String kind,
+        long tickMillis,
+        SensorTable table,
+        IntArrayList modelVersions,
+        Map<String, OpenCharge> openCharges,
+        Map<String, ShardState.Unanchored> unanchored,
+        IntFunction<byte[]> models) {
 
     /** A slot as it would be placed anywhere else. Its debt counts from the last tick, so it errs on the high side. */
     Registration.Builder registration(int slot, boolean withModel) {

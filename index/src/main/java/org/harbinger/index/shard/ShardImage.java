@@ -1,7 +1,5 @@
 package org.harbinger.index.shard;
 
-import java.util.function.Supplier;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -10,11 +8,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Open;
-import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.index.shard.wire.StateHeader;
 import org.harbinger.index.shard.wire.StoredSensor;

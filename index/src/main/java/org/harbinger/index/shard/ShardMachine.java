@@ -1,7 +1,5 @@
 package org.harbinger.index.shard;
 
-import java.util.function.Supplier;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -11,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.harbinger.cluster.Group;
@@ -234,7 +233,8 @@ public final class ShardMachine implements StateMachine {
                 .setToCell(toCell)
                 .setWritableToCell(atCell)
                 .build();
-        ShardImage image = ShardImage.capture(current, range, current.contents.oldestChange()).get();
+        ShardImage image = ShardImage.capture(current, range, current.contents.oldestChange())
+                .get();
         ByteString.Output out = ByteString.newOutput();
         try {
             image.with(image.header().toBuilder().setAwaitsActivation(true)).writeTo(out);
@@ -251,7 +251,8 @@ public final class ShardMachine implements StateMachine {
                     .setToCell(atCell)
                     .addSuccessors(successor)
                     .build();
-            become(ShardImage.capture(current, range, current.contents.oldestChange()).get());
+            become(ShardImage.capture(current, range, current.contents.oldestChange())
+                    .get());
         }
     }
 

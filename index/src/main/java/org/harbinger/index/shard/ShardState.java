@@ -1,11 +1,9 @@
 package org.harbinger.index.shard;
 
-import java.util.Arrays;
-import java.util.HashMap;
-
-import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -185,12 +183,26 @@ public final class ShardState {
 
     /** The sensors as they are, for use before the next change. */
     SensorRows rows() {
-        return new SensorRows(kindSpec.getName(), time.getTickMs(), table, modelVersions, openCharges, unanchored, contents.forecaster()::exportModel);
+        return new SensorRows(
+                kindSpec.getName(),
+                time.getTickMs(),
+                table,
+                modelVersions,
+                openCharges,
+                unanchored,
+                contents.forecaster()::exportModel);
     }
 
     /** The sensors as they are, for any one thread to use later. It only copies arrays, in about a millisecond. */
     SensorRows frozenRows() {
-        return new SensorRows(kindSpec.getName(), time.getTickMs(), table.frozenCopy(), modelVersions.clone(), new HashMap<>(openCharges), new HashMap<>(unanchored), captureModels());
+        return new SensorRows(
+                kindSpec.getName(),
+                time.getTickMs(),
+                table.frozenCopy(),
+                modelVersions.clone(),
+                new HashMap<>(openCharges),
+                new HashMap<>(unanchored),
+                captureModels());
     }
 
     private java.util.function.IntFunction<byte[]> captureModels() {

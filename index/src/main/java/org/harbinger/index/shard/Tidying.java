@@ -82,7 +82,8 @@ final class Tidying {
     private void start(ShardState state, long nowNanos) {
         List<Contacts> contacts = new ArrayList<>();
         sinceCapture = contacts;
-        Supplier<ShardImage> image = ShardImage.capture(state, state.info(), Math.max(expiredChange, state.contents.oldestChange()));
+        Supplier<ShardImage> image =
+                ShardImage.capture(state, state.info(), Math.max(expiredChange, state.contents.oldestChange()));
         RandomGenerator random = shards.host().newRandom();
         shards.host().background().execute(() -> {
             ShardState tidy = image.get().toState(random, nowNanos);

@@ -48,7 +48,10 @@ class SearchTest {
                     cluster.sim.runFor(Duration.ofNanos(random.nextInt(3_000_000)));
                 }
                 Query count = Query.of(KIND, query.area(), query.range(), Mode.COUNT);
-                assertThat(cluster.search("s" + random.nextInt(5), count).counts().inScope()).isEqualTo(all.size());
+                assertThat(cluster.search("s" + random.nextInt(5), count)
+                                .counts()
+                                .inScope())
+                        .isEqualTo(all.size());
                 Answer page = cluster.search("s" + random.nextInt(5), query);
                 assertThat(page.complete()).isTrue();
                 assertThat(page.rows().size()).isLessThanOrEqualTo(query.limit());
