@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.ClusterException.Reason;
 import org.harbinger.sim.Halt;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest {
     private static final long GROUP = 1;
@@ -85,6 +87,20 @@ class ReplicationTest {
 
         assertThat(cluster.read("b", GROUP)).isEqualTo(7);
         assertThat(cluster.replica("b", GROUP).status().term()).isEqualTo(term);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aWriteWaitsForTheFsyncOfEachServerInItsMajority(String slow) {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.crash("c");
+        cluster.machine(slow).disk().slow(Duration.ofSeconds(10));
+        CompletableFuture<ByteString> write = cluster.replica("a", GROUP).propose(Register.write(7, 0));
+        cluster.simulation.runFor(Duration.ofSeconds(4));
+
+        assertThat(write).isNotDone();
+        assertThat(cluster.register("a", GROUP).value).isZero();
+        assertThat(Register.valueOf(cluster.await(write))).isEqualTo(7);
     }
 
     @Test

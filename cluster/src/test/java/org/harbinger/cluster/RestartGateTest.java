@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.harbinger.cluster.ClusterException.Reason;
+import org.harbinger.sim.Machine;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,33 @@ class RestartGateTest {
 
         cluster.machine("c").resume();
         assertThat(cluster.read("a", GROUP)).isEqualTo(7);
+    }
+
+    @Test
+    void anOldDiskLearnsTheTermThatItForgotBeforeItTakesEntries() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        Map<String, SimDisk.Image> old = Map.of(
+                "b",
+                cluster.machine("b").disk().copy(),
+                "c",
+                cluster.machine("c").disk().copy());
+        cluster.machine("a").pause();
+        cluster.simulation.network().isolate(cluster.machine("a"));
+        cluster.write("b", GROUP, 7);
+        String forgetful = cluster.leader(GROUP).orElseThrow();
+        Machine bystander = cluster.machine(forgetful.equals("b") ? "c" : "b");
+        cluster.crash(forgetful);
+        cluster.machine(forgetful).disk().restore(old.get(forgetful));
+        cluster.simulation.network().rejoin(cluster.machine("a"));
+        cluster.simulation.network().cut(cluster.machine("a"), bystander);
+        cluster.simulation.network().cut(bystander, cluster.machine("a"));
+        cluster.boot(forgetful);
+        cluster.machine("a").resume();
+
+        assertThat(cluster.failureOf(cluster.replica("a", GROUP).propose(Register.write(1, 0))))
+                .isEqualTo(Reason.UNAVAILABLE);
+        assertThat(cluster.read(forgetful, GROUP)).isEqualTo(7);
     }
 
     @Test

@@ -29,6 +29,7 @@ final class Followers {
 
     /** What this leader knows of one follower, beside what MicroRaft does. Ticks are those of the lane. */
     private static final class Progress {
+        long sentTick = -1;
         long resendTick;
         long heardTick;
         long fetchingTick = Integer.MIN_VALUE;
@@ -39,6 +40,7 @@ final class Followers {
     private final Replica replica;
     private final Map<Seat, Progress> progress = new LinkedHashMap<>();
     private int progressTerm;
+    private long urgentIndex;
 
     Followers(Replica replica) {
         this.replica = replica;
@@ -63,8 +65,16 @@ final class Followers {
                 .anyMatch(follower -> replica.lane.tick() - follower.fetchingTick <= RaftCore.ELECTION_TICKS);
     }
 
+    /** The leader has queued an entry for its own disk. */
+    void appended(LogEntry entry) {
+        if (!Models.entry(entry).hasCommand()) {
+            urgentIndex = entry.getIndex();
+        }
+        replica.store.whenDurable(() -> replica.step(() -> ownLogDurable(entry.getTerm(), entry.getIndex())));
+    }
+
     /** Counts the leader's own copy toward the majority. It may send entries, and even commit them, before this. */
-    void ownLogDurable(int term, long index) {
+    private void ownLogDurable(int term, long index) {
         LeaderState leader = replica.core.state.leaderState();
         if (leader != null && replica.core.state.term() == term && index > leader.flushedLogIndex()) {
             leader.flushedLogIndex(index);
@@ -91,6 +101,9 @@ final class Followers {
     }
 
     void sendAppend(Seat follower, AppendEntriesRequest request) {
+        if (isNeedless(follower, request)) {
+            return;
+        }
         Append.Builder append = Append.newBuilder()
                 .setPreviousTerm(request.getPreviousLogTerm())
                 .setPreviousIndex(request.getPreviousLogIndex())
@@ -116,6 +129,17 @@ final class Followers {
         }
         sent(follower, sizeBytes);
         replica.send(follower, replica.envelope().setAppend(append));
+    }
+
+    /**
+     * MicroRaft tells each follower of each commit, which doubles the frames that a write takes. The next append, read
+     * or heartbeat says it too, and only the start of a term or a change of members cannot wait for that.
+     */
+    private boolean isNeedless(Seat follower, AppendEntriesRequest request) {
+        Progress known = progress(follower);
+        return request.getFlowControlSequenceNumber() == 0
+                && known.sentTick == replica.lane.tick()
+                && known.commitIndexWhenSent >= Math.min(urgentIndex, request.getCommitIndex());
     }
 
     void sendOffer(Seat follower) {
@@ -205,6 +229,7 @@ final class Followers {
     private void sent(Seat follower, long sizeBytes) {
         Progress known = progress(follower);
         known.resendTick = replica.lane.tick() + RESEND_TICKS + sizeBytes / RESEND_BYTES_PER_TICK;
+        known.sentTick = replica.lane.tick();
         known.commitIndexWhenSent = replica.core.state.commitIndex();
     }
 

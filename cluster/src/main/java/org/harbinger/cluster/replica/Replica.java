@@ -3,8 +3,8 @@ package org.harbinger.cluster.replica;
 import com.google.protobuf.ByteString;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
 import io.microraft.impl.state.RaftState;
-import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -211,19 +211,12 @@ final class Replica implements Group, Transport {
         }
     }
 
-    /** The store has queued entries up to this one. */
-    void appended(LogEntry last) {
-        if (core.isLeader()) {
-            store.whenDurable(() -> step(() -> followers.ownLogDurable(last.getTerm(), last.getIndex())));
-        }
-    }
-
     long generation() {
         return charter.getGeneration();
     }
 
     boolean isVoter() {
-        return core.state.isVotingMember(seat);
+        return core.state.role() != RaftRole.LEARNER;
     }
 
     boolean hearsLeader() {

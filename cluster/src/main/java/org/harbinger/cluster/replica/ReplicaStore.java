@@ -156,7 +156,9 @@ final class ReplicaStore implements RaftStore {
         tail.addAll(built.getEntriesList());
         tailBytes += weigh(built.getEntriesList());
         write(LogRecord.newBuilder().setRun(built));
-        replica.appended(entries.getLast());
+        if (replica.core.isLeader()) {
+            replica.followers.appended(entries.getLast());
+        }
     }
 
     /** Writes nothing: the run or the snapshot that always follows replaces these entries in one record. */
