@@ -60,7 +60,7 @@ final class Admission {
 
     private @Nullable Reason overpriced(int slot, float value, Reads reads) {
         double spent = Math.clamp((Ledger.BURST - reads.available(slot)) / (Ledger.BURST - 1), 0, 1);
-        double sensor = LAST_READ_SURCHARGE * spent * spent;
+        double sensor = Math.pow(1 + LAST_READ_SURCHARGE, spent * spent) - 1;
         double load = reads.gatewayLoad(slot);
         double gateway = FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8);
         if (value >= prices.price() * (1 + sensor + gateway)) {

@@ -20,7 +20,7 @@ final class Places {
     private static final float HERD_QUERIES = 10;
 
     private static final float HERD_QUERIES_PER_SECOND = 4;
-    private static final double QUIET_SHARE = K.d("quietShare", 0.5);
+    private static final double QUIET_SHARE = K.d("quietShare", 0.62);
 
     private final float[] queries = new float[BUCKETS];
     private final long[] herdClearsAtMillis = new long[HERD_BUCKETS];

@@ -42,7 +42,7 @@ public final class Planner {
         silences = new Silences(table);
         valuation = new Valuation(table, forecaster, demand, silences, prices);
         sampler = new Sampler(table, valuation);
-        study = new Study(kind, table, forecaster, demand, places, prices, random);
+        study = new Study(kind, table, forecaster, demand, places, prices, valuation, random);
         waiting = new Waiting(table, valuation, places, prices);
         admission = new Admission(table, silences, valuation, prices);
         rounds = new Rounds(table, forecaster, valuation, admission, prices, random);
@@ -50,7 +50,7 @@ public final class Planner {
 
     /** Answers should be as good as those from polling every sensor this often. The default is 121 s. */
     public void setQualityPollSeconds(double seconds) {
-        study.setPollMillis(Math.round(seconds * 1000));
+        valuation.setPollMillis(Math.round(seconds * 1000));
     }
 
     /**
@@ -106,7 +106,7 @@ public final class Planner {
         if (!Double.isNaN(value)) {
             valuation.test(slot, value, timeMillis);
         }
-        silences.noteContact(slot, timeMillis);
+        silences.noteContact(slot, !Double.isNaN(value), valuation.ageMillis(slot, timeMillis), timeMillis);
         rounds.hasten(slot);
     }
 

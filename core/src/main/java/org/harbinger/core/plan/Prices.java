@@ -1,45 +1,62 @@
 package org.harbinger.core.plan;
 
+import org.harbinger.core.plan.Tally.Tolerance;
 import org.harbinger.core.plan.wire.PriceList;
 import org.harbinger.core.plan.wire.Sample;
 
 /**
  * Finds the price of a read: the highest at which answers are as good as a poller's. One thread writes; any may read.
  *
- * <p>Both sides of that comparison come from the forecasts, which readings and audits keep calibrated. The logarithm
- * of the price integrates the logarithm of our errors over the allowed ones. Quiet places would be the first to suffer
- * from one price for all, so a second loop counts their queries several times over until they pass too.
+ * <p>Both sides of that comparison come from the forecasts, corrected by the {@link Trust} that readings have earned
+ * them. Each aim has its own Lagrange multiplier, which rises while the aim is missed:
+ *
+ * <ul>
+ *   <li>over the day, missed matches and false claims are each within a tenth of the poller's, plus 0.2 points;
+ *   <li>in any hour they are within twice that tolerance, and few sensors are left unchecked;
+ *   <li>at quiet places, which one price for all would neglect, they are within twice that tolerance too.
+ * </ul>
  */
 final class Prices {
-    private static final double FIRST_PRICE = K.d("price", 0.02);
-    private static final double FIRST_BOOST = K.d("boost", 2);
-    private static final double LOWEST_PRICE = 1e-4;
-    private static final double HIGHEST_PRICE = 2;
-    private static final double HIGHEST_BOOST = 30;
+    // Each aims a little inside its tolerance, since what it steers by is an estimate.
+    private static final Tolerance DAILY = new Tolerance(K.d("times", 1.08), K.d("share", 0.0018));
+    private static final Tolerance HOURLY = new Tolerance(K.d("htimes", 1.15), K.d("hshare", 0.003));
+    private static final Tolerance QUIET = new Tolerance(K.d("qtimes", 1.15), K.d("qshare", 0.0035));
+    private static final double MOST_UNCHECKED = K.d("unchecked", 0.06);
 
-    private static final double TIMES = K.d("times", 1.05);
-    private static final double SHARE = K.d("share", 0.0017);
-    private static final double QUIET_TIMES = K.d("qtimes", 1.1);
-    private static final double QUIET_SHARE = K.d("qshare", 0.0035);
-    private static final double MOST_UNCHECKED = K.d("unchecked", 0.04);
+    /** The contacts paid to prevent one wrong answer. */
+    private static final double FIRST_PAYMENT = 1 / K.d("price", 0.02);
 
-    private static final double MEMORY_SECONDS = 120;
-    private static final double QUIET_MEMORY_SECONDS = 600;
-    private static final double SETTLING_SECONDS = K.d("settle", 400);
-    private static final double QUIET_SETTLING_SECONDS = K.d("qsettle", 1200);
-    /** With only this many recent queries, prices move at half speed. */
-    private static final double FEW_QUERIES = 5;
+    private static final double LEAST_PAYMENT = 0.5;
+    private static final double MOST_PAYMENT = 3000;
+    /** One sort of error is never priced further below the other than this. */
+    private static final double MOST_TILT = 5;
 
-    private final Tally everywhere = new Tally();
-    private final Tally quiet = new Tally();
+    private static final double MOST_URGENCY = 10;
+    private static final double MOST_BOOST = 30;
+
+    /** A young planner moves quickly, and slows down as it finds the price. */
+    private static final double FIRST_SETTLING_SECONDS = K.d("first", 300);
+
+    private static final double SETTLING_SECONDS = K.d("settle", 2000);
+    private static final double URGENT_SETTLING_SECONDS = K.d("usettle", 300);
+    private static final double QUIET_SETTLING_SECONDS = K.d("qsettle", 2000);
+
+    private final Tally everywhere = new Tally(240);
+    private final Tally quiet = new Tally(1200);
+    private final Account missed = new Account();
+    private final Account wrong = new Account();
     private final Trust inClaims = new Trust();
     private final Trust inRejections = new Trust();
-    private volatile float tilt = (float) K.d("tilt", 0.5);
-    private volatile float price = (float) FIRST_PRICE;
-    private volatile float quietBoost = (float) FIRST_BOOST;
-    private static final boolean TRACE = K.d("trace", 0) > 0;
-    private final Tally hour = new Tally();
-    private double traced;
+    private double forMissed = FIRST_PAYMENT;
+    private double forWrong = FIRST_PAYMENT;
+    private double urgency = 1;
+    private double settlingSeconds = FIRST_SETTLING_SECONDS;
+    private volatile float price = (float) (1 / FIRST_PAYMENT);
+    private volatile float tilt = 0.5f;
+    private volatile float quietBoost = (float) K.d("boost", 1.5);
+    private static final boolean TRACE = K.d("trace", 0) > 0; // TRACE
+    private Tally hour = new Tally(1); // TRACE
+    private double traced; // TRACE
 
     /** The wrong answers that a read must prevent. */
     float price() {
@@ -51,10 +68,10 @@ final class Prices {
         return quietBoost;
     }
 
-    /** What a wrong answer costs. In a nearest-k answer, a false claim also pushes out a true match. */
+    /** How much a wrong answer counts. In a nearest-k answer, a false claim also pushes out a true match. */
     float cost(boolean claimed, float topShare) {
-        float missed = 2 * (1 - tilt);
-        return claimed ? 2 * tilt + topShare * missed : missed;
+        float ofMissed = 2 * (1 - tilt);
+        return claimed ? 2 * tilt + topShare * ofMissed : ofMissed;
     }
 
     Trust trust(boolean claimed) {
@@ -63,7 +80,7 @@ final class Prices {
 
     void note(Sample sample, double pollerRisk, boolean atQuietPlace) {
         everywhere.add(sample, pollerRisk);
-        hour.add(sample, pollerRisk);
+        hour.add(sample, pollerRisk); // TRACE
         if (atQuietPlace) {
             quiet.add(sample, pollerRisk);
         }
@@ -72,58 +89,78 @@ final class Prices {
     void steer(double seconds) {
         inClaims.update(seconds);
         inRejections.update(seconds);
-        double unchecked = everywhere.unchecked / (MOST_UNCHECKED * everywhere.queries + Double.MIN_NORMAL);
-        double excess = Math.max(everywhere.excess(TIMES, SHARE), unchecked);
-        double fall = step(excess, everywhere, seconds / SETTLING_SECONDS);
-        price = (float) Math.clamp(price / fall, LOWEST_PRICE, HIGHEST_PRICE);
-        double rise = step(quiet.excess(QUIET_TIMES, QUIET_SHARE), quiet, seconds / QUIET_SETTLING_SECONDS);
-        quietBoost = (float) Math.clamp(quietBoost * rise, 1, HIGHEST_BOOST);
-        everywhere.fade(StrictMath.exp(-seconds / MEMORY_SECONDS));
-        quiet.fade(StrictMath.exp(-seconds / QUIET_MEMORY_SECONDS));
+        double evident = seconds * everywhere.evidence();
+        if (evident > 0) {
+            settlingSeconds = Math.min(SETTLING_SECONDS, settlingSeconds + evident / 6);
+            double m = forMissed
+                    * missed.steer(everywhere.missed, everywhere.allowedMissed(DAILY), evident, settlingSeconds);
+            double w =
+                    forWrong * wrong.steer(everywhere.wrong, everywhere.allowedWrong(DAILY), evident, settlingSeconds);
+            forMissed = Math.clamp(Math.max(m, w / MOST_TILT), LEAST_PAYMENT, MOST_PAYMENT);
+            forWrong = Math.clamp(Math.max(w, m / MOST_TILT), LEAST_PAYMENT, MOST_PAYMENT);
+        }
+        double excess = Math.max(everywhere.excess(HOURLY), everywhere.uncheckedShare() / MOST_UNCHECKED);
+        urgency = follow(urgency, excess, evident / URGENT_SETTLING_SECONDS, MOST_URGENCY);
+        double speed = seconds * quiet.evidence() / QUIET_SETTLING_SECONDS;
+        quietBoost = (float) follow(quietBoost, quiet.excess(QUIET), speed, MOST_BOOST);
+        publish();
+        everywhere.fade(seconds);
+        quiet.fade(seconds);
+        trace(seconds); // TRACE
+    }
+
+    private void trace(double seconds) {
         traced += seconds;
-        if (TRACE && traced >= 3600) {
-            traced -= 3600;
+        if (TRACE && traced >= K.d("trace", 0)) {
+            traced = 0;
             System.out.printf(
-                    "T price %.4f boost %.1f missed %.2f/%.2f false %.2f/%.2f unchecked %.2f quiet share %.3f%n",
+                    "T price %.4f urg %.1f tilt %.2f boost %.1f missed %.2f/%.2f false %.2f/%.2f un %.2f trust %.2f %.4f %.2f %.4f%n",
                     price,
+                    urgency,
+                    tilt,
                     quietBoost,
                     100 * hour.missed / hour.matches,
                     100 * hour.pollerMissed / hour.matches,
                     100 * hour.wrong / hour.claims,
                     100 * hour.pollerWrong / hour.claims,
-                    100 * hour.unchecked / hour.queries,
-                    quiet.queries / everywhere.queries / 5);
-            System.out.printf(
-                    "T   trust %.2f %.4f  %.2f %.4f tilt %.2f%n",
+                    100 * hour.uncheckedShare(),
                     inClaims.doubt().getFactor(),
                     inClaims.doubt().getPerHour(),
                     inRejections.doubt().getFactor(),
-                    inRejections.doubt().getPerHour(),
-                    tilt);
-            hour.fade(0);
+                    inRejections.doubt().getPerHour());
+            hour = new Tally(1);
         }
     }
 
-    private static double step(double excess, Tally tally, double speed) {
-        double evidence = tally.queries / (tally.queries + FEW_QUERIES);
-        return StrictMath.pow(Math.clamp(excess, 0.5, 2), evidence * speed);
+    private static double follow(double multiplier, double excess, double speed, double most) {
+        return Math.clamp(multiplier * StrictMath.pow(Math.clamp(excess, 0.5, 2), speed), 1, most);
+    }
+
+    private void publish() {
+        price = (float) (2 / (urgency * (forMissed + forWrong)));
+        tilt = (float) (forWrong / (forMissed + forWrong));
     }
 
     PriceList list() {
         return PriceList.newBuilder()
-                .setPrice(price)
+                .setForMissed(forMissed)
+                .setForWrong(forWrong)
+                .setUrgency(urgency)
                 .setQuietBoost(quietBoost)
-                .setTilt(tilt)
+                .setSettlingSeconds(settlingSeconds)
                 .setOfClaims(inClaims.doubt())
                 .setOfRejections(inRejections.doubt())
                 .build();
     }
 
     void adopt(PriceList list) {
-        tilt = (float) list.getTilt();
+        forMissed = list.getForMissed();
+        forWrong = list.getForWrong();
+        urgency = list.getUrgency();
+        quietBoost = (float) list.getQuietBoost();
+        settlingSeconds = list.getSettlingSeconds();
         inClaims.adopt(list.getOfClaims());
         inRejections.adopt(list.getOfRejections());
-        price = (float) Math.clamp(list.getPrice(), LOWEST_PRICE, HIGHEST_PRICE);
-        quietBoost = (float) Math.clamp(list.getQuietBoost(), 1, HIGHEST_BOOST);
+        publish();
     }
 }

@@ -47,6 +47,7 @@ final class Samples {
                 .setMax(query.range().max())
                 .setTop(top)
                 .setMayWait(query.waitMillis() > 0)
+                .setCounts(query.mode() == Mode.COUNT)
                 .setWeight(weight)
                 .setMatches(matches)
                 .setClaims(claims)

@@ -11,16 +11,26 @@ import org.harbinger.core.table.SensorTable;
  */
 final class Silences {
     /** An answered sensor rests for longer than its reading stays verified. */
-    private static final long REST_MILLIS = 5_500;
+    private static final long REST_MILLIS = 6_000;
 
     private static final int LASTING_MISSES = 2;
     private static final float SHORTEST_OUTAGE_SECONDS = (float) K.d("outage", 600);
     private static final double PAUSE = K.d("pause", 900);
+    private static final int OUTAGE_MISSES = 4;
+    private static final double RETURN_MEMORY_CONTACTS = 200;
+    private static final double LEAST_HOPE = K.d("hope", 0.1);
     private static final long TICK_MILLIS = 250;
+    private static final double LOSS_MEMORY_CONTACTS = 2000;
 
     private final SensorTable table;
     /** In ticks, which wrap: only differences count. 0 if no contact is known. */
     private volatile int[] lastContact = new int[0];
+
+    private double loss;
+    private double returns;
+    private double expectedReturns;
+    /** Outages that have lately ended, over those that were expected to. They often share a cause, and so an end. */
+    private volatile float hope = 1;
 
     Silences(SensorTable table) {
         this.table = table;
@@ -42,7 +52,20 @@ final class Silences {
         }
     }
 
-    void noteContact(int slot, long nowMillis) {
+    /** The share of contacts with working sensors that go unanswered. Writer thread only. */
+    double loss() {
+        return loss;
+    }
+
+    /** Call it before the table counts a miss. */
+    void noteContact(int slot, boolean answered, long ageMillis, long nowMillis) {
+        if (table.misses(slot) == 0) {
+            loss += ((answered ? 0 : 1) - loss) / LOSS_MEMORY_CONTACTS;
+        } else if (table.misses(slot) >= OUTAGE_MISSES) {
+            returns += (answered ? 1 : 0) - returns / RETURN_MEMORY_CONTACTS;
+            expectedReturns += chanceOfReturn(slot, ageMillis, nowMillis) - expectedReturns / RETURN_MEMORY_CONTACTS;
+            hope = (float) Math.clamp((returns + 0.2) / (expectedReturns + 0.2), LEAST_HOPE, 10);
+        }
         lastContact[slot] = ticks(nowMillis);
     }
 
@@ -63,8 +86,15 @@ final class Silences {
             return 0.7f;
         }
         double pauseSeconds = Math.min(PAUSE, 15 << (2 * Math.min(misses - LASTING_MISSES, 4)));
-        float outageSeconds = SHORTEST_OUTAGE_SECONDS + (float) ageMillis / 1000;
-        return sinceSeconds < pauseSeconds ? 0 : 1 / (1 + outageSeconds / sinceSeconds);
+        float chance = chanceOfReturn(slot, ageMillis, nowMillis) * (misses >= OUTAGE_MISSES ? hope : 1);
+        return sinceSeconds < pauseSeconds ? 0 : Math.min(1, chance);
+    }
+
+    private float chanceOfReturn(int slot, long ageMillis, long nowMillis) {
+        int misses = table.misses(slot);
+        // A sensor that was never read has only its misses to show how long it has been out.
+        float outageSeconds = SHORTEST_OUTAGE_SECONDS + Math.max((float) ageMillis / 1000, misses * misses * 30f);
+        return 1 / (1 + outageSeconds / secondsSinceContact(slot, nowMillis));
     }
 
     private static int ticks(long millis) {

@@ -22,6 +22,7 @@ final class Study {
     /** About a millisecond of work. */
     private static final int VISITS_PER_TURN = 40_000;
 
+    private static final float COUNT_WEIGHT = (float) K.d("countw", 4);
     private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
     private static final long FADE_MILLIS = 60_000;
     /** A longer break in study is time that this replica was cut off, not time without demand. */
@@ -29,7 +30,7 @@ final class Study {
 
     private final Kind kind;
     private final SensorTable table;
-    private final Forecaster forecaster;
+    private final Valuation valuation;
     private final ShardSearch search;
     private final Demand demand;
     private final Places places;
@@ -38,7 +39,7 @@ final class Study {
     private final Scope scope = new Scope();
     private final ArrayDeque<Sample> waiting = new ArrayDeque<>();
     private List<Sample> studied = new ArrayList<>();
-    private long pollMillis = 121_000;
+
     private long lastTurnMillis;
     private long unfadedMillis;
 
@@ -49,19 +50,16 @@ final class Study {
             Demand demand,
             Places places,
             Prices prices,
+            Valuation valuation,
             RandomGenerator random) {
         this.kind = kind;
         this.table = table;
-        this.forecaster = forecaster;
+        this.valuation = valuation;
         this.search = new ShardSearch(table, forecaster);
         this.demand = demand;
         this.places = places;
         this.prices = prices;
         this.random = random;
-    }
-
-    void setPollMillis(long pollMillis) {
-        this.pollMillis = pollMillis;
     }
 
     void offer(Collection<Sample> samples) {
@@ -117,6 +115,9 @@ final class Study {
         places.count(query.area(), sample.getWeight());
         boolean patient = sample.getMayWait() && Waiting.isWorthwhile(query, scope, quiet, prices);
         byte range = demand.name(query.range());
+        // A count must be right in itself, however few are asked for, and the errors in it add up when they share a
+        // cause.
+        float weight = sample.getWeight() * (sample.getCounts() ? COUNT_WEIGHT : 1);
         float luck = random.nextFloat();
         Stakes stakes = new Stakes(query, scope, table);
         // One sensor, drawn at random, stands for all in the poller's errors.
@@ -125,19 +126,13 @@ final class Study {
         for (int i = 0; i < scope.size(); i++) {
             int slot = scope.slots()[i];
             float stake = stakes.next();
-            demand.add(slot, range, stake * sample.getWeight(), quiet, patient, sample.getTop() > 0, luck);
+            demand.add(slot, range, stake * weight, quiet, patient, sample.getTop() > 0, luck);
             if (leading && i == drawn && stake > 0 && !Silences.isLasting(table, slot)) {
-                pollerRisk = pollerRisk(slot, query, nowMillis) * stake * scope.size();
+                pollerRisk = valuation.pollerRisk(slot, query.range(), nowMillis) * stake * scope.size();
             }
         }
         if (leading) {
             prices.note(sample, pollerRisk, quiet);
         }
-    }
-
-    /** A poller's last value is half a period old on average. */
-    private double pollerRisk(int slot, Query query, long nowMillis) {
-        float crossing = forecaster.crossing(slot, query.range(), nowMillis, pollMillis / 2);
-        return Float.isNaN(crossing) ? 0 : crossing;
     }
 }

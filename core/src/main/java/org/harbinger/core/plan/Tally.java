@@ -4,6 +4,10 @@ import org.harbinger.core.plan.wire.Sample;
 
 /** The errors expected in some recent answers, beside those that a poller would have made. Not thread-safe. */
 final class Tally {
+    /** How much worse than a poller counts as being as good: {@code times} its errors, plus {@code share} of answers. */
+    record Tolerance(double times, double share) {}
+
+    private final double memorySeconds;
     double queries;
     double matches;
     double claims;
@@ -12,6 +16,10 @@ final class Tally {
     double unchecked;
     double pollerMissed;
     double pollerWrong;
+
+    Tally(double memorySeconds) {
+        this.memorySeconds = memorySeconds;
+    }
 
     /** {@code pollerRisk} is the part of the query's weight on sensors that crossed the range's edge since a poll. */
     void add(Sample sample, double pollerRisk) {
@@ -27,7 +35,8 @@ final class Tally {
         pollerWrong += weight * pollerRisk / 2;
     }
 
-    void fade(double kept) {
+    void fade(double seconds) {
+        double kept = queries < 1e-6 ? 0 : StrictMath.exp(-seconds / memorySeconds);
         queries *= kept;
         matches *= kept;
         claims *= kept;
@@ -38,12 +47,30 @@ final class Tally {
         pollerWrong *= kept;
     }
 
-    /** The worse of the two errors over what is allowed: {@code times} the poller's, plus {@code share} of answers. */
-    double excess(double times, double share) {
-        // When nearly nothing matches, errors as a share of the matches would be chased without end.
-        double floor = 0.05 * queries + Double.MIN_NORMAL;
-        return Math.max(
-                missed / (times * pollerMissed + share * Math.max(floor, matches)),
-                wrong / (times * pollerWrong + share * Math.max(floor, claims)));
+    /** From 0 to 1, as there come to be enough queries to go by. */
+    double evidence() {
+        return queries / (queries + 5);
+    }
+
+    double allowedMissed(Tolerance tolerance) {
+        return tolerance.times * pollerMissed + tolerance.share * notTooFew(matches);
+    }
+
+    double allowedWrong(Tolerance tolerance) {
+        return tolerance.times * pollerWrong + tolerance.share * notTooFew(claims);
+    }
+
+    /** The worse of the two errors over its allowance. */
+    double excess(Tolerance tolerance) {
+        return Math.max(missed / allowedMissed(tolerance), wrong / allowedWrong(tolerance));
+    }
+
+    double uncheckedShare() {
+        return unchecked / (queries + Double.MIN_NORMAL);
+    }
+
+    /** When nearly nothing matches, errors as a share of the matches would be chased without end. */
+    private double notTooFew(double sensors) {
+        return Math.max(sensors, 0.05 * queries) + Double.MIN_NORMAL;
     }
 }

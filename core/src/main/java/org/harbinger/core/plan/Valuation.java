@@ -17,7 +17,7 @@ final class Valuation {
     private static final long UNKNOWN_AGE_MILLIS = 3_600_000;
 
     private static final double STORM_PRICE = K.d("storm", 2);
-    private static final float FUTURE = (float) K.d("future", 1);
+    private static final float FUTURE = (float) K.d("future", 0.7);
     private static final float AHEAD = (float) K.d("ahead", 1);
     private static final double POWER = K.d("power", 1);
     private static final double ALPHA = K.d("alpha", 0);
@@ -28,6 +28,7 @@ final class Valuation {
     private final Demand demand;
     private final Silences silences;
     private final Prices prices;
+    private long pollMillis = 121_000;
 
     Valuation(SensorTable table, Forecaster forecaster, Demand demand, Silences silences, Prices prices) {
         this.table = table;
@@ -47,6 +48,26 @@ final class Valuation {
         boolean claimed = probability > 0.5f;
         float risk = prices.trust(claimed).realRisk(Stakes.risk(probability), ageMillis(slot, nowMillis));
         return claimed ? Math.max(Math.nextUp(0.5f), 1 - risk) : risk;
+    }
+
+    void setPollMillis(long pollMillis) {
+        this.pollMillis = pollMillis;
+    }
+
+    /**
+     * The chance that a poller would be wrong about a sensor. Its last value is half a period old on average, and a
+     * period older for each reply lost in a row. Writer thread only.
+     */
+    double pollerRisk(int slot, Range range, long nowMillis) {
+        double loss = Math.min(0.2, silences.loss());
+        long ageMillis = (long) ((double) pollMillis * (0.5 + loss / (1 - loss)));
+        float crossing = forecaster.crossing(slot, range, nowMillis, ageMillis);
+        if (Float.isNaN(crossing)) {
+            return 0;
+        }
+        return (prices.trust(true).realRisk(crossing, ageMillis)
+                        + prices.trust(false).realRisk(crossing, ageMillis))
+                / 2;
     }
 
     /** Tests the forecasts that were in demand against a reading that they have not yet learnt. */
