@@ -118,6 +118,7 @@ final class Operator {
                                 repaired = true;
                                 log.accept("healthy");
                             } else {
+                                log.accept("not healthy yet: " + problems());
                                 look(thisWatch, nextStepInNanos);
                             }
                         }));
