@@ -22,7 +22,7 @@ import tools.jackson.core.JacksonException;
  *
  * <ul>
  *   <li>A broken connection, a damaged reply or a 5xx moves on to another server, round after round until the deadline.
- *   <li>A read is also sent elsewhere when its server is down, or is long overdue. The first reply wins.
+ *   <li>A read is also sent elsewhere when its server is down, when it is overdue, or, for a few, when it is just slow. The first reply wins.
  *   <li>A 429 is tried on one other server only, so that clients do not multiply an overload.
  *   <li>An incomplete answer is held while one other server is asked, briefly: the first may be the one cut off.
  *   <li>Any other refusal is final.
@@ -30,10 +30,11 @@ import tools.jackson.core.JacksonException;
  */
 final class Call<T> {
     // Each of these three is on top of the request's own wait.
-    private static final long SECOND_OPINION_NANOS = 150_000_000;
+    private static final long SLOW_NANOS = 100_000_000;
     private static final long OVERDUE_NANOS = 1_000_000_000;
     private static final long DEADLINE_NANOS = 5_000_000_000L;
 
+    private static final long SECOND_OPINION_NANOS = 75_000_000;
     private static final long ROUND_PAUSE_NANOS = 100_000_000;
 
     private final Lane lane;
@@ -44,6 +45,7 @@ final class Call<T> {
     private final List<Link> tried = new ArrayList<>(2);
 
     private long lastAttemptNanos;
+    private boolean hedged;
     private boolean turnedAway;
     private @Nullable T incomplete;
     private @Nullable Link incompleteFrom;
@@ -65,7 +67,7 @@ final class Call<T> {
             return;
         }
         if (incomplete != null) {
-            if (lateNanos > SECOND_OPINION_NANOS || attempts.isEmpty()) {
+            if (attempts.isEmpty() || (lateNanos > SLOW_NANOS && nowNanos - lastAttemptNanos > SECOND_OPINION_NANOS)) {
                 succeed(incomplete);
             }
         } else if (lateNanos > DEADLINE_NANOS) {
@@ -84,6 +86,10 @@ final class Call<T> {
 
     private boolean isStuck(long lateNanos, long nowNanos) {
         if (lateNanos > OVERDUE_NANOS && nowNanos - lastAttemptNanos > OVERDUE_NANOS) {
+            return true;
+        }
+        if (lateNanos > SLOW_NANOS && !hedged && lane.mayHedge()) {
+            hedged = true;
             return true;
         }
         for (Attempt attempt : attempts) {
@@ -116,8 +122,7 @@ final class Call<T> {
             succeed(reply);
             return;
         }
-        boolean timeLeft = nowNanos - startNanos - request.waitNanos() < SECOND_OPINION_NANOS;
-        if (incomplete == null && timeLeft && attempt(false)) {
+        if (incomplete == null && attempt(false)) {
             incomplete = reply;
             incompleteFrom = from;
         } else {

@@ -27,12 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
     private static final int MAX_CALLS = 8192;
     private static final long TICK_MILLIS = 10;
+    private static final int CALLS_PER_HEDGE = 50;
+    private static final int MAX_SAVED_HEDGES = 20;
 
     private final EventLoop loop;
     private final List<Link> links = new ArrayList<>();
     private final Set<Call<?>> calls = new LinkedHashSet<>();
     private byte[] scratch = new byte[0];
     private int nextLink;
+    private int hedgeCredit = MAX_SAVED_HEDGES * CALLS_PER_HEDGE;
     private boolean closed;
 
     Lane(EventLoop loop, List<URI> servers, @Nullable SslContext tls, long patienceNanos) {
@@ -67,7 +70,17 @@ final class Lane {
         }
         Call<T> call = new Call<>(this, request);
         calls.add(call);
+        hedgeCredit = Math.min(hedgeCredit + 1, MAX_SAVED_HEDGES * CALLS_PER_HEDGE);
         return call.start();
+    }
+
+    /** Rations second attempts for slowness alone: when every server is slow, they only add to the load. */
+    boolean mayHedge() {
+        if (hedgeCredit < CALLS_PER_HEDGE) {
+            return false;
+        }
+        hedgeCredit -= CALLS_PER_HEDGE;
+        return true;
     }
 
     void ended(Call<?> call) {

@@ -24,7 +24,8 @@ final class Link implements Connection.Listener {
     private static final long QUIET_NANOS = 30_000_000;
     private static final long PING_PERIOD_WHILE_DOWN_NANOS = 200_000_000;
     private static final long PING_TIMEOUT_NANOS = 2_000_000_000;
-    private static final long SHUN_NANOS = 1_000_000_000;
+    private static final long FIRST_SHUN_NANOS = 500_000_000;
+    private static final long LONGEST_SHUN_NANOS = 8_000_000_000L;
     private static final int MAX_IDLE_CONNECTIONS = 1024;
 
     private final URI server;
@@ -37,6 +38,7 @@ final class Link implements Connection.Listener {
     private boolean down;
     private long quietSinceNanos = System.nanoTime();
     private long shunnedUntilNanos = quietSinceNanos;
+    private long shunNanos;
     private long pingSentNanos = quietSinceNanos;
     private @Nullable Connection ping;
 
@@ -67,9 +69,14 @@ final class Link implements Connection.Listener {
         return !down && nowNanos - shunnedUntilNanos >= 0;
     }
 
-    /** Prefers other servers for a while: this one is alive, but answers worse than they do. */
+    /** Prefers other servers for a while, twice as long at each relapse: this one is alive, but answers worse. */
     void shun(long nowNanos) {
-        shunnedUntilNanos = nowNanos + SHUN_NANOS;
+        long forgivenNanos = nowNanos - shunnedUntilNanos;
+        if (forgivenNanos >= 0) {
+            boolean relapse = forgivenNanos < LONGEST_SHUN_NANOS;
+            shunNanos = Math.clamp(relapse ? 2 * shunNanos : 0, FIRST_SHUN_NANOS, LONGEST_SHUN_NANOS);
+            shunnedUntilNanos = nowNanos + shunNanos;
+        }
     }
 
     /** Starts an exchange, which the caller ends with {@link #ended}. */

@@ -47,6 +47,16 @@ class FailoverTest {
     }
 
     @Test
+    void aServerThatIsCutOffFromItsPeersSpoilsNoAnswer() throws IOException {
+        try (HarbingerClient client = clientOf(Script.CUT_OFF, Script.WHOLE).build()) {
+            for (int i = 0; i < 4; i++) {
+                assertThat(client.search(QUERY.withWaitMillis(0)).join().complete())
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
     void aDeadServerFailsNoQuery() throws IOException {
         try (HarbingerClient client = clientOf(Script.WHOLE, Script.WHOLE).build()) {
             for (int i = 0; i < 8; i++) {

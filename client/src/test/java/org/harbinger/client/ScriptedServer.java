@@ -9,12 +9,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /** A server on loopback that misbehaves in one chosen way. */
 final class ScriptedServer implements AutoCloseable {
     enum Script {
         WHOLE,
         INCOMPLETE,
+        /** Answers incompletely, and only after waiting in vain for its peers. */
+        CUT_OFF,
         /** Takes connections and says nothing, as a stopped process does. */
         PAUSED,
         /** Answers health checks, but no search. */
@@ -52,6 +55,10 @@ final class ScriptedServer implements AutoCloseable {
         switch (script) {
             case WHOLE, INCOMPLETE ->
                 reply(exchange, 200, "{\"counts\":{},\"complete\":" + (script == Script.WHOLE) + "}");
+            case CUT_OFF -> {
+                LockSupport.parkNanos(300_000_000);
+                reply(exchange, 200, "{\"counts\":{},\"complete\":false}");
+            }
             case PAUSED, STUCK -> {}
             case HANGS_UP -> exchange.close();
             case GARBAGE -> reply(exchange, 200, "{\"candidates\":[");
