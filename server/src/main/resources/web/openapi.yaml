@@ -243,6 +243,8 @@ paths:
     get:
       tags: [Access]
       summary: List apps' keys
+      parameters:
+        - {name: hashes, in: query, schema: {type: boolean}, description: "Add each secret's hash, for a backup"}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -603,12 +605,14 @@ components:
       properties:
         queries_per_s: {type: number, description: "On each server"}
         new_secret: {type: boolean, description: "Replace the secret of an existing key"}
+        secret_hash: {type: string, description: "Keep the secret that has this hash, as a restore does"}
     Key:
       type: object
       required: [name, queries_per_s]
       properties:
         name: {type: string}
         queries_per_s: {type: number}
+        secret_hash: {type: string}
         secret: {type: string, description: "Shown once, when it is made"}
     Keys:
       type: object

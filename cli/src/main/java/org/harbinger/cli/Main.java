@@ -46,6 +46,8 @@ import picocli.CommandLine.ScopeType;
             ReplaceTokenCommand.class,
             SettingsCommand.class,
             ServersCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             TrialCommand.class,
             LoadCommand.class,
             CheckCommand.class,

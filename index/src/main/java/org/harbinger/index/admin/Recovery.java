@@ -73,7 +73,11 @@ final class Recovery {
     /** See {@link Admin#beginRestore}. */
     CompletableFuture<Void> distrustAll(long highestSeq) {
         Refusal.require(highestSeq >= 0 && highestSeq < MAX_SEQ, "highest_seq", "must be from 0 to 2^52");
-        return map.edit(patience(), seen -> List.of(raisedFloor(seen, highestSeq)))
+        return map.edit(
+                        patience(),
+                        seen -> seen.cluster().getSeqFloor() >= highestSeq + SEQ_LEAP
+                                ? List.of()
+                                : List.of(raisedFloor(seen, highestSeq)))
                 .thenCompose(topology -> Futures.discard(Futures.each(
                         topology.kinds(), kind -> shards.submitToAll(kind.name(), distrust(), patience()))));
     }

@@ -24,7 +24,10 @@ public final class AccessRoutes {
     /** {@code secret} is shown once, when it is made. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record KeyView(
-            String name, double queriesPerSecond, @Nullable String secret) {}
+            String name,
+            double queriesPerSecond,
+            @Nullable String secretHash,
+            @Nullable String secret) {}
 
     private final Admin admin;
 
@@ -34,29 +37,32 @@ public final class AccessRoutes {
 
     public List<Route> routes() {
         return List.of(
-                Route.of(
-                        "GET /v1/keys",
-                        OPERATOR,
-                        _ -> Map.of("keys", keys().map(key -> view(key, null)).toList())),
+                Route.of("GET /v1/keys", OPERATOR, this::list).taking("hashes"),
                 Route.of("PUT /v1/keys/{name}", OPERATOR, this::putKey),
                 Route.of("DELETE /v1/keys/{name}", OPERATOR, this::revokeKey),
                 Route.of("PUT /v1/operator-token", OPERATOR, this::replaceToken));
     }
 
+    private Map<String, List<KeyView>> list(Request request) {
+        boolean withHashes = request.parameters().flag("hashes");
+        return Map.of("keys", keys().map(key -> view(key, withHashes, null)).toList());
+    }
+
     /** Creates a key, or changes its quota. An existing key keeps its secret unless a new one is asked for. */
     private KeyView putKey(Request request) {
-        Fields fields = request.fields().allowOnly(List.of("queries_per_s", "new_secret"));
+        Fields fields = request.fields().allowOnly(List.of("queries_per_s", "new_secret", "secret_hash"));
         String name = request.pathValue();
         boolean keepSecret = !fields.flag("new_secret", false);
-        Optional<String> keptHash = keys().filter(
-                        key -> keepSecret && key.name().equals(name))
-                .map(ApiKey::secretHash)
-                .findAny();
+        Optional<String> keptHash = fields.has("secret_hash")
+                ? Optional.of(fields.text("secret_hash"))
+                : keys().filter(key -> keepSecret && key.name().equals(name))
+                        .map(ApiKey::secretHash)
+                        .findAny();
         String secret = Secrets.newApiKey();
         ApiKey key = new ApiKey(name, keptHash.orElse(Secrets.hash(secret)), fields.number("queries_per_s"));
         request.write(() -> admin.putKey(key));
         LOG.info("Key '{}' now allows {} queries a second", name, key.queriesPerSecond());
-        return view(key, keptHash.isPresent() ? null : secret);
+        return view(key, false, keptHash.isPresent() ? null : secret);
     }
 
     private Removal revokeKey(Request request) {
@@ -79,7 +85,7 @@ public final class AccessRoutes {
         return admin.currentTopology().join().keys().stream();
     }
 
-    private static KeyView view(ApiKey key, @Nullable String secret) {
-        return new KeyView(key.name(), key.queriesPerSecond(), secret);
+    private static KeyView view(ApiKey key, boolean withHash, @Nullable String secret) {
+        return new KeyView(key.name(), key.queriesPerSecond(), withHash ? key.secretHash() : null, secret);
     }
 }

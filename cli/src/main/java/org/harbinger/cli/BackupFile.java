@@ -1,0 +1,105 @@
+package org.harbinger.cli;
+
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.client.Operator;
+import org.harbinger.wire.Json;
+import org.harbinger.wire.Model;
+import org.harbinger.wire.SensorState;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A backup: gzipped JSON Lines, with the {@link Catalog} first and then one sensor a line. Gzip's own checksum and
+ * length show whether it is whole.
+ */
+final class BackupFile {
+    static final int FORMAT = 1;
+
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    /** Everything but the sensors. A kind model's id is its kind. */
+    record Catalog(
+            int format,
+            Map<String, Number> settings,
+            List<Kind> kinds,
+            List<Model> kindModels,
+            List<Gateway> gateways,
+            List<Key> keys) {}
+
+    /** An app's key, without its secret. */
+    record Key(String name, double queriesPerSecond, String secretHash) {}
+
+    private BackupFile() {}
+
+    /** Creates {@code file}, for its owner only. It appears only once it is whole and on disk. */
+    static void write(Path file, Catalog catalog, Stream<List<SensorState>> pages) throws IOException {
+        if (Files.exists(file)) {
+            throw new IOException(file + " exists, and a backup never replaces a file");
+        }
+        Path folder = file.toAbsolutePath().resolveSibling("");
+        if (!Files.isDirectory(folder)) {
+            throw new IOException("there is no folder " + folder);
+        }
+        Path draft = Files.createTempFile(folder, ".backup", null);
+        try {
+            try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft), BUFFER_BYTES)) {
+                out.write(Json.lines(List.of(catalog)));
+                for (List<SensorState> page : (Iterable<List<SensorState>>) pages::iterator) {
+                    out.write(Json.lines(page));
+                }
+            }
+            try (FileChannel written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+                written.force(true);
+            }
+            Files.move(draft, file);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    /** Hands {@code file}'s sensors to {@code batches}, and gives its catalog. Damage may show only at the end. */
+    static Catalog read(Path file, Consumer<List<SensorState>> batches) throws IOException {
+        if (!Files.isRegularFile(file)) {
+            throw new IOException("there is no file " + file);
+        }
+        try (BufferedReader lines = new BufferedReader(new InputStreamReader(
+                new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES), StandardCharsets.UTF_8))) {
+            String first = lines.readLine();
+            JsonNode head = Json.MAPPER.readTree(first == null ? "" : first);
+            if (head.path("format").asInt(0) != FORMAT) {
+                throw new IOException(file + " is not a backup, or is from a later version of Harbinger");
+            }
+            List<SensorState> batch = new ArrayList<>();
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                batch.add(Json.MAPPER.readValue(line, SensorState.class));
+                if (batch.size() == Operator.BATCH_ROWS) {
+                    batches.accept(batch);
+                    batch = new ArrayList<>();
+                }
+            }
+            batches.accept(batch);
+            return Json.MAPPER.treeToValue(head, Catalog.class);
+        } catch (ZipException | EOFException | JacksonException damaged) {
+            throw new IOException(file + " is damaged, cut short or not a backup", damaged);
+        }
+    }
+}
