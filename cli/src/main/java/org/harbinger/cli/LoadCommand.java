@@ -84,7 +84,7 @@ final class LoadCommand implements Callable<Integer> {
         Refusal.require(chosen != Step.CITY || !fieldHosts.isEmpty(), "--field", "is needed for the city step");
         Timeline timeline = new Timeline(Objects.requireNonNullElse(originUnixMillis, 0L));
         Slot slot = new Slot(part, parts);
-        Trial.Options options = loadOptions.options(false);
+        Trial.Options options = loadOptions.options(false, false);
         World world = loadOptions.applyTo(worldOptions.world());
         String token = System.getenv().getOrDefault("HARBINGER_TOKEN", "");
         try (HttpCluster cluster = new HttpCluster(urls, token, options.format(), options.clientThreads())) {

@@ -46,12 +46,13 @@ final class LoadOptions {
                         world.radio());
     }
 
-    Trial.Options options(boolean risingRate) {
+    Trial.Options options(boolean queriesWhileLoading, boolean risingRate) {
         long warmUpMillis = Durations.parseMillis(warmUp);
         Refusal.require(warmUpMillis <= 3_600_000, "--warm-up", "must be an hour at most");
         Refusal.require(sampledPerSecond > 0, "--sample", "must be above 0");
         Refusal.require(clientThreads >= 1, "--client-threads", "must be at least 1");
         Refusal.require(format != Format.GEOJSON, "--format", "must be binary or json");
-        return new Trial.Options(warmUpMillis, sampledPerSecond, format, clientThreads, effort, risingRate);
+        return new Trial.Options(
+                warmUpMillis, sampledPerSecond, format, clientThreads, effort, queriesWhileLoading, risingRate);
     }
 }

@@ -39,6 +39,9 @@ final class TrialCommand implements Callable<Integer> {
     @Mixin
     LoadOptions loadOptions;
 
+    @Option(names = "--queries-while-loading", description = "Send the traffic while the sensors are registered too.")
+    boolean queriesWhileLoading;
+
     @Option(names = "--rising-rate", description = "Afterwards, find the highest rate inside the latency bounds.")
     boolean risingRate;
 
@@ -66,7 +69,7 @@ final class TrialCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Trial.Options options = loadOptions.options(risingRate);
+        Trial.Options options = loadOptions.options(queriesWhileLoading, risingRate);
         Layout layout = new Layout(
                 folder, Main.class.getName(), worldOptions.arguments(), servers, 0, pins, jvmOptions, indexOptions);
         World world = loadOptions.applyTo(worldOptions.world());

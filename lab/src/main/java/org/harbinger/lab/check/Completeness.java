@@ -103,7 +103,7 @@ final class Completeness {
 
     private Members scope(Exchange exchange, long slackMillis) {
         Query query = exchange.request().query();
-        long fromMillis = exchange.pages().getFirst().askedMillis() - slackMillis;
+        long fromMillis = exchange.askedMillis() - slackMillis;
         return roster.scope(query.kind(), query.area(), fromMillis, exchange.endedMillis());
     }
 

@@ -21,6 +21,11 @@ public record Exchange(Request request, long plannedMillis, long endedMillis, Li
         return new Exchange(request, askedMillis, answeredMillis, List.of(page), false);
     }
 
+    /** When the request really left; for one that got no answer, when it was due to. */
+    public long askedMillis() {
+        return pages.isEmpty() ? plannedMillis : pages.getFirst().askedMillis();
+    }
+
     /** Whether every page came, the first in time. */
     public boolean isAnswered() {
         return !failed

@@ -22,10 +22,14 @@ public final class Roster {
     /** One kind's initial sensors, from south to north. */
     private record Band(int[] sensors, double[] lats, double[] lons) {}
 
+    private record Question(String kind, Area area, long fromMillis, long toMillis) {}
+
     private final Sensors sensors;
     private final Map<String, Band> bands = new HashMap<>();
     private final BitSet written = new BitSet();
     private final Map<String, Map<Integer, List<Write>>> histories = new HashMap<>();
+    /** The checker and the scorer ask the same question in turn. */
+    private Map<Question, Members> lastScope = Map.of();
 
     public Roster(Sensors sensors) {
         this.sensors = sensors;
@@ -37,6 +41,10 @@ public final class Roster {
 
     /** Notes a write as it begins, and again when it is acknowledged. A sensor's writes must come in order. */
     public void record(Write write) {
+        if (write.action() == Write.Action.UPLOAD_MODEL) {
+            return;
+        }
+        lastScope = Map.of();
         written.set(write.sensor());
         List<Write> history = historiesOf(sensors.kind(write.sensor()))
                 .computeIfAbsent(write.sensor(), sensor -> new ArrayList<>(List.of(initial(sensor))));
@@ -56,9 +64,15 @@ public final class Roster {
 
     /** The scope of a query that ran from {@code fromMillis} to {@code toMillis}. */
     public Members scope(String kind, Area area, long fromMillis, long toMillis) {
+        Question question = new Question(kind, area, fromMillis, toMillis);
+        Members known = lastScope.get(question);
+        if (known != null) {
+            return known;
+        }
         Members members = new Members();
         scanUnchanged(bands.computeIfAbsent(kind, this::sortByLatitude), area, members);
         historiesOf(kind).forEach((sensor, history) -> test(sensor, history, area, fromMillis, toMillis, members));
+        lastScope = Map.of(question, members);
         return members;
     }
 

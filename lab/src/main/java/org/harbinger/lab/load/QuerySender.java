@@ -37,7 +37,7 @@ public final class QuerySender {
         this.witness = witness;
     }
 
-    /** Completes when every request has been answered or has failed. */
+    /** Completes when every request has been answered or has failed. Cancelling it stops the sending. */
     public static CompletableFuture<Void> send(Schedule schedule, Traffic traffic, Witness witness) {
         QuerySender sender = new QuerySender(schedule, traffic, witness);
         schedule.cluster().loop().execute(sender::sendDue);
@@ -54,7 +54,7 @@ public final class QuerySender {
                 flight.ask(flight.request.query(), flight.request.atNanos());
             }
         }
-        if (traffic.hasNext()) {
+        if (traffic.hasNext() && !done.isCancelled()) {
             cluster.loop().schedule(Math.max(0, traffic.nextNanos() - schedule.nowNanos()), this::sendDue);
         }
         finishIfIdle();

@@ -1,6 +1,7 @@
 package org.harbinger.lab.score;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -70,6 +71,7 @@ public final class Scorer {
         private final Request request;
         private final Query query;
         private final Statement statement;
+        private final double[] listedValues;
         private final KindBook book;
         private final boolean faultless;
         private final Tally all = new Tally();
@@ -81,6 +83,8 @@ public final class Scorer {
             request = exchange.request();
             query = request.query();
             statement = new Statement(exchange, roster);
+            listedValues = new double[statement.size()];
+            Arrays.setAll(listedValues, entry -> lookUp(statement.sensor(entry), entry));
             book = books.computeIfAbsent(
                     query.kind(), _ -> new KindBook(roster.sensors().count()));
             faultless = !faults.overlaps(exchange.plannedMillis(), exchange.endedMillis());
@@ -262,6 +266,10 @@ public final class Scorer {
 
         /** The sensor's true value, or NaN if it is left out of the score. */
         private double scoredValue(int sensor, int entry) {
+            return entry == Statement.ABSENT ? lookUp(sensor, entry) : listedValues[entry];
+        }
+
+        private double lookUp(int sensor, int entry) {
             long sentMillis = statement.sentMillis(entry);
             boolean excused = !statement.isClaimed(entry)
                     && contacts.wasSilent(sensor, sentMillis)
@@ -270,7 +278,7 @@ public final class Scorer {
         }
 
         private int[] scope(boolean byDistance) {
-            var members = roster.scope(query.kind(), query.area(), exchange.plannedMillis(), exchange.endedMillis());
+            var members = roster.scope(query.kind(), query.area(), exchange.askedMillis(), exchange.endedMillis());
             return byDistance ? members.certainByDistance() : members.certain();
         }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** One index server on this machine, through its restarts. Thread-safe. */
@@ -16,6 +17,7 @@ public final class ServerProcess {
     private final Path log;
     private final List<String> command;
     private final Consumer<IOException> onDeath;
+    private final List<Double> restartSeconds = new CopyOnWriteArrayList<>();
     private volatile Child child;
     private volatile CompletableFuture<Void> ready;
     private volatile boolean wanted;
@@ -76,13 +78,20 @@ public final class ServerProcess {
     }
 
     synchronized void restart() throws IOException {
+        long beganNanos = System.nanoTime();
         child = new Child(name, command, log);
         ready = watch(child, true);
+        ready.thenRun(() -> restartSeconds.add(Math.rint((System.nanoTime() - beganNanos) / 1e8) / 10));
     }
 
     synchronized CompletableFuture<Process> stop() {
         wanted = false;
         return child.stop();
+    }
+
+    /** How long each restart took until the server said that it was ready. */
+    List<Double> restartSeconds() {
+        return restartSeconds;
     }
 
     /** Over all its lives. */

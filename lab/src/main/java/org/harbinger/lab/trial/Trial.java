@@ -15,16 +15,23 @@ import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
+import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Recorder;
+import org.harbinger.lab.evidence.Witness;
 import org.harbinger.lab.evidence.Write;
 import org.harbinger.lab.load.Audit;
 import org.harbinger.lab.load.CityLoader;
 import org.harbinger.lab.load.Driver;
 import org.harbinger.lab.load.ModelCache;
+import org.harbinger.lab.load.QuerySender;
 import org.harbinger.lab.load.Schedule;
+import org.harbinger.lab.report.QueryBook;
 import org.harbinger.lab.report.Report;
 import org.harbinger.lab.report.ReportFiles;
 import org.harbinger.lab.report.Review;
+import org.harbinger.lab.traffic.Slot;
 import org.harbinger.lab.traffic.Traffic;
 import org.harbinger.wire.Format;
 
@@ -40,6 +47,7 @@ public final class Trial {
      * How the load is applied.
      *
      * @param sampledPerSecond about how many queries a second are checked and scored, by following whole clients
+     * @param queriesWhileLoading whether the traffic also flows, unjudged, while the sensors are registered
      * @param risingRate whether to go on, after the scenario, to find the highest rate inside the latency bounds
      */
     public record Options(
@@ -48,6 +56,7 @@ public final class Trial {
             Format format,
             int clientThreads,
             Fitter.Effort effort,
+            boolean queriesWhileLoading,
             boolean risingRate) {}
 
     private final World world;
@@ -120,7 +129,11 @@ public final class Trial {
     private void loadCity(LocalCluster cluster, HttpCluster http, ModelCache models) {
         CityLoader loader = new CityLoader(world, http);
         loader.putGateways(cluster::gatewayAddress);
-        loader.registerSensors();
+        if (options.queriesWhileLoading()) {
+            registerUnderTraffic(loader, http);
+        } else {
+            loader.registerSensors();
+        }
         ended("register");
         loader.uploadModels(models);
         ended("fit_and_upload");
@@ -129,6 +142,27 @@ public final class Trial {
             findings.add(files -> files.remark("Placement", "the cluster had not settled when the load began"));
         }
         ended("settle");
+    }
+
+    private void registerUnderTraffic(CityLoader loader, HttpCluster http) {
+        QueryBook book = new QueryBook(new FaultLog());
+        Schedule schedule = new Schedule(http, new Timeline(System.currentTimeMillis()));
+        Scenario calm = world.scenario().withEvents(List.of());
+        Traffic traffic = new Traffic(calm, world.city(), 0, RecentContacts.HOUR_MILLIS, 0, Slot.ONLY);
+        CompletableFuture<Void> sending = QuerySender.send(schedule, traffic, new Witness() {
+            @Override
+            public void outcome(Outcome outcome) {
+                book.add(outcome);
+            }
+        });
+        loader.registerSensors();
+        sending.cancel(false);
+        http.await(CompletableFuture.runAsync(
+                () -> {
+                    var seen = Map.of("queries", book.totals(), "latency_ms", book.latencies());
+                    findings.add(files -> files.put("while_loading", seen));
+                },
+                http.loop()));
     }
 
     private void play(LocalCluster cluster, HttpCluster http, ModelCache models) throws IOException {
@@ -159,6 +193,10 @@ public final class Trial {
             new Audit(world, writes).run(http, recorder);
             ended("read_back");
         }
+        List<Double> restartSeconds = cluster.servers().stream()
+                .flatMap(server -> server.restartSeconds().stream())
+                .toList();
+        findings.add(files -> files.put("restart_s", restartSeconds));
         noteMemory(meter.weigh(world.city().initialSensors()));
         ended("weigh");
     }

@@ -1,0 +1,56 @@
+# Judging a run from outside
+
+## The problem
+
+One checker and one scorer must serve a trial on one machine, a run over many, a replay on a virtual clock and the
+planner's quick harness. On real processes they must not slow the run that they time. At the peak the servers send 48 MB of
+answers a second, and a city-wide listing has 300,000 rows.
+
+## Check while running, or afterwards
+
+Checking in the load process would mean tailing the contact logs, holding answers back until the logs catch up, and a
+second path for runs whose fields are on other machines. Instead a load writes its evidence to files and `check` merges
+them by time afterwards; `trial` is the two in a row. Only this way was built. What it costs, measured on a busy machine:
+
+| Run | Sampled queries a second | Evidence | Check |
+|---|---|---|---|
+| `harborline-peak`, 90 s with warm-up, with 2 million read-backs | about 200 | 116 MB | 21 s |
+| `every-fault`, 310 s | all, about 290 | 177 MB | 35 s |
+
+So an hour of `long-faults` wants `--sample 50`. A replay feeds the same judge directly and writes nothing.
+
+## Check the server, not the client
+
+The Java client demotes late verified entries and replaces older readings, which would hide a server's fault. So the
+checker takes each answer as it arrived. For delivery it checks something stronger than one delivery time: the reading
+must be under 5 s old at the last moment at which a client could still hold the entry verified.
+
+## Counts
+
+A count's total covers sensors that cannot be scored (dead, or in a gap), so its error cannot be taken from the total.
+Following each count with a listing would add demand that the planner sees. The mix already has city-wide listings of the
+same range, so one every 20 s is always judged, and gives the probabilities behind the count. The rough figure from the
+totals is reported beside it.
+
+## Cutting a server off
+
+Network namespaces need privileges. A proxy in front of each server cannot tell who is calling, since TLS hides it. The
+server already takes its network and clock as a `Host`, so the lab wraps the real one and drops frames there. Apps still
+reach the cut-off server, which is the harder case: the first run showed 92 incomplete answers passing through the client
+during a 20 s cut.
+
+## No process left behind
+
+A child that watches its own input cannot notice its parent's death while it is paused. Each child therefore has a small
+shell beside it, which passes on our signals and kills the child when its input closes.
+
+## The demo on two cores
+
+With the default compilers, the demo's three servers and field used 33 s of CPU to start, and it was ready after 35 s on
+two shared cores. With the quick compiler alone and the serial collector they used 16 s, and it was ready after 18 s. The
+demo uses those flags when it has few cores; trials never do.
+
+## A wrong guess
+
+An outcome first carried only its slowest page's latency, and its end was taken from that. A listing of many pages that
+began before a fault and failed inside it was then counted as a failure outside faults. A seeded fault run found it.
