@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One seed of random faults: seventy minutes of a small town on five or six servers.
  *
  * <p>It passes if no promise is broken, no server halts, the sensors are kept busy, queries are answered
- * whole between episodes, every write is acknowledged in the end, and the cluster finishes healthy.
+ * whole between episodes, every write is acknowledged in the end, and the cluster is healthy again after each episode.
  */
 public final class Burn {
 
@@ -130,6 +130,7 @@ public final class Burn {
 
     private List<String> failuresIn(Report report) {
         List<String> failures = new ArrayList<>(report.failures());
+        failures.addAll(operator.overdue());
         failures.addAll(violationsIn(report));
         // A forced recovery counts budgets as spent, and so rests their sensors for the remainder of the run.
         double contacts = report.contacts().perSensorHour();

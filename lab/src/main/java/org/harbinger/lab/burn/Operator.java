@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.admin.ClusterStatus.Health;
+import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.replay.Replay;
 import org.harbinger.lab.replay.SimServer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,8 @@ final class Operator {
     private boolean repaired = true;
     private boolean healthy = true;
     private int forcedRecoveries;
+    private long dueMillis;
+    private final List<String> overdue = new ArrayList<>();
 
     /** Rises with each episode, which ends the watch over the one before. */
     private int watch;
@@ -54,13 +58,23 @@ final class Operator {
         return forcedRecoveries;
     }
 
+    /** What was still wrong, each time that the cluster was not healthy when it should have been. */
+    List<String> overdue() {
+        return overdue;
+    }
+
     String problems() {
-        return lastStatus == null
-                ? "no status"
-                : lastStatus.problems().stream()
-                        .map(ClusterStatus.Problem::what)
-                        .toList()
-                        .toString();
+        if (lastStatus == null) {
+            return "no status";
+        }
+        Stream<String> weakGroups = lastStatus.groups().stream()
+                .filter(group -> group.copies() != group.members().size()
+                        || group.leader().isEmpty())
+                .map(group -> group.id() + " on " + group.members() + " led by '" + group.leader() + "' with "
+                        + group.copies());
+        return Stream.concat(lastStatus.problems().stream().map(ClusterStatus.Problem::what), weakGroups)
+                .toList()
+                .toString();
     }
 
     void noteLossOfData() {
@@ -81,12 +95,17 @@ final class Operator {
     }
 
     void episodeBegins() {
+        long nowMillis = replay.rig().simulation().nowMillis();
+        if (!healthy && nowMillis > dueMillis) {
+            overdue.add("the cluster had not recovered by " + nowMillis + ": " + problems());
+        }
         watch++;
         healthy = false;
     }
 
     /** Watches the cluster until it is healthy or the next episode begins. */
     void episodeEnds() {
+        dueMillis = replay.rig().simulation().nowMillis() + Plan.RECOVERY_MILLIS;
         look(watch, replay.rig().simulation().nowNanos() + PATIENCE.toNanos());
     }
 
@@ -146,6 +165,10 @@ final class Operator {
 
     private void forceRecovery() {
         forcedRecoveries++;
+        // The cluster was waiting for this step, so its time to recover starts again.
+        long nowMillis = replay.rig().simulation().nowMillis();
+        dueMillis = nowMillis + Plan.RECOVERY_MILLIS;
+        replay.judge().fault(new FaultLog.Entry("forced recovery", "any", nowMillis, dueMillis));
         log.accept("the operator forces recovery without " + lostServers + ", seeing " + problems());
         List<String> lost = List.copyOf(lostServers);
         attempt(node -> node.admin().forceRecovery(lost), () -> log.accept("recovery was forced"));
