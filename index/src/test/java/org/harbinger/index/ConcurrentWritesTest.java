@@ -11,7 +11,9 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import net.jqwik.api.EdgeCasesMode;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -82,6 +84,12 @@ class ConcurrentWritesTest {
                         .flatMap(List::stream)
                         .filter(write -> write.acknowledgedNanos < Long.MAX_VALUE))
                 .hasSizeGreaterThan(200);
+    }
+
+    /** A late copy of an old placement once revived a sensor that had moved within a shard, after that shard split. */
+    @Example
+    void shouldPassTheSeedsThatOnceFailed() {
+        LongStream.of(62, 172).forEach(this::shouldKeepOneOwnerAndEveryAcknowledgedWrite);
     }
 
     private static void writeForAWhile(TestCluster cluster, Map<String, List<Write>> writes, Random random) {

@@ -154,10 +154,7 @@ final class Registrar {
         if (!isWritable(leaver, slot)) {
             return WRONG_SHARD;
         }
-        if (slot != SensorTable.NO_SLOT) {
-            if (leaver.getVersion() <= table.version(slot)) {
-                return OK;
-            }
+        if (slot != SensorTable.NO_SLOT && leaver.getVersion() > table.version(slot)) {
             Point place = point(table.lat(slot), table.lon(slot));
             note(
                     id,
@@ -169,6 +166,7 @@ final class Registrar {
             state.openCharges.remove(id);
             state.unanchored.remove(id);
         }
+        // A move within this shard needs its fence too, since a split may yet come between the two places.
         Leaver fence =
                 Leaver.newBuilder().setId(id).setVersion(leaver.getVersion()).build();
         state.fences.merge(id, fence, (old, fresh) -> old.getVersion() > fresh.getVersion() ? old : fresh);

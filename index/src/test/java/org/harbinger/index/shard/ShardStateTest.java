@@ -98,6 +98,15 @@ class ShardStateTest {
     }
 
     @Test
+    void aMoveWithinTheShardLeavesAFenceForWhenItSplits() {
+        place(1, null);
+        place(2, null);
+        new Registrar(state, 0).depart(Depart.newBuilder().addRows(leaver(2)).build());
+        assertThat(state.table.size()).isOne();
+        assertThat(state.fences.get("s").getVersion()).isEqualTo(2);
+    }
+
+    @Test
     void distrustSpendsTheLedgerHidesTheReadingAndRaisesTheNumber() {
         place(1, null);
         read(10);
