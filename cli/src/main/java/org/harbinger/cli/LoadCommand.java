@@ -27,8 +27,8 @@ import picocli.CommandLine.Option;
             "The steps are city, then traffic, then read-back. Writes need HARBINGER_TOKEN."
         },
         footer = {
-            "  harbinger load peak.yaml --url http://node0:8080 --step city --field node3 --origin $T",
-            "  harbinger load peak.yaml --url http://node0:8080 --origin $T --part 0 --parts 2 --out run"
+            "  harbinger load peak.yaml --url http://index1:8080 --step city --field field1 --origin $T",
+            "  harbinger load peak.yaml --url http://index1:8080 --origin $T --part 0 --parts 2 --out run"
         })
 @SuppressWarnings("NullAway.Init") // Set by picocli.
 final class LoadCommand implements Callable<Integer> {

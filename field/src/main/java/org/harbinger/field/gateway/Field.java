@@ -4,6 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.harbinger.field.scenario.Event;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.Contact;
 import org.harbinger.field.world.Timeline;
@@ -57,6 +58,13 @@ public final class Field {
 
     public void setTimeline(Timeline other) {
         timeline = other;
+    }
+
+    /** A front starts now to cross the city, or 300,000 sensors of a larger one, in 20 s. It stays three minutes. */
+    public void startStorm() {
+        long nowMillis = timeline.scenarioMillis(trueUnixMillis.getAsLong());
+        int sensors = Math.min(world.city().initialSensors(), 300_000);
+        world.truth().startStorm(new Event.Storm(nowMillis, sensors, 20_000, 180_000));
     }
 
     /** With the radio off, nothing is transmitted or logged, and no sensor replies. */

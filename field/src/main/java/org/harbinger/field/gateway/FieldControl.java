@@ -31,6 +31,7 @@ public final class FieldControl {
                 case "heal" -> gateway(argument).heal();
                 case "radio-off" -> field.setRadioOn(false);
                 case "radio-on" -> field.setRadioOn(true);
+                case "storm" -> field.startStorm();
                 case "origin" -> field.setTimeline(new Timeline(Long.parseLong(argument)));
                 case "contacts" -> {
                     return "ok " + field.contacts(sensor(argument));

@@ -24,7 +24,7 @@ public final class Truth {
     private final Scenario scenario;
     private final City city;
     private final Nature[] natures;
-    private final Storm[] storms;
+    private volatile Storm[] storms;
     private final Luck moments;
     private final Luck polls;
 
@@ -110,6 +110,11 @@ public final class Truth {
     public int capacity(int sensor) {
         Trace source = sources[sensor];
         return source == null ? 0 : source.capacity();
+    }
+
+    /** Puts an unplanned storm in place of all others. Only this process knows of it, so no run with one is scored. */
+    public void startStorm(Event.Storm event) {
+        storms = new Storm[] {new Storm(event, city, moments.about("storm at " + event.atMillis()))};
     }
 
     /** The scenario's storms, in order of time. */

@@ -2,6 +2,8 @@ package org.harbinger.lab.trial;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -80,9 +82,11 @@ public final class Demo {
         }
         cluster.describe(world.city());
         String url = cluster.urls().getFirst();
+        String stormUrl = StormButton.serve(cluster.field());
         out.accept("ready " + url);
         out.accept("  Try:    curl '" + url + exampleSearch(world.city()) + "'");
-        out.accept("  Map:    " + url + "/");
+        out.accept("  Map:    " + url + "/#storm=" + URLEncoder.encode(stormUrl, StandardCharsets.UTF_8));
+        out.accept("  Storm:  curl -X POST " + stormUrl);
         out.accept("  Token, servers and their process ids: " + layout.folder().resolve("cluster.json"));
         out.accept("  Ctrl-C stops everything.");
         return cluster;
