@@ -14,6 +14,6 @@ public record ClusterConfig(
         String clusterId, String server, String address, int tailBytes, int segmentBytes, long copyBytesPerSecond) {
     /** The default sizes. */
     public static ClusterConfig of(String clusterId, String server, String address) {
-        return new ClusterConfig(clusterId, server, address, 1 << 20, 32 << 20, 64L << 20);
+        return new ClusterConfig(clusterId, server, address, 768 << 10, 32 << 20, 64L << 20);
     }
 }

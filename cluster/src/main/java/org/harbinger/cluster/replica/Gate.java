@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Gate {
     private static final int PATIENCE_TICKS = 5;
 
+    /** How long a leader gets to vouch before the witnesses are troubled. */
+    private static final int VOUCH_TICKS = 2;
+
     private final Replica replica;
     private long nonce;
     private Survey survey = new Survey();
@@ -208,7 +211,9 @@ final class Gate {
                     bar == null
                             ? survey.bar()
                             : new Survey.Bar(bar.term(), survey.bar().last()));
-        } else if (survey.hasEveryMember() && !survey.expectsVouch() && !survey.hasWitnesses()) {
+        } else if (survey.hasEveryMember()
+                && !survey.hasWitnesses()
+                && (leaderlessTicks >= VOUCH_TICKS || !survey.expectsVouch())) {
             askWitnesses();
         }
     }

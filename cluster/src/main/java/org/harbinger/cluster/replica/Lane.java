@@ -15,7 +15,6 @@ import org.harbinger.cluster.wire.Charter;
 import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Envelope;
 import org.harbinger.cluster.wire.Standing;
-import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +42,7 @@ final class Lane {
             new PriorityQueue<>(Comparator.comparingLong(Waiter::ticket).thenComparingLong(Waiter::order));
     private final Queue<Reads> wantingRounds = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean roundsDue = new AtomicBoolean();
-    private final Cancellable ticker;
+
     private long tick;
     private long durableTicket;
     private long lastWaiter;
@@ -60,10 +59,16 @@ final class Lane {
         this.random = server.host().newRandom();
         this.outbox = new Outbox(loop, server.rpc());
         this.lastRoundsAtNanos = server.nowNanos() - ROUND_GAP_NANOS;
-        this.ticker = loop.repeat(TICK_NANOS, () -> {
+        // Servers that start together would otherwise time out together, and split every vote.
+        loop.schedule(random.nextLong(TICK_NANOS), this::onTick);
+    }
+
+    private void onTick() {
+        if (!closed) {
             tick++;
             replicas.values().forEach(replica -> replica.step(replica::tick));
-        });
+            loop.schedule(TICK_NANOS, this::onTick);
+        }
     }
 
     /** How many ticks have run. This falls behind the clock while the loop is stalled. */
@@ -102,7 +107,7 @@ final class Lane {
 
     void close() {
         closed = true;
-        ticker.cancel();
+
         List.copyOf(replicas.values()).forEach(this::remove);
     }
 

@@ -1,0 +1,55 @@
+# Consistent reads
+
+A reading's number may never go back for a client, whichever server it asks. So every query first confirms that its
+replica has applied all that was committed before the query began. That is about 20,000 confirmations a second on each
+server, and each adds to a latency whose whole budget is 10 ms at p99.
+
+## The options
+
+| | Leader | Follower | Needs |
+|---|---|---|---|
+| MicroRaft's read index | 1 round trip | 2 round trips | Its quorum also counts rejected appends, and waits behind a follower's fsync |
+| A leader lease | None | 1 round trip | Clocks, and a promise from followers not to vote for a while |
+| **The question as testimony** | 1 round trip | 1 round trip | At most three voters |
+
+Only the third was built; the choice was by argument, not measurement. With three voters, the leader and any one follower
+are a majority. A follower that asks for the commit index has just shown that it is still in the leader's term, so the
+leader needs nobody else and answers at once. A leader asks both followers and takes the first answer.
+
+We expected to need the lease. But two thirds of reads are on followers, where it saves nothing over this, so it would
+not move the p99. And it costs failover time: followers must sit out the lease even when the leader's connection has been
+reset, where now they elect at once. It would also need rules for handovers and restarts. As built, reads depend on no clock.
+
+The answer carries the commit index, and the follower applies up to it at once if it holds that entry. That is also why
+leaders need not announce commits (see replication-and-storage.md).
+
+A token held by the client was not built. The promise covers plain `curl`, which holds none, so it could only be a second
+path beside this one.
+
+## Batching
+
+All callers of a group share one future until the next round, and the rounds of all groups on a loop share a frame for
+each server. A loop begins rounds at most once in a set gap; a call after a quiet spell goes at once. Measured with three
+servers of four loops in one process, 130 groups, 60,000 reads and 1,300 writes a second in all, on a shared machine:
+
+| Gap | Load average | Cores in all | Read p50 | Read p99 |
+|---|---|---|---|---|
+| None | 45 | 3.8 | 0.26 ms | 3.1 ms |
+| 1 ms | 34 | 3.3 | 0.77 ms | 2.9 ms |
+| 1 ms, four earlier runs | 65 to 69 | 2.1 to 2.6 | 0.9 to 1.1 ms | 4.3 to 12.3 ms |
+| 2 ms | 48 | 1.6 | 1.44 ms | 7.2 ms |
+
+The writes alone take 0.7 to 1.2 cores. The neighbours' load moves these figures as much as the gap does, so they only
+show the direction. The first run of a cold process had a p99 of 42 ms. Over half of the CPU is system calls and wake-ups,
+which grow with frames, not reads.
+
+## Around a change of leader
+
+Failing at once whenever there is no leader would have made every handover cost some incomplete answers. A round now
+waits 50 ms for a new leader and is asked again, so a handover fails no read. A follower whose leader has been silent
+for three ticks fails reads at once, before the election begins.
+
+## Not tried
+
+One round for the whole server instead of one for each loop would cut the frames fourfold on four loops, and take the
+leader's loop off the path. It needs the term, the commit index and the machine's stamp to be readable from any thread.

@@ -1,0 +1,64 @@
+# Replication and storage
+
+A server holds about 130 groups. A thread, a file or an fsync for each would swamp four cores, so they share loops,
+frames and one log. The timings below come from a shared 32-core virtual machine under a load average of 35 to 70, so
+differences under about a third mean little.
+
+## A plain log or RocksDB
+
+Both were driven by one writer that waits for each batch's fsync, over 130 groups, in four alternating runs. RocksDB
+11.8.1 had no compression and recycled its write-ahead files. In the bulk case each group was truncated every 16 entries,
+by `deleteRange` or by a checkpoint. This was a throwaway benchmark of the two stores; RocksDB was never put under Raft.
+
+| | Segmented log | RocksDB |
+|---|---|---|
+| 4 entries of 100 B: median | 0.27 to 0.48 ms | 0.24 to 0.27 ms |
+| The same: p99 | 4.2 to 7.3 ms | 2.7 to 4.1 ms |
+| The same: CPU a batch | 190 to 383 us | 150 to 177 us |
+| 8 entries of 256 kB: throughput | 250 to 335 MB/s | 283 to 332 MB/s |
+| The same: CPU a batch | 2.4 to 4.2 ms | 5.3 to 9.3 ms |
+| The same: bytes written for each byte stored | 1.00 | 2.6 to 3.6 |
+
+RocksDB is a little quicker on small writes, probably because it overwrites recycled files and syncs on the writing
+thread. It costs about twice the CPU and three times the disk traffic in a bulk load, since it sorts data that we never read
+back. What decided it is that RocksDB cannot run on the simulated disk, so every fault seed would have tested another
+store than the one we ship.
+
+## Compaction without reading
+
+A segment can go once every group has a checkpoint after it. A checkpoint is the group's state and its entries since the
+last snapshot, which are on the heap anyway. So an idle group frees old segments with a small write, and needs no
+snapshot. A fixed number of segments would feed on itself when the live tails are larger than that, so the limit is twice
+the live bytes and four segments.
+
+## Sharing an fsync with a library that expects its own
+
+MicroRaft takes `flush()` to mean durable. The plan was to hold back everything, readings and probes included, until the
+shared fsync. But the library applies entries as soon as it thinks them committed, so that would have needed a second
+apply queue. We drop its flush task instead, and tell it the leader's durable index ourselves. Commits are then true when
+they happen, only replies and votes wait, and the leader's fsync runs beside its followers'.
+
+## What we had to work around in MicroRaft 0.9
+
+| Behaviour | What we do |
+|---|---|
+| A snapshot soon after another moves the start of its ring buffer backwards, onto entries that are gone. The leader then throws, and swallows the exception. Seeds 7, 13 and 26 found it. | Take every snapshot ourselves, just ahead of the library's. |
+| It keeps a number of entries from before a snapshot, whatever their size. | Entries are holders, emptied 3 s after their snapshot. |
+| It repeats an unanswered append on a timer, and sends no heartbeat between. | Pulses that need no fsync, and a resend time that grows with size. Disks that take 3 s to sync cause no election. |
+| Its election timeout is fixed, and a vote takes two fsyncs. | Double the timeout after each failure. |
+| It walks back one entry for each round trip. | The follower says where to resume. |
+| Timeouts are whole seconds of a clock. | Its clock moves a second at each 200 ms tick, and so stands still while the process is stalled. |
+| It tells each follower of each commit, and the follower replies. | Leave that to the next append, read or heartbeat. A write takes four frames, not eight. |
+
+## Cost
+
+Three servers of four loops in one process, with mutual TLS on loopback and 130 groups of a trivial machine:
+
+| Load | Cores in all |
+|---|---|
+| Idle | 0.04 |
+| 1,300 writes a second, with commit notices | 0.94 and 1.15 |
+| The same without them | 0.70, 1.00 and 1.01 |
+
+The gain from dropping the notices is within the noise here. More than half of the CPU is in the kernel: at this rate hardly
+any two writes share a frame or an fsync, so the cost is wake-ups and system calls, not Raft.
