@@ -29,6 +29,8 @@ final class Curve {
     private static final float LARGEST = 127 / LEVELS;
     /** A continuous reading counts as an interval of this many units each way, so that rounding makes no spikes. */
     private static final float BLUR = 0.1f;
+    /** Distances beyond about this many units count by their logarithm, which makes the tails fall as a power. */
+    private static final float TAIL_UNITS = 3;
 
     private final Kind kind;
     final int width;
@@ -103,7 +105,7 @@ final class Curve {
         int at = knot * width;
         float ifMoved = 1 - ifStayed;
         if (width > 1) {
-            float distance = (float) ((kind.family() == Family.COUNT ? edge - 0.5 - last : edge - last) / unit);
+            float distance = distance(kind.family() == Family.COUNT ? edge - 0.5 - last : edge - last, knot);
             weigh(at);
             ifMoved = 0;
             for (int part = 0; part < PARTS; part++) {
@@ -112,6 +114,12 @@ final class Curve {
             }
         }
         return Math.min(1, ifMoved + Maths.sigmoid(parameters[at]) * (ifStayed - ifMoved));
+    }
+
+    private float distance(double change, int knot) {
+        float tail =
+                TAIL_UNITS * Maths.sqrt((float) (ageMillisAt(knot) + Profile.STEP_MILLIS) / (2 * Profile.STEP_MILLIS));
+        return tail * Maths.squash(Maths.narrow(change / unit / tail));
     }
 
     private void weigh(int at) {
@@ -154,23 +162,27 @@ final class Curve {
             return ifStayed;
         }
         float stays = Maths.sigmoid(parameters[knot * width]);
-        float ifMoved = width == 1 ? 1 - ifStayed : movedLikelihood(last, value, knot * width, 1 - stays, slopes);
+        // A continuous value never moves to just where it was, unless that is an end of its range.
+        boolean cannotReturn =
+                value == last && kind.family() == Family.CONTINUOUS && value > kind.min() && value < kind.max();
+        float ifMoved =
+                width == 1 || cannotReturn ? 1 - ifStayed : movedLikelihood(last, value, knot, 1 - stays, slopes);
         slopes[0] = stays * (1 - stays) * (ifStayed - ifMoved);
         return stays * ifStayed + (1 - stays) * ifMoved;
     }
 
-    private float movedLikelihood(double last, double value, int at, float moves, float[] slopes) {
-        float blur = kind.family() == Family.COUNT ? 0.5f / unit : BLUR;
-        float distance = (float) ((value - last) / unit);
-        float low = value <= kind.min() ? -1e9f : distance - blur;
-        float high = value >= kind.max() ? 1e9f : distance + blur;
+    private float movedLikelihood(double last, double value, int knot, float moves, float[] slopes) {
+        int at = knot * width;
+        float blur = kind.family() == Family.COUNT ? 0.5f : BLUR * unit;
+        float low = value <= kind.min() ? -1e9f : distance(value - last - blur, knot);
+        float high = value >= kind.max() ? 1e9f : distance(value - last + blur, knot);
         weigh(at);
         float total = 0;
         for (int part = 0; part < PARTS; part++) {
             float perScale = Maths.exp(-parameters[at + SCALE + part]);
             float centre = parameters[at + CENTRE + part];
             // Floats are exact only in the lower tail, so an interval above the centre is mirrored.
-            float sign = distance * perScale > centre ? -1 : 1;
+            float sign = low * perScale > centre ? -1 : 1;
             float belowLow = Maths.sigmoid(sign * (low * perScale - centre));
             float belowHigh = Maths.sigmoid(sign * (high * perScale - centre));
             float densityLow = belowLow * (1 - belowLow);

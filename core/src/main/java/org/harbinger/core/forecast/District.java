@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * the sensors that have not been read since. {@link #storm} and {@link #past} may be read by any thread.
  */
 final class District {
-    static final int BYTES = 2 * Onset.BYTES + 2 * Storm.BYTES + Long.BYTES;
+    static final int BYTES = Evidence.BYTES + 2 * Storm.BYTES + Long.BYTES;
     /** A front that is less likely than this is ignored. */
     static final float SUSPECT_CHANCE = 1e-3f;
 
     private static final double DEGREES = 0.015;
     private static final int COLUMNS = (int) Math.round(360 / DEGREES);
     private static final float ARRIVALS_PER_HOUR = 1e-4f;
+    private static final float UNRESTS_PER_HOUR = 1e-3f;
+    private static final float UNRESTS_PER_HOUR_IN_WIDE_UNREST = 100;
     private static final float DEPARTURES_PER_HOUR = 0.2f;
     /** Evidence goes on sharpening a front's time for this long. */
     private static final long SHARPEN_MILLIS = Onset.WINDOW_MILLIS / 2;
@@ -37,7 +39,7 @@ final class District {
     /** Live slots, in no order. */
     final IntArrayList members = new IntArrayList();
 
-    final Onset[] onsets = {new Onset(), new Onset()};
+    final Evidence evidence = new Evidence();
     volatile @Nullable Storm storm;
     volatile @Nullable Past past;
 
@@ -70,13 +72,15 @@ final class District {
     }
 
     /** Weighs the evidence while no arrival is confirmed. */
-    void watchForArrival(long nowMillis, IntFunction<Warning> warningByDirection) {
-        Front up = onsets[UP].weigh(nowMillis, ARRIVALS_PER_HOUR, warningByDirection.apply(UP));
-        Front down = onsets[DOWN].weigh(nowMillis, ARRIVALS_PER_HOUR, warningByDirection.apply(DOWN));
+    void watchForArrival(long nowMillis, float wideUnrestChance, IntFunction<Warning> warningByDirection) {
+        float rival =
+                evidence.rivalLogOdds(nowMillis, UNRESTS_PER_HOUR + wideUnrestChance * UNRESTS_PER_HOUR_IN_WIDE_UNREST);
+        Front up = front(UP, nowMillis, ARRIVALS_PER_HOUR, warningByDirection.apply(UP), rival);
+        Front down = front(DOWN, nowMillis, ARRIVALS_PER_HOUR, warningByDirection.apply(DOWN), rival);
         int direction = up.chance() >= down.chance() ? UP : DOWN;
         Front arrival = direction == UP ? up : down;
         if (arrival.confirmed()) {
-            onsets[Profile.opposite(direction)].clear();
+            evidence.of(Profile.opposite(direction)).ruleOutThePast();
         }
         storm = arrival.chance() < SUSPECT_CHANCE ? null : new Storm(direction, arrival, Front.NONE);
     }
@@ -86,26 +90,32 @@ final class District {
         Front arrival = current.arrival();
         Front departure = current.departure();
         if (nowMillis - arrival.middleMillis() < SHARPEN_MILLIS && departure.chance() < 0.5f) {
-            arrival = onsets[current.direction()].weigh(nowMillis, ARRIVALS_PER_HOUR, arrivals);
+            arrival = front(current.direction(), nowMillis, ARRIVALS_PER_HOUR, arrivals, 0);
         }
         if (!departure.confirmed() || nowMillis - departure.middleMillis() < SHARPEN_MILLIS) {
-            departure = onsets[Profile.opposite(current.direction())].weigh(nowMillis, DEPARTURES_PER_HOUR, departures);
+            departure = front(Profile.opposite(current.direction()), nowMillis, DEPARTURES_PER_HOUR, departures, 0);
         }
         Storm next = new Storm(current.direction(), arrival, arrival.confirmed() ? departure : Front.NONE);
-        boolean settled = departure.confirmed() && nowMillis - departure.middleMillis() > SHARPEN_MILLIS + riseMillis;
+        boolean settled = departure.chance() > 1 - SUSPECT_CHANCE
+                && departure.confirmed()
+                && nowMillis - departure.middleMillis() > SHARPEN_MILLIS + riseMillis;
         if (settled || Math.abs(nowMillis - arrival.middleMillis()) > LONGEST_STORM_MILLIS) {
             past = new Past(settled ? next : new Storm(next.direction(), arrival, Front.NONE), nowMillis);
             storm = null;
-            onsets[UP].clear();
-            onsets[DOWN].clear();
+            evidence.clear();
         } else {
             storm = next;
         }
     }
 
+    private Front front(int direction, long nowMillis, float usualPerHour, Warning warning, float rivalLogOdds) {
+        return evidence.of(direction)
+                .posterior(nowMillis, usualPerHour, warning)
+                .against(rivalLogOdds);
+    }
+
     void write(ByteBuffer out) {
-        onsets[UP].write(out);
-        onsets[DOWN].write(out);
+        evidence.write(out);
         Past before = past;
         Storm.write(out, storm);
         Storm.write(out, before == null ? null : before.storm);
@@ -113,8 +123,7 @@ final class District {
     }
 
     void read(ByteBuffer in) {
-        onsets[UP].read(in);
-        onsets[DOWN].read(in);
+        evidence.read(in);
         storm = Storm.read(in);
         Storm before = Storm.read(in);
         long endMillis = in.getLong();

@@ -28,9 +28,11 @@ final class Districts {
 
     private static final float WIDE_STORMS_PER_HOUR = 1e-3f;
 
+    private static final float WIDE_UNRESTS_PER_HOUR = 0.1f;
+
     private final ShiftStudy[] studies;
     private final Int2ObjectLinkedOpenHashMap<District> byKey = new Int2ObjectLinkedOpenHashMap<>();
-    private final Onset[] wide = {new Onset(), new Onset()};
+    private final Evidence wide = new Evidence();
     /** By direction, what the whole shard suggests about arrivals and about departures, as of the last sweep. */
     private final Warning[] wideArrivals = {Warning.NONE, Warning.NONE};
 
@@ -40,6 +42,7 @@ final class Districts {
 
     private volatile District[] bySlot = {};
     private final List<District> alarms = new ArrayList<>();
+    private float wideUnrestChance;
     private long sweptMillis;
 
     Districts(ShiftStudy[] studies) {
@@ -82,8 +85,8 @@ final class Districts {
     }
 
     /** Counts a calm district's evidence toward a wide storm. */
-    void vote(int direction, long earlierMillis, long laterMillis, float ratio) {
-        wide[direction].add(earlierMillis, laterMillis, 1 + WIDE_SHARE * (ratio - 1));
+    void vote(long earlierMillis, long laterMillis, float upRatio, float downRatio) {
+        wide.add(earlierMillis, laterMillis, 1 + WIDE_SHARE * (upRatio - 1), 1 + WIDE_SHARE * (downRatio - 1));
     }
 
     /** Weighs a district's new evidence, and once a second all that may have been warned. */
@@ -99,7 +102,7 @@ final class Districts {
         Storm before = district.storm;
         Storm storm = district.confirmed();
         if (storm == null) {
-            district.watchForArrival(nowMillis, direction -> arrivalWarning(district, direction));
+            district.watchForArrival(nowMillis, wideUnrestChance, direction -> arrivalWarning(district, direction));
         } else {
             int direction = storm.direction();
             Warning departures = warning(district, direction, Storm::departure, wideDepartures[direction]);
@@ -141,6 +144,7 @@ final class Districts {
 
     private void sweep(District justRead, long nowMillis) {
         sweptMillis = nowMillis;
+        wideUnrestChance = wide.unrestChance(nowMillis, WIDE_UNRESTS_PER_HOUR);
         boolean alert = false;
         for (int direction = UP; direction <= DOWN; direction++) {
             alert |= reviewShard(direction, nowMillis);
@@ -180,7 +184,9 @@ final class Districts {
         wideDepartures[direction] = departed == 0
                 ? Warning.NONE
                 : new Warning(0.05f + (float) departed / confirmed, nowMillis - sinceDepartureMillis / departed);
-        Front front = wide[direction].weigh(nowMillis, WIDE_STORMS_PER_HOUR, Warning.NONE);
+        Front front = wide.of(direction)
+                .posterior(nowMillis, WIDE_STORMS_PER_HOUR, Warning.NONE)
+                .against(wide.rivalLogOdds(nowMillis, WIDE_UNRESTS_PER_HOUR));
         wideArrivals[direction] =
                 front.chance() < 0.1f ? Warning.NONE : new Warning(0.05f * front.chance(), front.middleMillis());
         return fresh || wideArrivals[direction].odds() > 0;
@@ -196,16 +202,16 @@ final class Districts {
     int bytes() {
         int warningBytes = 4 * (Float.BYTES + Long.BYTES);
         return Long.BYTES
-                + 2 * Onset.BYTES
+                + Float.BYTES
+                + Evidence.BYTES
                 + warningBytes
                 + Integer.BYTES
                 + inhabited().size() * (Integer.BYTES + District.BYTES);
     }
 
     void write(ByteBuffer out) {
-        out.putLong(sweptMillis);
+        wide.write(out.putLong(sweptMillis).putFloat(wideUnrestChance));
         for (int direction = UP; direction <= DOWN; direction++) {
-            wide[direction].write(out);
             for (Warning warning : List.of(wideArrivals[direction], wideDepartures[direction])) {
                 out.putFloat(warning.odds()).putLong(warning.aboutMillis());
             }
@@ -218,8 +224,9 @@ final class Districts {
     /** Sensors may be added before or after. */
     void read(ByteBuffer in) {
         sweptMillis = in.getLong();
+        wideUnrestChance = in.getFloat();
+        wide.read(in);
         for (int direction = UP; direction <= DOWN; direction++) {
-            wide[direction].read(in);
             wideArrivals[direction] = new Warning(in.getFloat(), in.getLong());
             wideDepartures[direction] = new Warning(in.getFloat(), in.getLong());
         }

@@ -16,16 +16,17 @@ public final class Fitter {
     /** Examples in a row come from different days, or each batch would pull the network toward one sensor. */
     private static final int REHEARSALS = 256;
 
-    private static final float RATE = Float.parseFloat(System.getProperty("lr", "0.003"));
+    private static final float RATE = 0.002f;
+    private static final float WEIGHT_DECAY = 0.1f;
     /** More examples than this for each sensor-hour only teach the network the history by heart. */
     private static final int EXAMPLES_PER_HOUR = 30;
 
     /** How long to train for. */
     public enum Effort {
-        /** About a second of one core. */
+        /** About half a second of one core. */
         QUICK(60_000),
-        /** About twenty seconds of one core. */
-        THOROUGH(Integer.getInteger("steps", 2_000_000));
+        /** Ten to fifteen seconds of one core. */
+        THOROUGH(2_000_000);
 
         private final int examples;
 
@@ -56,7 +57,7 @@ public final class Fitter {
             return new Fitter(kind, KindModel.untrained(kind));
         }
         SplittableRandom random = new SplittableRandom(seed);
-        Trainer trainer = new Trainer(Predictor.untrained(kind, random.nextLong()));
+        Trainer trainer = new Trainer(Predictor.untrained(kind, random.nextLong()), WEIGHT_DECAY);
         List<Rehearsal> rehearsals = Stream.generate(() -> new Rehearsal(kind, usable, random))
                 .limit(REHEARSALS)
                 .toList();

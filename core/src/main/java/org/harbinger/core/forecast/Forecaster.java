@@ -3,7 +3,6 @@ package org.harbinger.core.forecast;
 import java.nio.ByteBuffer;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
-import org.harbinger.api.Purpose;
 import org.harbinger.api.Range;
 import org.harbinger.core.forecast.ModelRows.Desk;
 import org.harbinger.core.search.ShardSearch;
@@ -18,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * Their probabilities may differ slightly, since each makes a curve with the network as it is when first asked.
  */
 public final class Forecaster implements ShardSearch.Odds {
-    /** How many slices on each side of an edge {@link #crossing} sums over. */
-    private static final int SLICES = 5;
     /** What is known of a storm changes fast, so forecasts under one are kept only this long. */
     private static final int STORM_LINE_SECONDS = 3;
 
@@ -43,7 +40,7 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** Throws a {@link org.harbinger.api.Refusal} unless the bytes are a model of a sensor of this kind. */
     public static void validateModel(Kind kind, byte[] model) {
-        SensorModel.decode(kind, model);
+        SensorModel.decodeUpload(kind, model);
     }
 
     /** Throws a {@link org.harbinger.api.Refusal} unless the bytes are a model of this kind. */
@@ -69,8 +66,8 @@ public final class Forecaster implements ShardSearch.Odds {
         watch.districts().remove(slot);
     }
 
-    /** Takes in a committed reading, which the kind must accept. */
-    public void learn(int slot, double value, long timeMillis, Purpose purpose) {
+    /** Takes in a committed reading, which the kind must accept. Silence needs no call: the forecast goes on ageing. */
+    public void learn(int slot, double value, long timeMillis) {
         Desk desk = rows.deskOf(slot);
         synchronized (desk) {
             desk.load(slot);
@@ -79,12 +76,12 @@ public final class Forecaster implements ShardSearch.Odds {
             if (!desk.track.isEmpty() && ageMillis >= 1000) {
                 desk.predictor.predict(learner.network(), Curve.strideAt(ageMillis));
                 storm = watch.note(slot, desk.model, desk.curve, value, timeMillis);
-                if (storm == null) {
+                if (storm == null || watch.spared(storm, desk.model, timeMillis)) {
                     learner.learn(desk.predictor, value, ageMillis);
                 }
             }
             if (storm == null) {
-                desk.model.observe(value, timeMillis, true);
+                desk.model.observe(value, timeMillis, !inStorm(slot));
             } else {
                 desk.model.observe(value, timeMillis, storm, watch.shiftOf(storm));
             }
@@ -106,9 +103,6 @@ public final class Forecaster implements ShardSearch.Odds {
     public int sentinels(long nowMillis, int[] out) {
         return sentinels.choose(nowMillis, out);
     }
-
-    /** A contact went unanswered. That says nothing about the value, so the forecast goes on ageing. */
-    public void noteSilence(int slot, long timeMillis) {}
 
     private void store(Desk desk, int slot, SensorModel model) {
         desk.store(slot, model);
@@ -293,12 +287,6 @@ public final class Forecaster implements ShardSearch.Odds {
         }
     }
 
-    private void suppose(Desk desk, int slot, double value, long nowMillis) {
-        desk.load(slot);
-        desk.model.observe(value, nowMillis, false);
-        desk.predictor.predict(learner.network(), 0);
-    }
-
     /**
      * The chance that a reading taken now would be on the wrong side of the range {@code horizonMillis} later, averaged
      * over what it might be. It runs the network two or three times.
@@ -309,47 +297,13 @@ public final class Forecaster implements ShardSearch.Odds {
             if (!desk.loadLast(slot)) {
                 return Float.NaN;
             }
-            float overLow = crossing(desk, slot, lowEdge(range), nowMillis, horizonMillis);
-            return Math.min(1, overLow + crossing(desk, slot, highEdge(range), nowMillis, horizonMillis));
+            float chance = 0;
+            for (double edge : new double[] {lowEdge(range), highEdge(range)}) {
+                boolean inside = edge > kind.min() && edge <= kind.max();
+                chance += inside ? Crossing.chance(desk, slot, learner.network(), edge, nowMillis, horizonMillis) : 0;
+            }
+            return Math.min(1, chance);
         }
-    }
-
-    /** The value now is the last one, or lies in one of a few slices that widen away from the edge. */
-    private float crossing(Desk desk, int slot, double edge, long nowMillis, long horizonMillis) {
-        if (edge <= kind.min() || edge > kind.max()) {
-            return 0;
-        }
-        desk.loadLast(slot);
-        desk.loadCurve(slot, nowMillis, learner.network());
-        double last = desk.track.value;
-        long ageMillis = desk.track.ageMillis(nowMillis);
-        float stayed = desk.curve.stays(ageMillis);
-        boolean continuous = kind.family() == Family.CONTINUOUS;
-        double width = desk.curve.unit * Math.sqrt((double) horizonMillis / Profile.STEP_MILLIS) / 2;
-        width = continuous ? width : Math.ceil(width);
-        double[] bounds = new double[2 * SLICES + 1];
-        float[] movedAbove = new float[bounds.length];
-        for (int i = 0; i < bounds.length; i++) {
-            int out = Math.abs(i - SLICES);
-            bounds[i] = edge + Math.signum(i - SLICES) * width * (out == 0 ? 0 : 1 << (out - 1));
-            movedAbove[i] = desk.curve.atLeast(last, bounds[i], ageMillis) - (last >= bounds[i] ? stayed : 0);
-        }
-        suppose(desk, slot, last, nowMillis);
-        float crossing = stayed * crosses(desk.curve, last, edge, horizonMillis);
-        if (movedAbove[0] - movedAbove[2 * SLICES] > 1e-3f) {
-            suppose(desk, slot, kind.family() == Family.TWO_STATE ? 1 - last : edge, nowMillis);
-        }
-        for (int i = 0; i < 2 * SLICES; i++) {
-            float mass = movedAbove[i] - movedAbove[i + 1];
-            double middle = (bounds[i] + bounds[i + 1] - (continuous ? 0 : 1)) / 2;
-            crossing += mass > 1e-5f ? mass * crosses(desk.curve, middle, edge, horizonMillis) : 0;
-        }
-        return crossing;
-    }
-
-    private static float crosses(Curve curve, double value, double edge, long ageMillis) {
-        float above = curve.atLeast(value, edge, ageMillis);
-        return value >= edge ? 1 - above : above;
     }
 
     /** When the newest reading that the model knows was taken, history included, or {@link Long#MIN_VALUE}. */

@@ -28,9 +28,12 @@ public final class History {
         for (int row = 0; row < values.length; row++) {
             Refusal.require(row == 0 || timesMillis[row - 1] < timesMillis[row], "history", "needs rising times");
             Refusal.require(timesMillis[row] >= 0, "history", "has a time before 1970");
-            Refusal.require(timesMillis[row] <= endMillis, "history", "has a row after its end");
             Refusal.require(!Float.isInfinite(values[row]), "history", "has an infinite value");
         }
+        Refusal.require(
+                values.length == 0 || timesMillis[values.length - 1] <= endMillis,
+                "history",
+                "has a row after its end");
         this.timesMillis = timesMillis;
         this.values = values;
         this.periodMillis = periodMillis;

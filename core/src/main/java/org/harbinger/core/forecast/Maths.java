@@ -7,6 +7,9 @@ package org.harbinger.core.forecast;
 final class Maths {
     private static final float LN_2 = (float) StrictMath.log(2);
 
+    /** Values and changes are summed as floats, so a larger one counts as this. */
+    static final float HUGE = 1e18f;
+
     private Maths() {}
 
     /** Within a relative 1e-5, for an argument that is first limited to 80 either way. */
@@ -47,6 +50,10 @@ final class Maths {
 
     static float limit(float x, float most) {
         return x > most ? most : x < -most ? -most : x;
+    }
+
+    static float narrow(double x) {
+        return (float) Math.clamp(x, -HUGE, HUGE);
     }
 
     /** The upper half of a float, rounded: its whole range, to about three digits. */

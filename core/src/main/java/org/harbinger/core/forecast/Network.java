@@ -87,6 +87,11 @@ final class Network {
         }
     }
 
+    float[] outputBiases() {
+        float[][] rows = layers[layers.length - 1];
+        return rows[rows.length - 1];
+    }
+
     Network copy() {
         Network copy = new Network(widths());
         for (int layer = 0; layer < layers.length; layer++) {

@@ -17,7 +17,7 @@ final class Onset {
     static final int BYTES = Long.BYTES + BINS * Float.BYTES;
 
     private static final float CONFIRMED_CHANCE = 0.95f;
-    private static final float LEAST_OWN_RATIO = 5;
+    private static final float LEAST_OWN_LOG_RATIO = 1.6f;
     /** How far apart in time neighbours usually meet a front, and the share of fronts that are slower than that. */
     private static final float NEIGHBOUR_LAG_MILLIS = 10_000;
 
@@ -26,6 +26,15 @@ final class Onset {
     /** What the surroundings suggest: the odds of a front here, and when it was there. */
     record Warning(float odds, long aboutMillis) {
         static final Warning NONE = new Warning(0, 0);
+    }
+
+    /** The odds of a front against calm, the part of them that readings gave, and its time if there was one. */
+    record Posterior(float logOdds, float ownLogRatio, long middleMillis, int slackMillis) {
+        Front against(float rivalLogOdds) {
+            float chance = Maths.sigmoid(logOdds - rivalLogOdds);
+            boolean confirmed = chance > CONFIRMED_CHANCE && ownLogRatio > LEAST_OWN_LOG_RATIO;
+            return new Front(chance, middleMillis, slackMillis, confirmed);
+        }
     }
 
     private final float[] logRatios = new float[BINS];
@@ -55,38 +64,41 @@ final class Onset {
         }
     }
 
+    /** Rules out every moment before the latest. */
+    void ruleOutThePast() {
+        Arrays.fill(logRatios, -1000);
+        logRatios[Math.floorMod(newestBin, BINS)] = 0;
+    }
+
     void clear() {
         Arrays.fill(logRatios, 0);
     }
 
     /** Weighs the evidence against odds of {@code usualPerHour} fronts an hour, plus a warning. */
-    Front weigh(long nowMillis, float usualPerHour, Warning warning) {
+    Posterior posterior(long nowMillis, float usualPerHour, Warning warning) {
         moveTo(nowMillis);
-        float top = 0;
+        float top = logRatios[0];
         for (float logRatio : logRatios) {
             top = Math.max(top, logRatio);
         }
-        double priorOdds = 0;
-        double odds = 0;
-        double ageSum = 0;
-        double squareSum = 0;
+        float priorOdds = 0;
+        float odds = 0;
+        float ageSum = 0;
+        float squareSum = 0;
         for (int age = 0; age < BINS; age++) {
             float prior = usualPerHour * BIN_MILLIS / Profile.HOUR_MILLIS + warned(warning, newestBin - age);
-            double weight = (double) prior * Maths.exp(logRatios[Math.floorMod(newestBin - age, BINS)] - top);
+            float weight = prior * Maths.exp(Math.max(-40, logRatios[Math.floorMod(newestBin - age, BINS)] - top));
             priorOdds += prior;
             odds += weight;
             ageSum += weight * age;
             squareSum += weight * age * age;
         }
-        double even = Maths.exp(-top);
-        float chance = (float) (odds / (odds + even));
-        double meanAge = ageSum / odds;
+        float meanAge = ageSum / odds;
         // The half width of a uniform distribution with the same variance.
-        double slack = Math.sqrt(3 * Math.max(0, squareSum / odds - meanAge * meanAge) + 0.25);
-        long middleMillis = Math.min(nowMillis, newestBin * BIN_MILLIS + (long) ((0.5 - meanAge) * BIN_MILLIS));
-        boolean confirmed = chance > CONFIRMED_CHANCE && odds > LEAST_OWN_RATIO * priorOdds * even;
-        return new Front(
-                chance, middleMillis, (int) Math.min((long) (slack * BIN_MILLIS), nowMillis - middleMillis), confirmed);
+        float slack = Maths.sqrt(3 * Math.max(0, squareSum / odds - meanAge * meanAge) + 0.25f);
+        long middleMillis = Math.min(nowMillis, newestBin * BIN_MILLIS + (long) ((0.5f - meanAge) * BIN_MILLIS));
+        int slackMillis = (int) Math.min((long) (slack * BIN_MILLIS), nowMillis - middleMillis);
+        return new Posterior(top + Maths.log(odds), top + Maths.log(odds / priorOdds), middleMillis, slackMillis);
     }
 
     private static float warned(Warning warning, long bin) {

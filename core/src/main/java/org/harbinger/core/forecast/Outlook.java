@@ -92,8 +92,9 @@ final class Outlook {
     /** Until sizes have been seen, they run from one usual movement to fifty. */
     private float size(Storm storm, Shift shift, int scenario) {
         float[] sizes = shift.sizes();
-        float size =
-                sizes.length == 0 ? curve.unit * Maths.exp(4f * scenario / SCENARIOS) : sizes[scenario] * model.size();
+        float size = sizes.length == 0
+                ? curve.unit * Maths.exp(4f * scenario / SCENARIOS)
+                : sizes[scenario] * shift.scaleFor(model);
         return Profile.sign(storm.direction()) * size;
     }
 

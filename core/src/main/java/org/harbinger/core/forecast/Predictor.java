@@ -19,7 +19,6 @@ import org.harbinger.api.Kind;
  * are bounded, so a sensor in strange weather looks like the most extreme one seen before.
  */
 final class Predictor {
-    static final int OFF = Integer.getInteger("off", 0);
     private static final int INPUTS = 56;
     private static final float LARGEST_INPUT = 4;
     private static final float[] PLAIN_LOG_WEIGHTS = {0, 0, -2};
@@ -52,9 +51,7 @@ final class Predictor {
     }
 
     static int[] widths(Kind kind) {
-        return new int[] {
-            INPUTS, Integer.getInteger("h1", 64), Integer.getInteger("h2", 32), new Curve(kind).parameters.length
-        };
+        return new int[] {INPUTS, 64, 32, new Curve(kind).parameters.length};
     }
 
     static Network untrained(Kind kind, long seed) {
@@ -80,10 +77,8 @@ final class Predictor {
         curve.correct(units[units.length - 1]);
     }
 
-    int group;
-
     private void add(float input) {
-        units[0][inputs++] = Float.isNaN(input) || (OFF & group) != 0 ? 0 : Maths.limit(input, LARGEST_INPUT);
+        units[0][inputs++] = Float.isNaN(input) ? 0 : Maths.limit(input, LARGEST_INPUT);
     }
 
     private void addSeconds(float seconds) {
@@ -91,16 +86,13 @@ final class Predictor {
     }
 
     private void addTimes(long ageMillis, long startMillis) {
-        group = 0;
         add(ageMillis == 0 ? 0 : 1);
         add(0.7f * Maths.log(1 + (float) Math.min(ageMillis, Profile.DAY_MILLIS) / Curve.STRIDE_MILLIS));
         for (float gap : track.gapSeconds) {
             addSeconds(gap);
         }
-        group = 1;
         addSeconds(track.heldSeconds);
         addSeconds(track.heldSeconds + track.earlierSeconds[0]);
-        group = 2;
         int minute = Math.floorMod(startMillis / 60_000, SINE_BY_MINUTE.length);
         int harmonics = kind.family() == Family.CONTINUOUS ? 1 : 3;
         for (int harmonic = 1; harmonic <= harmonics; harmonic++) {
@@ -110,13 +102,10 @@ final class Predictor {
     }
 
     private void addHabit(int direction, long startMillis) {
-        group = 0;
         add(0.5f * Maths.log((profile.evidence(direction) + 1) / 200));
-        group = 4;
         for (long offsetMillis : PROFILE_OFFSETS_MILLIS) {
             add(1.5f * profile.logRatioAt(direction, startMillis + offsetMillis));
         }
-        group = 0;
     }
 
     private void describeStates(long startMillis) {
@@ -136,7 +125,6 @@ final class Predictor {
             stays = staysAfter(stays, away, track.lastMillis + curve.ageMillisAt(knot - 1), lengthMillis);
             curve.parameters[knot] = Maths.logit(stays);
         }
-        group = 0;
         add(away == DOWN ? 1 : -1);
         add(0.5f * curve.parameters[1] - 1);
         add(0.7f * curve.parameters[Curve.KNOTS - 1]);
@@ -144,19 +132,16 @@ final class Predictor {
         add(Maths.log(profile.rate(back) * 10));
         addHabit(away, startMillis);
         addHabit(back, startMillis);
-        group = 1;
         addSeconds(track.earlierSeconds[0]);
         addSeconds(track.earlierSeconds[1]);
         addSeconds(track.earlierSeconds[2]);
         add(Math.min(3, (track.heldSeconds + track.earlierSeconds[0] / 2) / 3600) - 1);
-        group = 8;
         for (float step : track.steps) {
             add(Math.abs(step));
         }
         for (int i = 0; i < Track.MEANS; i++) {
             add(2 * Math.abs(track.aboveMean[i]) - 0.5f);
         }
-        group = 16;
         for (int i = 0; i < Track.SWINGS; i++) {
             add(Maths.log((track.moved[i] + 0.3f) / (track.expected[i] + 0.3f)));
             add(Maths.log((track.moved[i] + 0.1f) / (track.exposed[i] + 1) * 10));
@@ -175,25 +160,22 @@ final class Predictor {
 
     private void describeLevels(long startMillis) {
         boolean counts = kind.family() == Family.COUNT;
-        float level = (float) track.value;
-        float range = (float) (kind.max() - kind.min());
+        float level = Maths.narrow(track.value);
+        float range = Math.max(1e-12f, Maths.narrow(kind.max() - kind.min()));
         float least = counts ? 0.2f : 1e-4f * Math.abs(level) + 1e-7f * range;
         float guess = counts ? 1 : 0.05f * Math.abs(level) + 1e-5f * range;
         float evidence = profile.evidence(UP);
         float usual = ((profile.rate(UP) + profile.rate(DOWN)) * evidence + 0.2f * guess) / (evidence + 0.2f) + least;
         float slow = (track.moved[1] + 0.3f * usual) / (track.exposed[1] + 0.3f) + least;
-        float fast = (track.moved[0] + 0.5f * slow) / (track.exposed[0] + 0.5f) + least;
-        float unit = (OFF & 16) != 0 ? usual : fast;
+        float unit = (track.moved[0] + 0.5f * slow) / (track.exposed[0] + 0.5f) + least;
         curve.unit = unit;
         plainWalk(counts ? -Maths.log(unit) - 0.5f : -3);
-        group = 16;
         add(Maths.log(slow / unit) * 2);
         add(Maths.log(usual / unit));
         for (int i = 0; i < Track.SWINGS; i++) {
             add(Maths.log((track.moved[i] + least) / (track.expected[i] + least)));
             add(Maths.log(track.exposed[i] + 0.5f) - 1 - i);
         }
-        group = 8;
         for (int i = 0; i < Track.LAGS; i++) {
             float step = Maths.squash(track.steps[i] / unit / Maths.sqrt((track.gapSeconds[i] + 1) / 600));
             add(step);
@@ -203,7 +185,6 @@ final class Predictor {
             add(0.7f * Maths.squash(above / unit));
             add(0.3f * above / unit);
         }
-        group = 32;
         add(0.6f * Maths.squash(level / unit) - 1);
         add(0.6f * Maths.squash(level / usual) - 1);
         if (counts) {
@@ -214,7 +195,6 @@ final class Predictor {
         }
         addHabit(UP, startMillis);
         addHabit(DOWN, startMillis);
-        group = 4;
         add(Maths.squash(drift(startMillis, Curve.STRIDE_MILLIS) / unit));
         long waitedMillis = Math.min(startMillis - track.lastMillis, Profile.DAY_MILLIS);
         add(Maths.squash(drift(startMillis - waitedMillis, waitedMillis) / unit));

@@ -107,7 +107,7 @@ final class Profile {
 
     /** Learns from two readings in a row. */
     void learn(double from, double to, long gapMillis, long timeMillis) {
-        highest = Math.max(highest, (float) to);
+        highest = Math.max(highest, Maths.narrow(to));
         if (gapMillis > LONGEST_PAIR_MILLIS) {
             return;
         }
@@ -153,7 +153,7 @@ final class Profile {
     }
 
     private static float movement(int direction, double from, double to) {
-        return (float) Math.max(0, direction == UP ? to - from : from - to);
+        return Maths.narrow(Math.max(0, direction == UP ? to - from : from - to));
     }
 
     private static int hourOf(long timeMillis) {

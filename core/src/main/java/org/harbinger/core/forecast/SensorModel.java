@@ -17,6 +17,16 @@ final class SensorModel {
         this.profile = new Profile(kind);
     }
 
+    /** For bytes from outside: as {@link #decode}, and refuses numbers that no readings could have led to. */
+    static SensorModel decodeUpload(Kind kind, byte[] bytes) {
+        SensorModel model = decode(kind, bytes);
+        Track track = model.track;
+        Envelope.SENSOR_MODEL.require(track.isSound() && model.profile.isSound(), "holds an impossible number");
+        Envelope.SENSOR_MODEL.require(
+                track.isEmpty() || kind.accepts(track.value), "holds a reading that the kind cannot have");
+        return model;
+    }
+
     /** Refuses bytes that are damaged, or are no model of a sensor of this kind. */
     static SensorModel decode(Kind kind, byte[] bytes) {
         Envelope envelope = Envelope.SENSOR_MODEL;
@@ -24,8 +34,6 @@ final class SensorModel {
         envelope.require(in.remaining() == BYTES, "has the wrong length");
         SensorModel model = new SensorModel(kind);
         model.read(in);
-        envelope.require(model.track.isSound() && model.profile.isSound(), "holds an impossible number");
-        envelope.require(Double.isFinite(model.track.value), "holds an impossible reading");
         return model;
     }
 
@@ -51,17 +59,18 @@ final class SensorModel {
         float riseMillis = (float) shift.riseMillis();
         float then = Shift.strength(storm, track.lastMillis, riseMillis);
         float now = Shift.strength(storm, timeMillis, riseMillis);
-        float before = (float) track.value;
-        float scale = shift.multiplies() && before > 0 && value > 0 ? (float) value / before : 1;
+        float before = Maths.narrow(track.value);
+        float after = Maths.narrow(value);
+        float scale = shift.multiplies() && before > 0 && after > 0 ? Math.clamp(after / before, 0.1f, 10) : 1;
         float calmValue = then == 0 ? before : track.calmValue;
         if (then == now || kind.family() == Family.TWO_STATE) {
             track.observe(value, timeMillis, profile);
         } else {
-            track.jumpTo(value, timeMillis, Math.clamp(scale, 0.1f, 10));
+            track.jumpTo(value, timeMillis, scale);
         }
-        if (then == now && value != before) {
-            float moved = shift.multiplies() ? calmValue * scale : calmValue + (float) value - before;
-            calmValue = kind.family() == Family.TWO_STATE ? (float) value : moved;
+        if (then == now && after != before) {
+            float moved = shift.multiplies() ? calmValue * scale : calmValue + after - before;
+            calmValue = kind.family() == Family.TWO_STATE ? after : Maths.narrow(moved);
         }
         track.calmValue = calmValue;
     }
@@ -71,9 +80,9 @@ final class SensorModel {
         return direction == Profile.UP ? kind.max() : kind.min();
     }
 
-    /** What a storm's shift is a share of: the most that a count was seen to hold, and otherwise 1. */
+    /** The most that a count was seen to hold. */
     float size() {
-        return kind.family() == Family.COUNT ? Math.max(1, Math.max(profile.highest(), (float) track.value)) : 1;
+        return Math.max(1, Math.max(profile.highest(), Maths.narrow(track.value)));
     }
 
     /** Whether a storm has moved it, by clearly more than its usual movement of {@code unit}. */

@@ -77,20 +77,22 @@ final class Sentinels {
             return 0;
         }
         if (!storm.arrival().confirmed()) {
-            return URGENT_PER_SECOND * doubt(storm.arrival());
+            return URGENT_PER_SECOND * doubt(storm.arrival().chance());
         }
         if (storm.departure().confirmed()) {
-            return 0;
+            float left = 1 - storm.departure().chance();
+            return left < District.SUSPECT_CHANCE ? 0 : URGENT_PER_SECOND * doubt(left);
         }
         float ageMillis = (float) (nowMillis - storm.arrival().middleMillis());
         boolean measuring = watch.needsSamples(storm) && ageMillis < Onset.WINDOW_MILLIS / 2f;
         float steady = watchPerSensor * district.members.size() / (1 + ageMillis / PATIENCE_MILLIS);
-        float suspicion = storm.departure().chance() < 0.05f ? 0 : doubt(storm.departure());
+        float suspicion =
+                storm.departure().chance() < 0.05f ? 0 : doubt(storm.departure().chance());
         return steady + URGENT_PER_SECOND * (measuring ? 1 : suspicion);
     }
 
-    private static float doubt(Front front) {
-        return Math.min(1, 3 * Maths.sqrt(front.chance()));
+    private static float doubt(float chance) {
+        return Math.min(1, 3 * Maths.sqrt(chance));
     }
 
     /** The most telling of a few members drawn at random, or none. */

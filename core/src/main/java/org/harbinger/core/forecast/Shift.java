@@ -5,15 +5,24 @@ import java.nio.ByteBuffer;
 /**
  * What a storm does to a sensor, as far as a shard has learnt it. Immutable.
  *
- * @param sizes quantiles of the shift, in the storm's direction: as logarithms if it {@code multiplies}, as shares of
- *     a sensor's size for counts, and otherwise in the kind's unit. Empty until some have been seen.
+ * @param sizes quantiles of the shift, in the storm's direction. Empty until some have been seen.
  * @param riseMillis how long a front takes to have its full effect
  * @param shares by {@link Pull}, the share of sensors that it takes
  */
-@SuppressWarnings("ArrayRecordComponent") // Nothing compares shifts, or changes the arrays.
-record Shift(float[] sizes, boolean multiplies, long riseMillis, float[] shares) {
+@SuppressWarnings({"ArrayRecordComponent", "EnumOrdinal"}) // Nothing compares shifts, or changes the arrays.
+record Shift(float[] sizes, Basis basis, long riseMillis, float[] shares) {
     static final int QUANTILES = 32;
     static final int BYTES = 2 + Long.BYTES + (QUANTILES + Pull.values().length) * Float.BYTES;
+
+    /** What sizes are measured in. */
+    enum Basis {
+        /** The kind's own unit. */
+        UNIT,
+        /** Shares of the most that a count holds. */
+        SIZE,
+        /** Logarithms of a factor on the value. */
+        LEVEL
+    }
 
     /**
      * The ways in which a storm takes some sensors outright to an end of their range. One is displaced if the storm
@@ -41,18 +50,27 @@ record Shift(float[] sizes, boolean multiplies, long riseMillis, float[] shares)
         }
     }
 
-    @SuppressWarnings("EnumOrdinal")
+    boolean multiplies() {
+        return basis == Basis.LEVEL;
+    }
+
+    /** What to multiply sizes by for a sensor. */
+    float scaleFor(SensorModel model) {
+        return basis == Basis.SIZE ? model.size() : 1;
+    }
+
     float share(Pull pull) {
         return shares[pull.ordinal()];
     }
 
     void write(ByteBuffer out) {
-        out.put((byte) sizes.length).put((byte) (multiplies ? 1 : 0)).putLong(riseMillis);
+        out.put((byte) sizes.length).put((byte) basis.ordinal()).putLong(riseMillis);
         Network.writeRows(out, sizes, shares);
     }
 
     static Shift read(ByteBuffer in) {
-        Shift shift = new Shift(new float[in.get()], in.get() != 0, in.getLong(), new float[Pull.values().length]);
+        Shift shift =
+                new Shift(new float[in.get()], Basis.values()[in.get()], in.getLong(), new float[Pull.values().length]);
         Network.readRows(in, shift.sizes, shift.shares);
         return shift;
     }

@@ -4,13 +4,14 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.Shift.Basis;
 import org.harbinger.core.forecast.Shift.Pull;
 
 /**
  * Learns the {@link Shift} of a shard's storms in one direction, from pairs of readings in their districts.
  *
- * <p>Sizes are the last few seen, so no shape is assumed. A storm multiplies if the ratios agree better than the
- * differences do. The rise time is the candidate that explains the most of the changes, by least squares.
+ * <p>Sizes are the last few seen, so no shape is assumed. Its {@link Basis} is the one on which they agree
+ * best. The rise time is the candidate that explains the most of the changes, by least squares.
  */
 final class ShiftStudy {
     private static final int SAMPLES = 128;
@@ -31,18 +32,18 @@ final class ShiftStudy {
 
     private final Kind kind;
     private final float sign;
-    /** A ring of pairs that span an arrival: the change, its logarithm or NaN, and the time since the arrival. */
+    /** A ring of pairs that span an arrival: the change, its relative form or NaN, and the time since the arrival. */
     private final float[] differences = new float[SAMPLES];
 
-    private final float[] logRatios = new float[SAMPLES];
+    private final float[] relatives = new float[SAMPLES];
     private final float[] sinceMillis = new float[SAMPLES];
-    /** By candidate rise time, sums of the change in strength times: itself, the difference, and the log ratio. */
+    /** By candidate rise time, sums of the change in strength times: itself, the difference, and the relative change. */
     private final float[][] riseSums = new float[3][RISES];
     /** By pull, how many more sensors went its way than calm would explain, and how many could have. */
     private final float[][] pullSums = new float[2][PULLS];
 
     private final float[][] fields = {
-        differences, logRatios, sinceMillis, riseSums[0], riseSums[1], riseSums[2], pullSums[0], pullSums[1]
+        differences, relatives, sinceMillis, riseSums[0], riseSums[1], riseSums[2], pullSums[0], pullSums[1]
     };
     private int samples;
     private boolean active;
@@ -59,37 +60,40 @@ final class ShiftStudy {
         return shift;
     }
 
+    /** A reading of two states says less than a size does, so a share takes more of them. */
     boolean needsSamples() {
-        return samples < SAMPLES / 2;
+        return kind.family() == Family.TWO_STATE ? samples < 2 * SAMPLES : samples < SAMPLES / 2;
     }
 
     /** Takes a pair of readings, of which {@code model} holds the first. */
     void noteChange(Storm storm, SensorModel model, double value, long timeMillis) {
         double before = model.track.value;
-        float difference = sign * (float) (value - before) / model.size();
-        float logRatio = before > 0 && value > 0 ? sign * Maths.log((float) (value / before)) : Float.NaN;
+        float difference = sign * Maths.narrow(value - before);
+        float logRatio = before > 0 && value > 0 ? sign * Maths.log(Maths.narrow(value / before)) : Float.NaN;
+        float relative = kind.family() == Family.COUNT ? difference / model.size() : logRatio;
         if (storm.arrivedBetween(model.track.lastMillis, timeMillis) && hasRoom(model)) {
             differences[samples % SAMPLES] = difference;
-            logRatios[samples % SAMPLES] = logRatio;
+            relatives[samples % SAMPLES] = relative;
             sinceMillis[samples % SAMPLES] =
                     (float) (timeMillis - storm.arrival().middleMillis());
-            samples = samples + 1 == 2 * SAMPLES ? SAMPLES : samples + 1;
+            // Past the counts that matter it only goes round the ring.
+            samples = samples + 1 == 3 * SAMPLES ? 2 * SAMPLES : samples + 1;
         }
         for (int i = 0; kind.family() == Family.CONTINUOUS && storm.arrival().confirmed() && i < RISES; i++) {
             float change = Shift.strength(storm, timeMillis, RISE_MILLIS[i])
                     - Shift.strength(storm, model.track.lastMillis, RISE_MILLIS[i]);
             riseSums[0][i] += change * change;
             riseSums[1][i] += change * difference;
-            riseSums[2][i] += Float.isNaN(logRatio) ? 0 : change * logRatio;
+            riseSums[2][i] += Float.isNaN(relative) ? 0 : change * relative;
         }
     }
 
     /** A count that runs into the end of its range would show only part of the shift. */
     private boolean hasRoom(SensorModel model) {
         float[] sizes = shift.sizes();
-        float needed = sizes.length == 0 ? 0.3f : Math.min(0.7f, sizes[sizes.length * 7 / 8] + 0.05f);
+        float large = sizes.length == 0 ? 0.3f * model.size() : sizes[sizes.length * 7 / 8] * shift.scaleFor(model);
         double room = sign > 0 ? model.size() - model.track.value : model.track.value - kind.min();
-        return kind.family() != Family.COUNT || room >= needed * model.size();
+        return kind.family() != Family.COUNT || room >= Math.min(large + 1, 0.7f * model.size());
     }
 
     /** Notes whether a sensor went the way of a pull, which in calm had a chance of {@code calmChance}. */
@@ -118,13 +122,14 @@ final class ShiftStudy {
             float share = (pullSums[0][at] + GUESS_WEIGHT * pull.firstGuess) / (pullSums[1][at] + GUESS_WEIGHT);
             shares[at++] = Math.clamp(share, 0, 0.99f);
         }
-        float addingRise = bestRise(riseSums[1]);
-        float multiplyingRise = bestRise(riseSums[2]);
-        float[] added = quantiles(differences, addingRise);
-        float[] multiplied = kind.family() == Family.CONTINUOUS ? quantiles(logRatios, multiplyingRise) : new float[0];
-        return disagreement(multiplied) < disagreement(added)
-                ? new Shift(multiplied, true, (long) multiplyingRise, shares)
-                : new Shift(added, false, (long) addingRise, shares);
+        float absoluteRise = bestRise(riseSums[1]);
+        float relativeRise = bestRise(riseSums[2]);
+        float[] absolute = quantiles(differences, absoluteRise);
+        float[] scaled = quantiles(relatives, relativeRise);
+        return disagreement(scaled) < disagreement(absolute)
+                ? new Shift(
+                        scaled, kind.family() == Family.COUNT ? Basis.SIZE : Basis.LEVEL, (long) relativeRise, shares)
+                : new Shift(absolute, Basis.UNIT, (long) absoluteRise, shares);
     }
 
     /** While a level is still rising all long times fit alike, and the longest is taken so that it goes on rising. */

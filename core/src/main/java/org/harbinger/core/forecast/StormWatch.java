@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Watches a shard's readings for errors that whole districts share. It runs on the writer thread, on nothing but
  * committed readings and their times, so every replica knows of a storm and a new leader carries on with it.
  *
- * <p>Each reading votes in its district's {@link Onset}s. In a confirmed storm it also teaches the {@link ShiftStudy},
- * and is then kept out of the sensor's habits and the kind's network.
+ * <p>Each reading votes in its district's {@link Evidence}. In a confirmed storm it also teaches the {@link ShiftStudy},
+ * and is kept out of the sensor's habits.
  */
 final class StormWatch {
     /** A calm forecast is never trusted to rule a reading out more firmly than this. */
@@ -60,23 +60,18 @@ final class StormWatch {
         float above = curve.atLeast(model.track.value, next, ageMillis);
         float below = 1 - curve.atLeast(model.track.value, value, ageMillis);
         float same = Math.max(0, 1 - above - below);
-        Storm storm = district.confirmed();
+        float[] ratios = new float[2];
+        for (int direction = UP; direction <= DOWN; direction++) {
+            ratios[direction] = kind.family() == Family.TWO_STATE
+                    ? stateRatio(value == model.wall(direction), same)
+                    : tailRatio(direction == UP ? above : below, same);
+        }
         District.Past past = district.past;
-        for (int direction = UP; direction <= DOWN && (past == null || lastMillis >= past.endMillis()); direction++) {
-            boolean returning = storm != null && direction != storm.direction();
-            if (storm == null || !returning || lastMillis > storm.arrival().latestMillis()) {
-                float ratio = kind.family() == Family.TWO_STATE
-                        ? stateRatio(value == model.wall(direction), same)
-                        : tailRatio(direction == UP ? above : below, same);
-                float reach = reach(model, curve, direction, returning);
-                district.onsets[direction].add(lastMillis, timeMillis, 1 + reach * (ratio - 1));
-                if (storm == null) {
-                    districts.vote(direction, lastMillis, timeMillis, 1 + reach * (ratio - 1));
-                }
-            }
+        if (past == null || lastMillis >= past.endMillis()) {
+            vote(district, model, curve, timeMillis, ratios);
         }
         districts.assess(district, timeMillis);
-        storm = district.stormSince(lastMillis);
+        Storm storm = district.stormSince(lastMillis);
         if (storm == null || storm.arrival().chance() < 0.5f || !Outlook.matters(storm, shiftOf(storm), lastMillis)) {
             return null;
         }
@@ -84,6 +79,34 @@ final class StormWatch {
             study(storm, model, curve, value, timeMillis, same);
         }
         return storm;
+    }
+
+    /** {@code ratios} hold, by direction, how much likelier the reading is if a front moved this sensor. */
+    private void vote(District district, SensorModel model, Curve curve, long timeMillis, float[] ratios) {
+        long lastMillis = model.track.lastMillis;
+        Storm storm = district.confirmed();
+        for (int direction = UP; direction <= DOWN; direction++) {
+            boolean returning = storm != null && direction != storm.direction();
+            ratios[direction] = 1 + reach(model, curve, direction, returning) * (ratios[direction] - 1);
+        }
+        if (storm == null) {
+            district.evidence.add(lastMillis, timeMillis, ratios[UP], ratios[DOWN]);
+            districts.vote(lastMillis, timeMillis, ratios[UP], ratios[DOWN]);
+            return;
+        }
+        district.evidence.of(storm.direction()).add(lastMillis, timeMillis, ratios[storm.direction()]);
+        if (lastMillis > storm.arrival().latestMillis()) {
+            int back = Profile.opposite(storm.direction());
+            district.evidence.of(back).add(lastMillis, timeMillis, ratios[back]);
+        }
+    }
+
+    /** Whether a sensor has moved freely since its last reading: no front passed, and the storm did not pin it. */
+    boolean spared(Storm storm, SensorModel model, long timeMillis) {
+        float riseMillis = (float) shiftOf(storm).riseMillis();
+        float then = Shift.strength(storm, model.track.lastMillis, riseMillis);
+        return then == Shift.strength(storm, timeMillis, riseMillis)
+                && model.track.value != model.wall(storm.direction());
     }
 
     /** How much likelier a reading is if the sensor was pulled to one state. */

@@ -53,7 +53,7 @@ final class Track {
         if (!isEmpty()) {
             long gapMillis = Math.max(1000, ageMillis(timeMillis));
             float gap = gapMillis / 1000f;
-            float step = (float) (next - value);
+            float step = Maths.narrow(next - value);
             System.arraycopy(gapSeconds, 0, gapSeconds, 1, LAGS - 1);
             System.arraycopy(steps, 0, steps, 1, LAGS - 1);
             gapSeconds[0] = gap;
@@ -67,7 +67,7 @@ final class Track {
             }
             updateSwing(step, gapMillis, timeMillis - gapMillis / 2, profile);
         }
-        calmValue = (float) (isEmpty() ? next : value);
+        calmValue = Maths.narrow(isEmpty() ? next : value);
         value = next;
         lastMillis = timeMillis;
     }
@@ -76,7 +76,7 @@ final class Track {
     void jumpTo(double next, long timeMillis, float scale) {
         for (float[] field : new float[][] {steps, aboveMean, moved}) {
             for (int i = 0; i < field.length; i++) {
-                field[i] *= scale;
+                field[i] = Maths.narrow(field[i] * scale);
             }
         }
         heldSeconds = 0;
@@ -164,10 +164,10 @@ final class Track {
                         calmValue + steps[0] + steps[1] + steps[2] + aboveMean[0] + aboveMean[1] + aboveMean[2]);
     }
 
-    /** Whether all are finite and not negative. */
+    /** Whether all could be sizes, or sums of them. */
     static boolean areSizes(float... values) {
         for (float x : values) {
-            if (!(x >= 0 && Float.isFinite(x))) {
+            if (!(x >= 0 && x < 1e6f * Maths.HUGE)) {
                 return false;
             }
         }

@@ -12,6 +12,7 @@ final class Trainer {
     private static final float SQUARES_KEPT = 0.99f;
 
     private final Network network;
+    private final float decay;
     private final Network meanSquares;
     /** By layer and example: the layer's inputs, and the slope of the loss in its outputs. */
     private final float[][][] inputs;
@@ -20,7 +21,9 @@ final class Trainer {
     private int pending;
     private int batches;
 
-    Trainer(Network network) {
+    /** Each step also shrinks the weights, by {@code decay} times the rate. */
+    Trainer(Network network, float decay) {
+        this.decay = decay;
         this.network = network;
         int[] widths = network.widths();
         meanSquares = new Network(widths);
@@ -90,7 +93,7 @@ final class Trainer {
             float[] squares = meanSquares.layers[layer][row];
             for (int i = 0; i < weights.length; i++) {
                 squares[i] += fresh * (gradient[i] * gradient[i] + 1e-4f - squares[i]);
-                weights[i] -= rate * gradient[i] / (float) Math.sqrt(squares[i]);
+                weights[i] -= rate * (gradient[i] / (float) Math.sqrt(squares[i]) + decay * weights[i]);
             }
         }
     }

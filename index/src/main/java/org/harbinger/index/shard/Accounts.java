@@ -128,11 +128,10 @@ public final class Accounts {
         long atMillis = charge.getChargedAtMs();
         contents.planner().onOutcome(slot, purpose, usable ? close.getValue() : Double.NaN, atMillis);
         if (usable) {
-            contents.forecaster().learn(slot, close.getValue(), atMillis, purpose);
+            contents.forecaster().learn(slot, close.getValue(), atMillis);
             state.table.setReading(slot, close.getValue(), close.getSeq(), atMillis, charge.getTickMs());
             state.table.setMisses(slot, 0);
         } else {
-            contents.forecaster().noteSilence(slot, atMillis);
             state.table.setMisses(slot, state.table.misses(slot) + 1);
         }
     }

@@ -64,10 +64,8 @@ final class BandRule extends Rule {
 
     @Override
     void onOutcome(int sensor, double value) {
-        if (Double.isNaN(value)) {
-            forecaster.noteSilence(sensor, nowMillis());
-        } else {
-            forecaster.learn(sensor, value, reader.triedAtMillis(sensor), Purpose.QUERY);
+        if (!Double.isNaN(value)) {
+            forecaster.learn(sensor, value, reader.triedAtMillis(sensor));
         }
     }
 }

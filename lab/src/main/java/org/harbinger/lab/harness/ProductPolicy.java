@@ -83,11 +83,10 @@ public final class ProductPolicy implements Policy, Reads {
         planner.onOutcome(slot, probe.purpose, value, nowMillis);
         if (Double.isNaN(value)) {
             table.setMisses(slot, table.misses(slot) + 1);
-            forecaster.noteSilence(slot, nowMillis);
         } else {
             table.setMisses(slot, 0);
             table.setReading(slot, value, ++lastSeq, probe.sentMillis, probe.sentMillis);
-            forecaster.learn(slot, value, probe.sentMillis, probe.purpose);
+            forecaster.learn(slot, value, probe.sentMillis);
         }
         probe.waiters.forEach(Wave::heard);
     }

@@ -1,0 +1,190 @@
+package org.harbinger.core.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+import static org.harbinger.core.forecast.Town.DAY;
+import static org.harbinger.core.forecast.Town.HOUR;
+import static org.harbinger.core.forecast.Town.MINUTE;
+import static org.harbinger.core.forecast.Town.START;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+class ForecasterTest {
+    static final List<Kind> FAMILIES = List.of(Kind.PARKING_BAY, Kind.BIKE_DOCK, Kind.AIR_MONITOR);
+
+    @ParameterizedTest
+    @FieldSource("FAMILIES")
+    void aSensorThatWasNeverReadHasNoProbabilityForAnyRange(Kind kind) {
+        Town town = new Town(kind, 1);
+        for (Range range : List.of(Range.atLeast(1), Range.atMost(0), Range.atLeast(-1e9), new Range(1e8, 1e9))) {
+            assertThat(town.probabilities(range)[0]).isNaN();
+            assertThat(town.forecaster.probability(0, range, START)).isNaN();
+        }
+        town.read(0);
+        assertThat(town.probabilities(Range.atLeast(-1e9))).containsExactly(1);
+    }
+
+    @Test
+    void aFreshReadingIsCertainRightUpToAStrictBound() {
+        Town town = new Town(Kind.AIR_MONITOR, 1);
+        town.forecaster.learn(0, 12.1, START);
+        assertThat(town.probabilities(Range.atMost(12.1))).containsExactly(1);
+        assertThat(town.probabilities(Range.atMost(Math.nextDown(12.1)))).containsExactly(0);
+        assertThat(town.probabilities(Range.atLeast(12.1))).containsExactly(1);
+        assertThat(town.probabilities(Range.atLeast(Math.nextUp(12.1)))).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @FieldSource("FAMILIES")
+    void rangesThatTileTheLineAddUpToOneAndTheCacheAgreesWithTheCurve(Kind kind) {
+        Town town = new Town(kind, 50);
+        town.run(3 * HOUR, 4);
+        for (long step = 700; step < 3 * DAY; step += step / 2) {
+            town.now += step;
+            float[] sums = new float[town.size];
+            // More edges than the cache holds.
+            for (int edge = 0; edge <= 12; edge++) {
+                double max = edge == 12 ? Double.POSITIVE_INFINITY : Math.nextDown(2.0 * edge + 1);
+                Range range = new Range(edge == 0 ? Double.NEGATIVE_INFINITY : 2 * edge - 1, max);
+                float[] stated = town.probabilities(range);
+                for (int slot = 0; slot < town.size; slot++) {
+                    assertThat(stated[slot])
+                            .isBetween(0f, 1f)
+                            .isCloseTo(town.forecaster.probability(slot, range, town.now), within(0.01f));
+                    sums[slot] += stated[slot];
+                }
+            }
+            for (float sum : sums) {
+                assertThat(sum).isCloseTo(1, within(0.01f));
+            }
+        }
+    }
+
+    @Test
+    void valuesOfAnySizeAtAnySpacingGiveAProbabilityAndAValidModel() {
+        Town town = new Town(new Kind("vast", "x", Family.CONTINUOUS, -Double.MAX_VALUE, Double.MAX_VALUE), 40);
+        SplittableRandom random = new SplittableRandom(5);
+        for (int reading = 0; reading < 20_000; reading++) {
+            int slot = random.nextInt(town.size);
+            double size = Math.pow(10, random.nextInt(-330, 309));
+            long step = Math.round(Math.pow(10, random.nextDouble(reading % 1000 == 0 ? 9 : 4)));
+            town.now += reading % 7 == 0 ? -step : step;
+            // Long runs of one sign raise storms.
+            town.forecaster.learn(slot, reading / 200 % 2 == 0 ? size : -size, town.now);
+            assertThat(town.forecaster.probability(slot, Range.atLeast(1), town.now + MINUTE))
+                    .isBetween(0f, 1f);
+            Forecaster.validateModel(town.kind, town.forecaster.exportModel(slot));
+        }
+    }
+
+    @Test
+    void aCountNeverExceedsItsCapacity() {
+        Town town = new Town(Kind.BIKE_DOCK, 1);
+        town.table.update(0, new Sensor("s0", "bike-dock", "g", 45, 7, "", 10, 30, false), 2);
+        town.forecaster.learn(0, 10, START - HOUR);
+        assertThat(town.probabilities(Range.atLeast(11))).containsExactly(0);
+        assertThat(town.probabilities(Range.atLeast(10))[0]).isBetween(0.2f, 0.9f);
+    }
+
+    @Test
+    void aReadingFromTheFutureIsOldRatherThanCertainAndTheNextReplacesIt() {
+        Town town = new Town(Kind.PARKING_BAY, 1);
+        town.forecaster.learn(0, 1, START + 2 * HOUR);
+        assertThat(town.probabilities(Range.atLeast(1))[0]).isLessThan(0.9f);
+        town.forecaster.learn(0, 0, START);
+        assertThat(town.probabilities(Range.atLeast(1))).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @FieldSource("FAMILIES")
+    void aRestoredReplicaGoesOnExactlyAsTheOriginalWhateverEitherIsAsked(Kind kind) {
+        Town town = new Town(kind, 100);
+        town.run(HOUR, 7);
+        Forecaster restored = town.restored();
+        town.probabilities(town.usualRange());
+        town.forecaster.crossing(3, town.usualRange(), town.now, MINUTE);
+        town.run(HOUR, 7, restored);
+        assertThat(restored.exportShared()).isEqualTo(town.forecaster.exportShared());
+        for (int slot = 0; slot < town.size; slot++) {
+            assertThat(restored.exportModel(slot)).isEqualTo(town.forecaster.exportModel(slot));
+        }
+    }
+
+    @Test
+    void anUploadGivesItsHabitsButNeverHidesANewerReading() {
+        Town town = new Town(Kind.PARKING_BAY, 1);
+        Fitter fitter = Fitter.train(town.kind, List.of(), Fitter.Effort.QUICK, 1);
+        byte[] neverChanges =
+                fitter.fitSensor(new History(new long[] {START - 7 * DAY}, new float[] {1}, MINUTE, START - HOUR));
+        town.forecaster.learn(0, 1, START);
+        assertThat(town.forecaster.probability(0, Range.atLeast(1), START + HOUR))
+                .isLessThan(0.7f);
+        town.forecaster.uploadModel(0, neverChanges);
+        assertThat(town.forecaster.probability(0, Range.atLeast(1), START + HOUR))
+                .isGreaterThan(0.95f);
+
+        town.forecaster.learn(0, 0, START + MINUTE);
+        town.forecaster.uploadModel(0, neverChanges);
+        assertThat(town.forecaster.probability(0, Range.atLeast(1), START + MINUTE))
+                .isZero();
+    }
+
+    @Test
+    void modelsThatAreDamagedOrMeantForSomethingElseAreRefusedWithTheCause() {
+        Town town = new Town(Kind.BIKE_DOCK, 1);
+        town.read(0);
+        byte[] model = town.forecaster.exportModel(0);
+        Forecaster.validateModel(town.kind, model);
+        for (int at = 0; at < model.length; at++) {
+            byte[] damaged = model.clone();
+            damaged[at] ^= 4;
+            String cause = at == 0 ? "format" : at == 1 ? "version" : "checksum";
+            assertThatThrownBy(() -> town.forecaster.uploadModel(0, damaged))
+                    .isInstanceOf(Refusal.class)
+                    .hasMessageContaining(cause);
+        }
+        assertThatThrownBy(() -> Forecaster.validateModel(Kind.AIR_MONITOR, model))
+                .hasMessageContaining("family");
+        assertThatThrownBy(() -> Forecaster.validateKindModel(town.kind, model)).hasMessageContaining("format");
+        assertThatThrownBy(() -> Forecaster.validateModel(town.kind, new byte[0]))
+                .isInstanceOf(Refusal.class);
+        assertThat(town.forecaster.exportModel(0)).isEqualTo(model);
+
+        SensorModel impossible = SensorModel.decode(town.kind, model);
+        impossible.track.heldSeconds = Float.NaN;
+        assertThatThrownBy(() -> Forecaster.validateModel(town.kind, impossible.encode()))
+                .hasMessageContaining("impossible");
+    }
+
+    @Test
+    void readersNeverLeaveAnOlderReadingsForecastInTheCache() {
+        Town town = new Town(Kind.PARKING_BAY, 1);
+        AtomicBoolean done = new AtomicBoolean();
+        CompletableFuture<Void> reader = CompletableFuture.runAsync(() -> {
+            while (!done.get()) {
+                town.probabilities(Range.atLeast(1));
+            }
+        });
+        try {
+            for (int reading = 0; reading < 20_000; reading++) {
+                town.forecaster.learn(0, reading % 2, START);
+                assertThat(town.probabilities(Range.atLeast(1))[0]).isEqualTo((float) (reading % 2));
+            }
+        } finally {
+            done.set(true);
+        }
+        reader.join();
+    }
+}

@@ -1,0 +1,162 @@
+package org.harbinger.core.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.harbinger.core.forecast.Town.DAY;
+import static org.harbinger.core.forecast.Town.HOUR;
+import static org.harbinger.core.forecast.Town.MINUTE;
+import static org.harbinger.core.forecast.Town.START;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+class LearningTest {
+    private static final String FAMILIES = "org.harbinger.core.forecast.ForecasterTest#FAMILIES";
+
+    @ParameterizedTest
+    @FieldSource(FAMILIES)
+    void withNoHistoryAKindKnowsItsOwnErrorWithinHours(Kind kind) {
+        Town town = new Town(kind, 1500);
+        town.run(4 * HOUR, 4);
+        assertKnowsItsError(town);
+    }
+
+    @ParameterizedTest
+    @FieldSource(FAMILIES)
+    void afterAnOutageOfHoursItIsUnsureRatherThanWrong(Kind kind) {
+        Town town = new Town(kind, 1000);
+        town.loadHistory(3);
+        double fresh = town.mark(town.usualRange()).expectedWrong();
+        town.now += 8 * HOUR;
+        Town.Marks marks = town.mark(town.usualRange());
+        assertThat(marks.expectedWrong()).isGreaterThan(Math.max(fresh, marks.wrong() / 2));
+        assertThat(marks.sureAndWrong()).isLessThan(0.02);
+        town.run(3 * HOUR, 4);
+        assertKnowsItsError(town);
+    }
+
+    @ParameterizedTest
+    @FieldSource(FAMILIES)
+    void inWeatherFarLivelierThanItsHistoryItSoonWidens(Kind kind) {
+        Town town = new Town(kind, 1000);
+        town.loadHistory(2);
+        town.liveliness = 8;
+        town.run(2 * HOUR, 4);
+        assertKnowsItsError(town);
+    }
+
+    /** Marks the next two hours. The stated error must be near the real one, and the real one useful. */
+    private static void assertKnowsItsError(Town town) {
+        double wrong = 0;
+        double expected = 0;
+        double sureAndWrong = 0;
+        int rounds = 24;
+        for (int round = 0; round < rounds; round++) {
+            town.run(5 * MINUTE, 4);
+            Town.Marks marks = town.mark(town.usualRange());
+            wrong += marks.wrong() / rounds;
+            expected += marks.expectedWrong() / rounds;
+            sureAndWrong += marks.sureAndWrong() / rounds;
+        }
+        assertThat(expected).isCloseTo(wrong, withinPercentage(35));
+        assertThat(sureAndWrong).isLessThan(0.02);
+        assertThat(wrong).isLessThan(town.kind.family() == Family.TWO_STATE ? 0.35 : 0.1);
+    }
+
+    @Test
+    void eachSensorLearnsItsOwnRushHourFromHistory() {
+        Town town = new Town(Kind.PARKING_BAY, 200);
+        town.loadHistory(7);
+        assertKnowsTheRush(town, 4);
+    }
+
+    @Test
+    void eachSensorLearnsItsOwnRushHourFromReadingsAlone() {
+        Town town = new Town(Kind.PARKING_BAY, 100);
+        town.run(5 * DAY, 6);
+        assertKnowsTheRush(town, 2);
+    }
+
+    private static void assertKnowsTheRush(Town town, double times) {
+        long midnight = town.now;
+        double atNight = meanCrossing(town, 0, midnight + 3 * HOUR);
+        double inRush = meanCrossing(town, 0, midnight + 9 * HOUR);
+        assertThat(inRush)
+                .isGreaterThan(times * atNight)
+                .isGreaterThan(times * meanCrossing(town, 1, midnight + 9 * HOUR));
+    }
+
+    private static double meanCrossing(Town town, int parity, long atMillis) {
+        return IntStream.range(0, town.size / 2)
+                .mapToDouble(
+                        pair -> town.forecaster.crossing(2 * pair + parity, town.usualRange(), atMillis, 2 * MINUTE))
+                .average()
+                .orElseThrow();
+    }
+
+    @ParameterizedTest
+    @FieldSource(FAMILIES)
+    void crossingPredictsHowOftenAFreshReadingSpoils(Kind kind) {
+        Town town = new Town(kind, 1000);
+        town.loadHistory(2);
+        Range range = town.usualRange();
+        double expected = 0;
+        int crossed = 0;
+        for (int round = 0; round < 60; round++) {
+            boolean[] matched = new boolean[town.size];
+            for (int slot = 0; slot < town.size; slot++) {
+                expected += town.forecaster.crossing(slot, range, town.now, 4 * MINUTE);
+                matched[slot] = range.contains(town.truth(slot));
+            }
+            town.run(4 * MINUTE, 3);
+            crossed += (int) IntStream.range(0, town.size)
+                    .filter(slot -> matched[slot] != range.contains(town.truth(slot)))
+                    .count();
+        }
+        assertThat(expected).isCloseTo(crossed, withinPercentage(25));
+    }
+
+    @Test
+    void aFitRepeatsExactly() {
+        assertThat(new Town(Kind.BIKE_DOCK, 5).loadHistory(2).kindModel())
+                .isEqualTo(new Town(Kind.BIKE_DOCK, 5).loadHistory(2).kindModel());
+    }
+
+    @Test
+    void leavingRepeatsOutOfAHistoryChangesNothing() {
+        long[] times = IntStream.range(0, 3000)
+                .mapToLong(row -> START + 2 * MINUTE * row)
+                .toArray();
+        float[] values = new float[times.length];
+        IntStream.range(0, times.length).forEach(row -> values[row] = (float) Math.floor(row / 50.0) % 7);
+        float[] changes = new float[times.length / 50];
+        IntStream.range(0, changes.length).forEach(row -> changes[row] = values[50 * row]);
+        long[] changeTimes = IntStream.range(0, changes.length)
+                .mapToLong(row -> times[50 * row])
+                .toArray();
+        Fitter fitter = Fitter.train(Kind.BIKE_DOCK, List.of(), Fitter.Effort.QUICK, 1);
+        assertThat(fitter.fitSensor(new History(changeTimes, changes, 2 * MINUTE, times[times.length - 1])))
+                .isEqualTo(fitter.fitSensor(History.ofSamples(times, values)));
+    }
+
+    @Test
+    void faultCodesInAHistoryAreGapsAndDisorderIsRefused() {
+        Town town = new Town(Kind.AIR_MONITOR, 2);
+        List<History> histories = List.of(
+                History.ofSamples(new long[] {START - MINUTE, START}, new float[] {7, -999}),
+                History.ofSamples(new long[] {START}, new float[] {-999}));
+        Fitter fitter = Fitter.train(town.kind, histories, Fitter.Effort.QUICK, 1);
+        IntStream.range(0, 2).forEach(slot -> town.forecaster.uploadModel(slot, fitter.fitSensor(histories.get(slot))));
+        assertThat(town.probabilities(new Range(5, 9))[0]).isGreaterThan(0.9f);
+        assertThat(town.probabilities(new Range(5, 9))[1]).isNaN();
+        assertThatThrownBy(() -> History.ofSamples(new long[] {2, 1}, new float[2]))
+                .hasMessageContaining("rising");
+    }
+}

@@ -1,0 +1,158 @@
+package org.harbinger.core.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.harbinger.core.forecast.Town.HOUR;
+import static org.harbinger.core.forecast.Town.MINUTE;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.harbinger.api.Kind;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** A storm covers the western six of the town's ten columns of districts. */
+class StormTest {
+    private static final int SIZE = 4000;
+
+    record Case(Kind kind, Town.Weather weather) {}
+
+    static final List<Named<Case>> CASES = List.of(
+            Named.of("half of the bays fill", new Case(Kind.PARKING_BAY, (slot, calm) -> slot % 2 == 0 ? 0 : calm)),
+            Named.of("docks empty", new Case(Kind.BIKE_DOCK, (slot, calm) -> Math.max(0, calm - 7 - slot % 3))),
+            Named.of("the air thickens", new Case(Kind.AIR_MONITOR, (slot, calm) -> calm * (2 + slot % 5 * 0.1))),
+            Named.of("rivers rise", new Case(Kind.RIVER_GAUGE, (slot, calm) -> calm + 6 + slot % 5 * 0.2)));
+
+    private static boolean isHit(int slot) {
+        return slot < 0.597 * SIZE;
+    }
+
+    private static boolean isFar(int slot) {
+        return slot > 0.8 * SIZE;
+    }
+
+    private static Town calmTown(Kind kind) {
+        Town town = new Town(kind, SIZE);
+        town.loadHistory(1);
+        town.run(30 * MINUTE, 3);
+        return town;
+    }
+
+    private static void blow(Town town, Town.Weather weather) {
+        town.weather = (slot, calm) -> isHit(slot) ? weather.apply(slot, calm) : calm;
+    }
+
+    private static long inStorm(Town town, IntPredicate which) {
+        return IntStream.range(0, SIZE)
+                .filter(which)
+                .filter(town.forecaster::inStorm)
+                .count();
+    }
+
+    @ParameterizedTest
+    @FieldSource("CASES")
+    void aFewReadsCorrectTheRestAndTheEndIsNoticed(Case storm) {
+        Town town = calmTown(storm.kind);
+        assertThat(inStorm(town, _ -> true)).isZero();
+        assertThat(town.sentinelReads).isLessThan(100);
+
+        blow(town, storm.weather);
+        assertThat(Math.abs(town.mark(town.usualRange(), StormTest::isHit).bias()))
+                .isGreaterThan(0.2);
+        town.run(90_000, 3);
+        assertThat(town.sentinelReads).isLessThan(SIZE / 5);
+        assertThat(inStorm(town, StormTest::isHit)).isGreaterThan(SIZE / 2);
+        assertThat(inStorm(town, StormTest::isFar)).isZero();
+        assertRight(town);
+
+        town.run(10 * MINUTE, 3);
+        assertRight(town);
+        town.weather = (_, calm) -> calm;
+        town.run(90_000, 3);
+        assertRight(town);
+        town.run(10 * MINUTE, 3);
+        assertThat(inStorm(town, _ -> true)).isZero();
+        assertRight(town);
+    }
+
+    private static void assertRight(Town town) {
+        for (IntPredicate part : List.<IntPredicate>of(StormTest::isHit, StormTest::isFar)) {
+            Town.Marks marks = town.mark(town.usualRange(), part);
+            assertThat(marks.bias()).isCloseTo(0, within(0.05));
+            assertThat(marks.sureAndWrong()).isLessThan(0.025);
+        }
+    }
+
+    @Test
+    void aLevelThatRisesOverMinutesIsFollowedWithoutReadingEveryGauge() {
+        Town town = calmTown(Kind.RIVER_GAUGE);
+        long front = town.now;
+        blow(town, (slot, calm) -> calm + (8 + slot % 3) * Math.min(1, (town.now - front) / (5.0 * MINUTE)));
+        town.run(MINUTE, 3);
+        for (int minute = 2; minute < 9; minute++) {
+            town.run(MINUTE, 3);
+            assertRight(town);
+        }
+    }
+
+    @Test
+    void aReplicaRestoredInTheMiddleOfAStormCarriesOnExactly() {
+        Town town = calmTown(Kind.BIKE_DOCK);
+        blow(town, CASES.get(1).getPayload().weather);
+        town.run(MINUTE, 3);
+        Forecaster oldLeader = town.forecaster;
+        town.forecaster = town.restored();
+        assertRight(town);
+        town.run(3 * MINUTE, 3, oldLeader);
+        town.weather = (_, calm) -> calm;
+        town.run(6 * MINUTE, 3, oldLeader);
+        assertThat(town.forecaster.exportShared()).isEqualTo(oldLeader.exportShared());
+        assertRight(town);
+    }
+
+    @Test
+    void aStormStaysOutOfTheHabits() {
+        Town town = calmTown(Kind.AIR_MONITOR);
+        blow(town, CASES.get(2).getPayload().weather);
+        town.run(MINUTE, 3);
+        List<byte[]> before = habits(town);
+        town.run(10 * MINUTE, 20);
+        List<byte[]> after = habits(town);
+        assertThat(IntStream.range(0, before.size()).filter(slot -> !Arrays.equals(before.get(slot), after.get(slot))))
+                .isEmpty();
+    }
+
+    private static List<byte[]> habits(Town town) {
+        return IntStream.range(0, SIZE / 3)
+                .mapToObj(town.forecaster::exportModel)
+                .map(model -> Arrays.copyOfRange(model, model.length - 4 - Profile.BYTES, model.length - 4))
+                .toList();
+    }
+
+    @Test
+    void unrestWithNoSharedDirectionIsNoStorm() {
+        Town town = calmTown(Kind.RIVER_GAUGE);
+        town.liveliness = 10;
+        for (int minute = 0; minute < 10; minute++) {
+            town.run(MINUTE, 3);
+            assertThat(inStorm(town, _ -> true)).isZero();
+        }
+    }
+
+    @Test
+    void oneWildSensorRaisesNoAlarmHoweverOftenItIsRead() {
+        Town town = calmTown(Kind.RIVER_GAUGE);
+        long start = town.now;
+        town.weather =
+                (slot, calm) -> slot == 0 ? Math.min(800, calm + Math.pow(2, (town.now - start) / 30_000.0)) : calm;
+        while (town.now < start + HOUR / 10) {
+            town.run(10_000, 3);
+            town.read(0);
+            assertThat(inStorm(town, _ -> true)).isZero();
+        }
+    }
+}

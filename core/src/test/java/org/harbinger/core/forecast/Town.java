@@ -1,0 +1,178 @@
+package org.harbinger.core.forecast;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.table.SensorTable;
+
+/** Made-up sensors on a strip 12 km wide, from west to east by slot, with a forecaster that reads them at random. */
+final class Town {
+    static final long MINUTE = 60_000;
+    static final long HOUR = 60 * MINUTE;
+    static final long DAY = 24 * HOUR;
+    /** A midnight in UTC. */
+    static final long START = 20_000 * DAY;
+
+    private static final long TICK = 1000;
+
+    /** Changes what a sensor reads. */
+    interface Weather {
+        double apply(int slot, double calm);
+    }
+
+    final Kind kind;
+    final int size;
+    final SensorTable table;
+    Forecaster forecaster;
+    Weather weather = (_, calm) -> calm;
+    /** How many times faster than usual the values move. */
+    double liveliness = 1;
+
+    long now = START;
+    int sentinelReads;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final double[] states;
+    private final long[] movedMillis;
+
+    Town(Kind kind, int size) {
+        this.kind = kind;
+        this.size = size;
+        table = new SensorTable(size);
+        states = random.doubles(size).map(this::firstState).toArray();
+        movedMillis = IntStream.range(0, size).mapToLong(_ -> START).toArray();
+        for (int slot = 0; slot < size; slot++) {
+            double lat = 45.001 + 0.04 * random.nextDouble();
+            table.add(new Sensor("s" + slot, kind.name(), "g", lat, 7.501 + 0.149 * slot / size, "", 0, 30, false), 1);
+        }
+        table.publish();
+        forecaster = newForecaster();
+    }
+
+    private double firstState(double draw) {
+        return switch (kind.family()) {
+            case TWO_STATE -> Math.rint(draw);
+            case COUNT -> Math.rint(30 * draw);
+            case CONTINUOUS -> 5 + 20 * draw;
+        };
+    }
+
+    Forecaster newForecaster() {
+        Forecaster fresh = new Forecaster(kind, table);
+        IntStream.range(0, size).forEach(fresh::add);
+        return fresh;
+    }
+
+    /** A replica that has only what a snapshot holds. */
+    Forecaster restored() {
+        Forecaster copy = newForecaster();
+        IntStream.range(0, size).forEach(slot -> copy.importModel(slot, forecaster.exportModel(slot)));
+        copy.importShared(forecaster.exportShared());
+        return copy;
+    }
+
+    /** Values move once a minute. Even bays are twenty times as busy from 08:00 to 10:00, and odd ones never. */
+    double truth(int slot) {
+        for (; movedMillis[slot] + MINUTE <= now; movedMillis[slot] += MINUTE) {
+            double state = states[slot];
+            boolean rush = slot % 2 == 0 && movedMillis[slot] % DAY / (2 * HOUR) == 4;
+            double draw = random.nextDouble() / liveliness;
+            states[slot] = switch (kind.family()) {
+                case TWO_STATE -> draw < (rush ? 0.1 : 0.005) ? 1 - state : state;
+                case COUNT -> draw < 0.1 ? Math.clamp(state + (draw < 0.05 ? 1 : -1), 0, 30) : state;
+                case CONTINUOUS -> Math.abs(state + 0.03 * liveliness * random.nextGaussian());
+            };
+        }
+        return weather.apply(slot, states[slot]);
+    }
+
+    /** Polls every sensor for some days, and loads models fitted to that. */
+    Fitter loadHistory(int days) {
+        int rows = (int) (days * DAY / (2 * MINUTE));
+        long from = now;
+        long[] times = IntStream.rangeClosed(1, rows)
+                .mapToLong(row -> from + 2 * MINUTE * row)
+                .toArray();
+        List<History> histories =
+                IntStream.range(0, size).mapToObj(slot -> poll(slot, times)).toList();
+        Fitter fitter = Fitter.train(kind, histories, Fitter.Effort.QUICK, 1);
+        forecaster.uploadKindModel(fitter.kindModel());
+        IntStream.range(0, size).forEach(slot -> forecaster.uploadModel(slot, fitter.fitSensor(histories.get(slot))));
+        return fitter;
+    }
+
+    private History poll(int slot, long[] times) {
+        float[] values = new float[times.length];
+        for (int row = 0; row < times.length; row++) {
+            now = times[row];
+            values[row] = (float) truth(slot);
+        }
+        return History.ofSamples(times, values);
+    }
+
+    void read(int slot) {
+        forecaster.learn(slot, truth(slot), now);
+    }
+
+    /** Lets time pass, reading each sensor so many times an hour on average, and the sentinels. */
+    void run(long millis, double readsPerHour, Forecaster... followers) {
+        int[] due = new int[size];
+        double owed = 0;
+        for (long end = now + millis; now < end; now += TICK) {
+            int count = forecaster.sentinels(now, due);
+            sentinelReads += count;
+            for (owed += readsPerHour * size * TICK / HOUR; owed >= 1; owed--) {
+                due[count++] = random.nextInt(size);
+            }
+            for (int i = 0; i < count; i++) {
+                read(due[i]);
+                for (Forecaster follower : followers) {
+                    follower.learn(due[i], truth(due[i]), now);
+                }
+            }
+        }
+    }
+
+    float[] probabilities(Range range) {
+        float[] out = new float[size];
+        forecaster.probabilities(IntStream.range(0, size).toArray(), 0, size, range, now, out);
+        return out;
+    }
+
+    /**
+     * Shares of the chosen sensors.
+     *
+     * @param expectedWrong what {@code wrong} should be, by the forecasts' own account
+     * @param sureAndWrong those that were given under 5% for what they read
+     * @param bias the mean probability less the share that match
+     */
+    record Marks(double wrong, double expectedWrong, double sureAndWrong, double bias) {}
+
+    Marks mark(Range range, IntPredicate chosen) {
+        float[] stated = probabilities(range);
+        int[] slots = IntStream.range(0, size).filter(chosen).toArray();
+        double[] sums = new double[4];
+        for (int slot : slots) {
+            double error = stated[slot] - (range.contains(truth(slot)) ? 1.0 : 0.0);
+            sums[0] += Math.abs(error) < 0.5 ? 0 : 1;
+            sums[1] += Math.min(stated[slot], 1 - stated[slot]);
+            sums[2] += Math.abs(error) < 0.95 ? 0 : 1;
+            sums[3] += error;
+        }
+        int count = slots.length;
+        return new Marks(sums[0] / count, sums[1] / count, sums[2] / count, sums[3] / count);
+    }
+
+    Marks mark(Range range) {
+        return mark(range, _ -> true);
+    }
+
+    /** A range whose edge many sensors are near. */
+    Range usualRange() {
+        return Range.atLeast(kind.max() == 1 ? 1 : 15);
+    }
+}
