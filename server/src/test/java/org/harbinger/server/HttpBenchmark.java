@@ -2,24 +2,17 @@ package org.harbinger.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.ByteArrayOutputStream;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -47,18 +40,14 @@ import org.harbinger.wire.AnswerDecoder;
 import org.harbinger.wire.AnswerEncoder;
 import org.harbinger.wire.Bytes;
 import org.harbinger.wire.Format;
-import org.harbinger.wire.Json;
-import org.harbinger.wire.SearchUrl;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.StreamWriteFeature;
 
 /**
- * Times the HTTP layer and the client alone, over one fixed answer. docs/api.md says how to run it.
+ * Times the HTTP layer and the client alone, over one fixed answer. docs/java-client.md says how to run it.
  *
  * <ul>
  *   <li>{@code codecs}
  *   <li>{@code serve PORT LOOPS MICROS_OF_WORK_A_QUERY}
- *   <li>{@code load binary|json|jdk QUERIES_A_SECOND SECONDS THREADS URL...}
+ *   <li>{@code load binary|json QUERIES_A_SECOND SECONDS THREADS URL...}
  * </ul>
  */
 final class HttpBenchmark {
@@ -114,41 +103,6 @@ final class HttpBenchmark {
                                 : 0);
             }
         }
-        ByteArrayOutputStream stream = new ByteArrayOutputStream();
-        time("encode JSON with Jackson", () -> withJackson(stream));
-    }
-
-    /** The same rows through a general-purpose generator, rounded in the same way. */
-    private static int withJackson(ByteArrayOutputStream stream) {
-        stream.reset();
-        Rows rows = ANSWER.rows();
-        try (JsonGenerator out = Json.MAPPER
-                .writer()
-                .with(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-                .createGenerator(stream)) {
-            out.writeStartArray();
-            for (int row = 0; row < ROWS; row++) {
-                out.writeStartObject().writeName("id").writeUTF8String(rows.idUtf8(row), 0, rows.idUtf8(row).length);
-                out.writeNumberProperty("probability", Math.floor(rows.probability(row) * 1e4) / 1e4);
-                if (rows.label(row) != Label.REJECTED) {
-                    out.writeStringProperty("label", "predicted-match")
-                            .writeNumberProperty("lat", Math.rint(rows.lat(row) * 1e9) / 1e9)
-                            .writeNumberProperty("lon", Math.rint(rows.lon(row) * 1e9) / 1e9)
-                            .writeNumberProperty("distance_m", Math.floor(rows.distanceMeters(row) * 100) / 100)
-                            .writeObjectPropertyStart("reading")
-                            .writeNumberProperty("value", rows.value(row))
-                            .writeNumberProperty("seq", rows.seq(row))
-                            .writeStringProperty(
-                                    "taken_at",
-                                    Instant.ofEpochMilli(rows.takenAtMillis(row))
-                                            .toString())
-                            .writeEndObject();
-                }
-                out.writeEndObject();
-            }
-            out.writeEndArray();
-        }
-        return stream.size();
     }
 
     private static void time(String name, Callable<Integer> work) throws Exception {
@@ -190,14 +144,6 @@ final class HttpBenchmark {
     }
 
     private static IntFunction<CompletableFuture<?>> sender(String how, int threads, List<String> urls) {
-        if (how.equals("jdk")) {
-            HttpClient http = HttpClient.newBuilder()
-                    .version(HttpClient.Version.HTTP_1_1)
-                    .executor(Executors.newFixedThreadPool(threads))
-                    .build();
-            URI target = URI.create(urls.getFirst() + SearchUrl.of(QUERY) + "&format=binary");
-            return _ -> http.sendAsync(HttpRequest.newBuilder(target).build(), HttpResponse.BodyHandlers.ofByteArray());
-        }
         HarbingerClient client = HarbingerClient.to(urls)
                 .format(WireNames.parse(Format.class, "format", how))
                 .threads(threads)

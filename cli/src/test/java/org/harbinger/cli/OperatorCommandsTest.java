@@ -1,0 +1,100 @@
+package org.harbinger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.server.ClusterFolder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's first minutes: real processes, with secrets passed in the environment. */
+@Timeout(180)
+class OperatorCommandsTest {
+    private static final String SEARCH =
+            "search --kind noise --lat 48.8566 --lon 2.3522 --radius 1km --gt 60 --wait-ms 0";
+
+    @TempDir
+    Path folder;
+
+    private final Map<String, String> environment = new HashMap<>();
+
+    @Test
+    void fromAnEmptyFolderToASearchWithAKey() throws Exception {
+        ClusterFolder.create(folder.resolve("credentials"));
+        String token = ClusterFolder.token(folder.resolve("credentials"));
+        Process server = start("index --name s1 --data data --address " + freeAddress()
+                        + " --http 127.0.0.1:0 --threads 1 --create --directory-partitions 1")
+                .redirectError(folder.resolve("log").toFile())
+                .start();
+        try (BufferedReader output = server.inputReader(StandardCharsets.UTF_8)) {
+            environment.put("HARBINGER_URL", output.readLine().replace("ready ", ""));
+            assertThat(run(1, "status")).contains("set HARBINGER_TOKEN");
+            environment.put("HARBINGER_TOKEN", token);
+
+            run(0, "kinds put noise --unit dB --family continuous --min 0 --max 140");
+            run(0, "gateways put north --reads-per-s 5 --address " + freeAddress());
+            run(0, "sensors put n1 --kind noise --gateway north --lat 48.8566 --lon 2.3522");
+            run(0, "sensors pause n1");
+            assertThat(run(0, "sensors show n1")).containsPattern("paused +true");
+
+            run(0, "replace-token --out new.token");
+            assertThat(run(1, "keys")).contains("not the operator's token");
+            environment.put("HARBINGER_TOKEN", Files.readString(folder.resolve("new.token")));
+
+            run(0, "settings anonymous_queries_per_s=0");
+            assertThat(run(1, SEARCH)).contains("only apps with a key");
+            environment.put(
+                    "HARBINGER_API_KEY",
+                    run(0, "keys put app --queries-per-s 9").strip());
+            assertThat(run(0, SEARCH)).contains("n1", "unchecked", "1 in scope");
+        } finally {
+            server.destroyForcibly().waitFor();
+        }
+        assertThat(Files.readString(folder.resolve("log")))
+                .contains("Key 'app'")
+                .doesNotContain("hbo_", "hbk_");
+    }
+
+    private String run(int exitCode, String words) throws Exception {
+        Process process = start(words).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as("%s: %s", words, output).isEqualTo(exitCode);
+        return output;
+    }
+
+    private ProcessBuilder start(String words) {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-XX:TieredStopAtLevel=1",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(List.of(words.split(" ")));
+        ProcessBuilder builder = new ProcessBuilder(command).directory(folder.toFile());
+        builder.environment()
+                .keySet()
+                .removeIf(name -> name.startsWith("HARBINGER_") || name.equals("JAVA_TOOL_OPTIONS"));
+        builder.environment().putAll(environment);
+        return builder;
+    }
+
+    private static String freeAddress() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return "127.0.0.1:" + socket.getLocalPort();
+        }
+    }
+}
