@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimServer implements Station {
     private static final long HOP_NANOS = 100_000;
 
+    /** What the sockets of a paused server hold. Further calls are refused. */
+    private static final int MOST_UNREAD_CALLS = 1_024;
+
     /** One life of the server. */
     public record Life(Host host, IndexNode node) {}
 
@@ -39,6 +42,7 @@ public final class SimServer implements Station {
     private @Nullable Life life;
     private boolean retired;
     private long calls;
+    private int unreadCalls;
 
     SimServer(Simulation simulation, Machine machine, NodeConfig config, UnaryOperator<ClusterConfig> storage) {
         this.simulation = simulation;
@@ -85,15 +89,19 @@ public final class SimServer implements Station {
     public <T> CompletableFuture<T> call(Duration timeout, BiFunction<Life, Loop, CompletableFuture<T>> request) {
         CompletableFuture<T> result = new CompletableFuture<>();
         Life called = life;
-        if (called == null) {
-            atClient(() -> result.completeExceptionally(unavailable("is down")));
+        if (called == null || (machine.isPaused() && unreadCalls >= MOST_UNREAD_CALLS)) {
+            atClient(() -> result.completeExceptionally(unavailable("refused the connection")));
             return result;
         }
         long number = calls++;
         List<Loop> loops = called.host().loops();
         Loop loop = loops.get(Math.floorMod(number, loops.size()));
         CompletableFuture<CompletableFuture<T>> begun = new CompletableFuture<>();
-        loop.schedule(HOP_NANOS, () -> begun.complete(begin(() -> request.apply(called, loop))));
+        unreadCalls++;
+loop.schedule(HOP_NANOS, () -> {
+ unreadCalls--;
+ begun.complete(begin(() -> request.apply(called, loop)));
+});
         // The reply is a task of its own, so that a pause can fall between the last check and the send.
         begun.thenCompose(work -> work)
                 .whenComplete((value, failure) -> loop.execute(() -> reply(result, value, failure)));
@@ -130,6 +138,7 @@ public final class SimServer implements Station {
 
     private void forgetLife() {
         life = null;
+        unreadCalls = 0;
         for (CompletableFuture<?> call : openCalls.values()) {
             atClient(() -> call.completeExceptionally(unavailable("broke the connection")));
         }
