@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.index.calls.Futures;
@@ -51,21 +52,38 @@ record Census(Parts parts, Counts counts, double expectedMatches, Set<String> re
                         if (inDoubt && round < MOST_ROUNDS) {
                             return round(round + 1);
                         }
-                        Census raw = new Census(
-                                parts, parts.counts(), parts.expectedMatches(), Set.of(), parts.complete() && !inDoubt);
-                        Set<String> suspects = parts.movers(roundNanos);
-                        // A replica that is not current may hold a sensor that left long ago, without knowing.
-                        if (all.size() == 1 || (suspects.isEmpty() && parts.complete())) {
-                            return CompletableFuture.completedFuture(raw);
-                        }
-                        if (rowLimit > 0 && (parts.rowsLeft() == 0 || !parts.complete())) {
-                            return CompletableFuture.completedFuture(raw.lessRepeatsAmong(parts));
-                        }
-                        return parts.complete()
-                                ? rowsOf(List.copyOf(suspects), all)
-                                        .thenApply(found -> raw.lessRepeatsAmong(new Parts(found)))
-                                : CompletableFuture.completedFuture(raw);
+                        return withoutRepeats(parts, parts.complete() && !inDoubt, parts.movers(roundNanos));
                     });
+        }
+
+        private CompletableFuture<Census> withoutRepeats(Parts parts, boolean complete, Set<String> suspects) {
+            Census raw = new Census(parts, parts.counts(), parts.expectedMatches(), Set.of(), complete);
+            if (parts.all().size() == 1 || (suspects.isEmpty() && parts.complete())) {
+                return CompletableFuture.completedFuture(raw);
+            }
+            if (rowLimit > 0 && parts.rowsLeft() == 0) {
+                return CompletableFuture.completedFuture(raw.lessRepeatsAmong(parts));
+            }
+            if (parts.complete()) {
+                return rowsOf(List.copyOf(suspects), parts.all())
+                        .thenApply(found -> raw.lessRepeatsAmong(new Parts(found)));
+            }
+            return query.mode() == Mode.COUNT
+                    ? CompletableFuture.completedFuture(raw)
+                    : forPagesInDoubt(parts, suspects);
+        }
+
+        /**
+         * A replica that is not current may hold a sensor that left long ago, without knowing, and only a look at every
+         * row shows which. If there are too many for that, its range is named as missing.
+         */
+        private CompletableFuture<Census> forPagesInDoubt(Parts parts, Set<String> suspects) {
+            if (rowLimit < Query.MAX_LIMIT && parts.counts().inScope() <= Query.MAX_LIMIT) {
+                return new Taker(gathering, query, map, ranges, Query.MAX_LIMIT, movesSeen).round(2);
+            }
+            Parts current = parts.currentOnly();
+            return CompletableFuture.completedFuture(
+                    new Census(current, current.counts(), current.expectedMatches(), suspects, false));
         }
 
         /** Asks each shard which of some sensors it had at the change that its part showed. */

@@ -163,6 +163,10 @@ final class Listing {
                     .forEach(onward::addPins);
             next = Cursors.encode(onward, query);
         }
+        if (next == null && !cursor.hasAfter()) {
+            // The only page: labels may have changed since they were counted.
+            return coordinator.answer(rows.counts(), PartMaker.expectedMatches(rows), rows, complete, missing, null);
+        }
         Totals totals = cursor.getTotals();
         return coordinator.answer(PartCodec.counts(totals), totals.getExpectedMatches(), rows, complete, missing, next);
     }

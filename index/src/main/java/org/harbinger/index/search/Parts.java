@@ -35,6 +35,15 @@ record Parts(List<Part> all) {
                 .toList();
     }
 
+    /** These parts, with each that is not current taken as missing. */
+    Parts currentOnly() {
+        return new Parts(all.stream()
+                .map(part -> part.standing() == Part.Standing.CURRENT
+                        ? part
+                        : Part.without(Part.Standing.MISSING, part.fromCell(), part.toCell()))
+                .toList());
+    }
+
     Counts counts() {
         Counts sum = Counts.NONE;
         for (Part part : all) {

@@ -98,10 +98,10 @@ public final class SimServer implements Station {
         Loop loop = loops.get(Math.floorMod(number, loops.size()));
         CompletableFuture<CompletableFuture<T>> begun = new CompletableFuture<>();
         unreadCalls++;
-loop.schedule(HOP_NANOS, () -> {
- unreadCalls--;
- begun.complete(begin(() -> request.apply(called, loop)));
-});
+        loop.schedule(HOP_NANOS, () -> {
+            unreadCalls--;
+            begun.complete(begin(() -> request.apply(called, loop)));
+        });
         // The reply is a task of its own, so that a pause can fall between the last check and the send.
         begun.thenCompose(work -> work)
                 .whenComplete((value, failure) -> loop.execute(() -> reply(result, value, failure)));
