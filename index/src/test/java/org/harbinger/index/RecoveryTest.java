@@ -82,6 +82,8 @@ class RecoveryTest {
                 .isEqualTo(Code.CONFLICT);
         cluster.await(cluster.admin().forceRecovery(List.of("s0", "s1")));
         cluster.assertHolds(sensors);
+        cluster.runSeconds(5);
+        assertThat(cluster.status().groups()).allMatch(group -> group.members().equals(List.of("s2")));
 
         cluster.await(cluster.registry().put(late));
         sensors.add(late);

@@ -147,7 +147,7 @@ final class Diagnosis {
             note(
                     Health.DEGRADED,
                     name(thin) + " fewer than " + expected + " up-to-date copies.",
-                    "Stop no other server until this clears. Copies catch up by themselves on servers that run.");
+                    "Stop no other server until this clears, as it does by itself while " + expected + " servers run.");
         } else if (!changing.isEmpty()) {
             note(Health.DEGRADED, name(changing) + " a split or move under way.", "Nothing; it finishes by itself.");
         }

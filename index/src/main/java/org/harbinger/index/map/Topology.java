@@ -80,7 +80,9 @@ public final class Topology {
                 ? index("key/", entry -> Entries.key(entry.getKey()), ApiKey::secretHash)
                 : old.keysByHash;
         boolean groupsChanged = touches(delta, ValueCase.GROUP);
-        groups = groupsChanged ? index("group/", Entry::getGroup, GroupEntry::getId) : old.groups;
+        groups = groupsChanged
+                ? Collections.unmodifiableMap(new TreeMap<>(index("group/", Entry::getGroup, GroupEntry::getId)))
+                : old.groups;
         shards = groupsChanged ? rangesByKind(groups.values()) : old.shards;
         directoryGroups = groups.values().stream()
                 .filter(GroupEntry::hasDirectoryPartition)
@@ -128,6 +130,12 @@ public final class Topology {
 
     public @Nullable Server server(String name) {
         return servers.get(name);
+    }
+
+    /** Whether a server is marked as down, or has been removed. */
+    public boolean isDown(String name) {
+        Server server = servers.get(name);
+        return server == null || server.down();
     }
 
     public Server requireServer(String name) {

@@ -5,8 +5,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import org.harbinger.index.map.Server;
+import java.util.stream.Stream;
 import org.harbinger.index.map.Settings;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.ShardEntry;
@@ -136,31 +137,29 @@ final class Balancer {
 
     /** Replaces one copy on a server that is down or draining, or adds one that is missing. */
     private void restoreCopies(GroupEntry group) {
-        List<String> servers = new ArrayList<>(group.getWantedList());
-        String leaving = servers.stream()
-                .filter(server -> !layout.isAvailable(server))
-                .min(Comparator.comparing(server -> !isDown(server)))
-                .orElse(null);
-        if (!group.getCreated() || (leaving == null && servers.size() >= Layout.COPIES)) {
+        GroupLoad load = layout.load(group);
+        if (!group.getCreated() || !load.hasLeader()) {
             return;
         }
-        GroupLoad load = layout.load(group);
-        if (leaving != null
-                && isDown(leaving)
-                && isSettled(group)
-                && load.hasLeader()
-                && !load.voters().contains(leaving)) {
-            servers.remove(leaving); // A forced recovery has gone on without it.
-            layout.want(group, servers.isEmpty() ? load.voters() : servers);
-        } else if (isSettled(group) || (leaving != null && isDown(leaving))) {
-            servers.remove(leaving);
-            // If the target of a move has failed, the server that it was to relieve still has a copy.
-            List<String> stillHolding = group.getMembersList().stream()
-                    .filter(server -> !isDown(server))
-                    .toList();
-            layout.bestAddition(servers, stillHolding)
-                    .filter(_ -> !isSettled(group))
-                    .ifPresentOrElse(server -> wantWith(group, servers, server), () -> addBest(group, servers));
+        List<String> servers = new ArrayList<>(group.getWantedList());
+        if (servers.removeIf(
+                server -> layout.topology().isDown(server) && !load.voters().contains(server))) {
+            // The target of a move has died, or a forced recovery went on without it. Start from where the group is.
+            layout.want(
+                    group,
+                    Stream.concat(servers.stream(), load.voters().stream())
+                            .distinct()
+                            .limit(Layout.COPIES)
+                            .toList());
+            return;
+        }
+        Optional<String> dead =
+                servers.stream().filter(layout.topology()::isDown).findFirst();
+        Optional<String> leaving = dead.or(() ->
+                servers.stream().filter(server -> !layout.isAvailable(server)).findFirst());
+        if (dead.isPresent() || (isSettled(group) && (leaving.isPresent() || servers.size() < Layout.COPIES))) {
+            leaving.ifPresent(servers::remove);
+            addBest(group, servers);
         }
     }
 
@@ -188,12 +187,10 @@ final class Balancer {
                 .ifPresent(ideal -> layout.bestAddition(servers, free)
                         .filter(server -> layout.zoneMates(server, servers) == layout.zoneMates(ideal, servers))
                         .filter(_ -> canSend(group))
-                        .ifPresent(server -> wantWith(group, servers, server)));
-    }
-
-    private void wantWith(GroupEntry group, List<String> servers, String server) {
-        servers.add(server);
-        layout.want(group, servers);
+                        .ifPresent(server -> {
+                            servers.add(server);
+                            layout.want(group, servers);
+                        }));
     }
 
     /** Gives each light server one replica from a heavy one. */
@@ -258,11 +255,6 @@ final class Balancer {
                 moves++;
             }
         }
-    }
-
-    private boolean isDown(String name) {
-        Server server = layout.topology().server(name);
-        return server == null || server.down();
     }
 
     private boolean hasRoom(String server) {

@@ -159,7 +159,11 @@ public final class Controller {
         } else if (group.getShard().getParent() != 0 && (Balancer.isSettled(group) || !load.hasLeader())) {
             run(id, () -> splits.finish(group));
         } else if (load.hasLeader() && (votersDiffer || !Balancer.isSettled(group))) {
-            run(id, () -> tasks.place(id));
+            // Waiting for a server that is down would only delay the next plan, which leaves it out.
+            if (group.getWantedList().stream()
+                    .allMatch(server -> load.voters().contains(server) || !topology.isDown(server))) {
+                run(id, () -> tasks.place(id));
+            }
         } else if (load.hasLeader()
                 && !load.leader().equals(group.getWanted(0))
                 && load.copies().contains(group.getWanted(0))
