@@ -109,7 +109,8 @@ final class Districts {
             long riseMillis = studies[direction].shift().riseMillis();
             district.follow(storm, nowMillis, riseMillis, arrivalWarning(district, direction), departures);
         }
-        if (!shapesForecasts(before) && shapesForecasts(district.storm)) {
+        boolean justConfirmed = storm == null && district.confirmed() != null;
+        if (justConfirmed || (!shapesForecasts(before) && shapesForecasts(district.storm))) {
             alarms.add(district);
         }
     }

@@ -17,7 +17,7 @@ final class EdgeCache {
     /** Returned by {@link #chance} when the entry does not cover the moment. */
     static final float MISS = -1;
 
-    private static final int MOST_EDGES = 6;
+    private static final int MOST_EDGES = 8;
     private static final long IDLE_MILLIS = 120_000;
     private static final int CLOCK_MASK = (1 << 26) - 1;
     private static final int UNKNOWN = (1 << 14) - 1;
@@ -56,17 +56,18 @@ final class EdgeCache {
         return room ? admit(edge, nowMillis) : null;
     }
 
+    /** An edge that is still in use is never pushed out, so a stream of odd ones cannot slow the usual ones. */
     private synchronized long @Nullable [] admit(double edge, long nowMillis) {
-        Column[] kept = Arrays.stream(columns)
-                .filter(column -> Math.abs(nowMillis - column.usedMillis) <= IDLE_MILLIS)
+        Column[] busy = Arrays.stream(columns)
+                .filter(column -> column.edge == edge || Math.abs(nowMillis - column.usedMillis) <= IDLE_MILLIS)
                 .toArray(Column[]::new);
-        if (kept.length == MOST_EDGES || Arrays.stream(kept).anyMatch(column -> column.edge == edge)) {
+        if (busy.length == MOST_EDGES || Arrays.stream(busy).anyMatch(column -> column.edge == edge)) {
             return null;
         }
-        Column[] next = Arrays.copyOf(kept, kept.length + 1);
-        next[kept.length] = new Column(edge, slots, nowMillis);
+        Column[] next = Arrays.copyOf(busy, busy.length + 1);
+        next[busy.length] = new Column(edge, slots, nowMillis);
         columns = next;
-        return next[kept.length].entries;
+        return next[busy.length].entries;
     }
 
     /** Makes room for a slot. Growing empties the cache. */
@@ -78,7 +79,9 @@ final class EdgeCache {
     }
 
     synchronized void clear() {
-        columns = new Column[0];
+        columns = Arrays.stream(columns)
+                .map(old -> new Column(old.edge, slots, old.usedMillis))
+                .toArray(Column[]::new);
     }
 
     void forget(int slot) {

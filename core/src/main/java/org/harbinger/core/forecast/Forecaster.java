@@ -1,6 +1,7 @@
 package org.harbinger.core.forecast;
 
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
@@ -40,7 +41,7 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** Throws a {@link org.harbinger.api.Refusal} unless the bytes are a model of a sensor of this kind. */
     public static void validateModel(Kind kind, byte[] model) {
-        SensorModel.decodeUpload(kind, model);
+        SensorModel.decode(kind, model);
     }
 
     /** Throws a {@link org.harbinger.api.Refusal} unless the bytes are a model of this kind. */
@@ -111,19 +112,21 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** All that is known about a sensor. */
     public byte[] exportModel(int slot) {
-        Desk desk = rows.deskOf(slot);
-        synchronized (desk) {
-            desk.load(slot);
-            return desk.model.encode();
-        }
+        return rows.export(slot);
+    }
+
+    /** Copies every model at once. The result gives {@link #exportModel} as of now, on any thread. */
+    public IntFunction<byte[]> captureModels() {
+        return rows.capture();
     }
 
     /** Replaces all that is known about a sensor. */
     public void importModel(int slot, byte[] model) {
-        SensorModel imported = SensorModel.decode(kind, model);
+        ByteBuffer packed = SensorModel.unwrap(kind, model);
         Desk desk = rows.deskOf(slot);
         synchronized (desk) {
-            store(desk, slot, imported);
+            desk.storePacked(slot, packed);
+            cache.forget(slot);
         }
     }
 
@@ -187,19 +190,20 @@ public final class Forecaster implements ShardSearch.Odds {
     }
 
     private float atLeast(long @Nullable [] entries, int slot, double edge, int second, long nowMillis) {
-        float chance = entries == null ? EdgeCache.MISS : EdgeCache.chance(EdgeCache.get(entries, slot), second);
+        if (entries == null) {
+            return probability(slot, Range.atLeast(edge), nowMillis);
+        }
+        float chance = EdgeCache.chance(EdgeCache.get(entries, slot), second);
         return chance == EdgeCache.MISS ? refresh(entries, slot, edge, nowMillis) : chance;
     }
 
-    private float refresh(long @Nullable [] entries, int slot, double edge, long nowMillis) {
+    private float refresh(long[] entries, int slot, double edge, long nowMillis) {
         Desk desk = rows.deskOf(slot);
         synchronized (desk) {
             long line = desk.loadLast(slot)
                     ? lineAt(desk, slot, edge, nowMillis)
                     : EdgeCache.line(nowMillis, EdgeCache.LONGEST_SECONDS, Float.NaN, Float.NaN);
-            if (entries != null) {
-                EdgeCache.put(entries, slot, line);
-            }
+            EdgeCache.put(entries, slot, line);
             return EdgeCache.chance(line, EdgeCache.secondOf(nowMillis));
         }
     }

@@ -2,6 +2,7 @@ package org.harbinger.core.forecast;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.harbinger.api.Kind;
 
 /** The models of a shard's sensors, each with its current curve, packed in pages of bytes. */
@@ -10,22 +11,49 @@ final class ModelRows {
     private static final int DESKS = 8;
     private static final int NO_CURVE = -1;
 
+    private static final class Page {
+        final byte[] bytes;
+        final ByteBuffer cursor;
+
+        Page(int size) {
+            bytes = new byte[size];
+            cursor = ByteBuffer.wrap(bytes);
+        }
+    }
+
+    private final Kind kind;
     private final int rowBytes;
     private final Desk[] desks = new Desk[DESKS];
-    private volatile ByteBuffer[] pages = {};
+    private volatile Page[] pages = {};
 
     ModelRows(Kind kind) {
+        this.kind = kind;
         rowBytes = SensorModel.BYTES + new Curve(kind).bytes();
-        Arrays.setAll(desks, _ -> new Desk(kind));
+        Arrays.setAll(desks, _ -> new Desk());
     }
 
     /** Writer thread only. */
     void reserve(int slot) {
         while (slot / PAGE_SLOTS >= pages.length) {
-            ByteBuffer[] grown = Arrays.copyOf(pages, pages.length + 1);
-            grown[pages.length] = ByteBuffer.allocate(PAGE_SLOTS * rowBytes);
+            Page[] grown = Arrays.copyOf(pages, pages.length + 1);
+            grown[pages.length] = new Page(PAGE_SLOTS * rowBytes);
             pages = grown;
         }
+    }
+
+    /** Writer thread only. It needs no lock, since readers write nothing but curves. */
+    byte[] export(int slot) {
+        return SensorModel.wrap(kind, pages[slot / PAGE_SLOTS].bytes, startOf(slot));
+    }
+
+    /** As {@link #export} for every slot, put off until it is needed. */
+    IntFunction<byte[]> capture() {
+        byte[][] copies = Arrays.stream(pages).map(page -> page.bytes.clone()).toArray(byte[][]::new);
+        return slot -> SensorModel.wrap(kind, copies[slot / PAGE_SLOTS], startOf(slot));
+    }
+
+    private int startOf(int slot) {
+        return slot % PAGE_SLOTS * rowBytes;
     }
 
     /** Where a slot's row is unpacked. Hold its monitor while using it: that is the lock of the slot's page. */
@@ -41,7 +69,7 @@ final class ModelRows {
         final Curve curve;
         final Outlook outlook;
 
-        private Desk(Kind kind) {
+        private Desk() {
             model = new SensorModel(kind);
             track = model.track;
             predictor = new Predictor(model);
@@ -50,7 +78,7 @@ final class ModelRows {
         }
 
         private ByteBuffer row(int slot, int offset) {
-            return pages[slot / PAGE_SLOTS].position(slot % PAGE_SLOTS * rowBytes + offset);
+            return pages[slot / PAGE_SLOTS].cursor.position(startOf(slot) + offset);
         }
 
         void load(int slot) {
@@ -72,23 +100,21 @@ final class ModelRows {
             forgetCurve(slot);
         }
 
+        void storePacked(int slot, ByteBuffer packed) {
+            row(slot, 0).put(packed);
+            forgetCurve(slot);
+        }
+
         void forgetCurve(int slot) {
             row(slot, SensorModel.BYTES).putInt(NO_CURVE);
         }
 
-        /**
-         * After {@link #loadLast}, loads the curve that covers a moment. It is kept for next time unless the row holds
-         * a later one: a look at the past must not cost the present its curve.
-         */
+        /** After {@link #loadLast}, loads the curve that covers a moment, and makes it if the row holds another. */
         void loadCurve(int slot, long timeMillis, Network network) {
             int stride = Curve.strideAt(track.ageMillis(timeMillis));
-            int kept = row(slot, SensorModel.BYTES).getInt();
-            if (kept != stride) {
+            if (row(slot, SensorModel.BYTES).getInt() != stride) {
                 load(slot);
                 predictor.predict(network, stride);
-                if (kept > stride) {
-                    return;
-                }
                 curve.write(row(slot, SensorModel.BYTES));
             }
             curve.read(row(slot, SensorModel.BYTES));

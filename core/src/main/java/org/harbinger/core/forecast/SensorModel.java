@@ -17,9 +17,10 @@ final class SensorModel {
         this.profile = new Profile(kind);
     }
 
-    /** For bytes from outside: as {@link #decode}, and refuses numbers that no readings could have led to. */
-    static SensorModel decodeUpload(Kind kind, byte[] bytes) {
-        SensorModel model = decode(kind, bytes);
+    /** For bytes from outside: as {@link #unwrap}, and refuses numbers that no readings could have led to. */
+    static SensorModel decode(Kind kind, byte[] bytes) {
+        SensorModel model = new SensorModel(kind);
+        model.read(unwrap(kind, bytes));
         Track track = model.track;
         Envelope.SENSOR_MODEL.require(track.isSound() && model.profile.isSound(), "holds an impossible number");
         Envelope.SENSOR_MODEL.require(
@@ -27,20 +28,21 @@ final class SensorModel {
         return model;
     }
 
-    /** Refuses bytes that are damaged, or are no model of a sensor of this kind. */
-    static SensorModel decode(Kind kind, byte[] bytes) {
-        Envelope envelope = Envelope.SENSOR_MODEL;
-        ByteBuffer in = envelope.open(kind.family(), bytes);
-        envelope.require(in.remaining() == BYTES, "has the wrong length");
-        SensorModel model = new SensorModel(kind);
-        model.read(in);
-        return model;
+    /** The packed model in some bytes. Refuses them if they are damaged, or no model of this kind's family. */
+    static ByteBuffer unwrap(Kind kind, byte[] bytes) {
+        ByteBuffer packed = Envelope.SENSOR_MODEL.open(kind.family(), bytes);
+        Envelope.SENSOR_MODEL.require(packed.remaining() == BYTES, "has the wrong length");
+        return packed;
+    }
+
+    static byte[] wrap(Kind kind, byte[] packed, int offset) {
+        return Envelope.seal(Envelope.SENSOR_MODEL.begin(kind.family(), BYTES).put(packed, offset, BYTES));
     }
 
     byte[] encode() {
-        ByteBuffer out = Envelope.SENSOR_MODEL.begin(kind.family(), BYTES);
-        write(out);
-        return Envelope.seal(out);
+        byte[] packed = new byte[BYTES];
+        write(ByteBuffer.wrap(packed));
+        return wrap(kind, packed, 0);
     }
 
     /** Takes in a reading. One that is not {@code usual} leaves the habits alone. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
@@ -120,6 +121,16 @@ class ForecasterTest {
         for (int slot = 0; slot < town.size; slot++) {
             assertThat(restored.exportModel(slot)).isEqualTo(town.forecaster.exportModel(slot));
         }
+    }
+
+    @Test
+    void aCaptureKeepsTheModelsAsTheyWere() {
+        Town town = new Town(Kind.BIKE_DOCK, 300);
+        town.run(HOUR, 3);
+        byte[] before = town.forecaster.exportModel(299);
+        IntFunction<byte[]> capture = town.forecaster.captureModels();
+        town.read(299);
+        assertThat(capture.apply(299)).isEqualTo(before).isNotEqualTo(town.forecaster.exportModel(299));
     }
 
     @Test

@@ -1,7 +1,6 @@
 package org.harbinger.index.shard;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -202,12 +201,6 @@ public final class ShardState {
                 modelVersions.clone(),
                 new HashMap<>(openCharges),
                 new HashMap<>(unanchored),
-                captureModels());
-    }
-
-    private java.util.function.IntFunction<byte[]> captureModels() {
-        byte[][] models = new byte[table.slots()][];
-        Arrays.setAll(models, contents.forecaster()::exportModel);
-        return slot -> models[slot];
+                contents.forecaster().captureModels());
     }
 }
