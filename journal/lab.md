@@ -50,7 +50,10 @@ With the default compilers, the demo's three servers and field used 33 s of CPU 
 two shared cores. With the quick compiler alone and the serial collector they used 16 s, and it was ready after 18 s. The
 demo uses those flags when it has few cores; trials never do.
 
-## A wrong guess
+## Wrong guesses
+
+The load first ran on the default collector. A recording at 3,000 queries a second showed it pausing for 20 to 27 ms
+twice in 15 s, which an open-loop timer charges to the servers. The launcher now gives `trial` and `load` ZGC.
 
 An outcome first carried only its slowest page's latency, and its end was taken from that. A listing of many pages that
 began before a fault and failed inside it was then counted as a failure outside faults. A seeded fault run found it.
