@@ -136,6 +136,24 @@ class PlacementTest {
     }
 
     @Test
+    void shouldPlanAMoveAgainWhenOneOfItsServersDies() {
+        for (int delayMillis = 0; delayMillis < 40; delayMillis += 23) {
+            TestCluster cluster = new TestCluster(8, 5);
+            List<Sensor> sensors = cluster.register(300);
+            cluster.settle();
+
+            cluster.await(cluster.admin().drain("s0", true));
+            cluster.sim.runFor(Duration.ofMillis(delayMillis));
+            cluster.machine("s3").crash();
+            cluster.runSeconds(60);
+
+            cluster.await(cluster.admin().removeServer("s3"));
+            assertThat(cluster.settle().servers().getFirst().state()).isEqualTo("drained");
+            cluster.assertHolds(sensors);
+        }
+    }
+
+    @Test
     void shouldAnswerQueriesWhileTheMapIsDown() {
         TestCluster cluster = new TestCluster(7, 9);
         Sensor sensor = cluster.register(1).getFirst();

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.harbinger.index.map.Settings;
 import org.harbinger.index.map.wire.GroupEntry;
@@ -142,15 +143,9 @@ final class Balancer {
             return;
         }
         List<String> servers = new ArrayList<>(group.getWantedList());
-        if (servers.removeIf(
-                server -> layout.topology().isDown(server) && !load.voters().contains(server))) {
-            // The target of a move has died, or a forced recovery went on without it. Start from where the group is.
-            layout.want(
-                    group,
-                    Stream.concat(servers.stream(), load.voters().stream())
-                            .distinct()
-                            .limit(Layout.COPIES)
-                            .toList());
+        List<String> attainable = attainable(servers, load.voters());
+        if (!attainable.containsAll(servers)) {
+            layout.want(group, attainable);
             return;
         }
         Optional<String> dead =
@@ -161,6 +156,20 @@ final class Balancer {
             leaving.ifPresent(servers::remove);
             addBest(group, servers);
         }
+    }
+
+    /**
+     * The nearest to {@code wanted} that needs nothing of a server that is down. It differs when a server dies during a
+     * move, so that the one being relieved must stay, or when a forced recovery has gone on without one.
+     */
+    private List<String> attainable(List<String> wanted, List<String> voters) {
+        Predicate<String> down = layout.topology()::isDown;
+        return Stream.concat(
+                        Stream.concat(wanted.stream(), voters.stream()).filter(down.negate()),
+                        voters.stream().filter(down))
+                .distinct()
+                .limit(Layout.COPIES)
+                .toList();
     }
 
     private void spreadOverZones(GroupEntry group) {

@@ -197,10 +197,12 @@ public final class Layout {
 
     private void count(GroupEntry group, int sign) {
         double weight = sign * weight(group);
+        // A move that is stuck must not hold up others, nor its own new plan.
+        boolean copying =
+                load(group).hasLeader() && group.getWantedList().stream().noneMatch(topology::isDown);
         for (String server : group.getWantedList()) {
             burdens.merge(server, weight, Double::sum);
-            // A group without a leader copies nothing, and must not hold up those that can.
-            if (!group.getMembersList().contains(server) && load(group).hasLeader()) {
+            if (copying && !load(group).voters().contains(server)) {
                 transfers.merge(server, sign, Integer::sum);
                 transfers.merge(load(group).leader(), sign, Integer::sum);
             }
