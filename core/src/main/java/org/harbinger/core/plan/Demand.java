@@ -12,7 +12,7 @@ import org.harbinger.api.Range;
  */
 final class Demand {
     static final int RANGES = 4;
-    static final double MEMORY_SECONDS = K.d("memory", 7200);
+    static final double MEMORY_SECONDS = K.d("memory", 14400);
 
     /** After a sensor's ranges come the parts of their sum from quiet places, from queries that wait, and from both. */
     private static final int QUIET = RANGES;

@@ -50,7 +50,7 @@ public final class Planner {
 
     /** Answers should be as good as those from polling every sensor this often. The default is 121 s. */
     public void setQualityPollSeconds(double seconds) {
-        valuation.setPollMillis(Math.round(seconds * 1000));
+        prices.setPollSeconds(seconds);
     }
 
     /**

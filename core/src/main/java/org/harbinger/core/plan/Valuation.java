@@ -16,10 +16,11 @@ final class Valuation {
     /** The age at which a sensor with no evidence is valued. */
     private static final long UNKNOWN_AGE_MILLIS = 3_600_000;
 
-    private static final double STORM_PRICE = K.d("storm", 2);
+    private static final float STORM_PRICE = (float) K.d("storm", 2);
+private static final float STORM_WEIGHT = (float) K.d("stormw", 3);
     private static final float FUTURE = (float) K.d("future", 0.7);
     private static final float AHEAD = (float) K.d("ahead", 1);
-    private static final double POWER = K.d("power", 1);
+    private static final double POWER = K.d("power", 0.5);
     private static final double ALPHA = K.d("alpha", 0);
     private static final double BETA = K.d("beta", 0);
 
@@ -28,7 +29,7 @@ final class Valuation {
     private final Demand demand;
     private final Silences silences;
     private final Prices prices;
-    private long pollMillis = 121_000;
+    
 
     Valuation(SensorTable table, Forecaster forecaster, Demand demand, Silences silences, Prices prices) {
         this.table = table;
@@ -50,9 +51,7 @@ final class Valuation {
         return claimed ? Math.max(Math.nextUp(0.5f), 1 - risk) : risk;
     }
 
-    void setPollMillis(long pollMillis) {
-        this.pollMillis = pollMillis;
-    }
+    
 
     /**
      * The chance that a poller would be wrong about a sensor. Its last value is half a period old on average, and a
@@ -60,7 +59,7 @@ final class Valuation {
      */
     double pollerRisk(int slot, Range range, long nowMillis) {
         double loss = Math.min(0.2, silences.loss());
-        long ageMillis = (long) ((double) pollMillis * (0.5 + loss / (1 - loss)));
+        long ageMillis = (long) (1000 * prices.pollSeconds() * (0.5 + loss / (1 - loss)));
         float crossing = forecaster.crossing(slot, range, nowMillis, ageMillis);
         if (Float.isNaN(crossing)) {
             return 0;
@@ -113,9 +112,13 @@ final class Valuation {
         return discount(slot, rate * riskSeconds(slot, ageMillis, nowMillis, rate));
     }
 
-    /** A storm makes every sensor look worth a read at once, so its district pays more until the shift is known. */
+    /**
+     * A storm makes every sensor look worth a read at once, so its district pays more until sentinels have measured
+     * the shift. From then on its errors count extra: they fall mostly one way, and on one district's people.
+     */
     private float discount(int slot, float value) {
-        return (float) (value / (1 + STORM_PRICE * forecaster.surprise(slot)));
+        float surprise = forecaster.surprise(slot);
+        return surprise == 0 && forecaster.inStorm(slot) ? STORM_WEIGHT * value : value / (1 + STORM_PRICE * surprise);
     }
 
     private float riskSeconds(int slot, long ageMillis, long nowMillis, float rate) {

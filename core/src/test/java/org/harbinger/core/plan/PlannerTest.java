@@ -1,0 +1,146 @@
+package org.harbinger.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Query;
+import org.harbinger.api.Reason;
+import org.harbinger.core.plan.Town.Contact;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+    private static final int HOUR = 3600;
+    private static final Query LISTING = Town.near(50, Mode.RELIABLE);
+    private static final Query NEAREST = Town.near(50, Mode.TOP);
+
+    private final Town town = new Town(200);
+
+    @Test
+    void readsAheadOfDemandThatAFollowerSawAndLeavesTheRestAlone() {
+        List<Contact> contacts = town.pass(HOUR, LISTING);
+
+        assertThat(contacts).filteredOn(c -> c.purpose() == Purpose.AHEAD).hasSizeGreaterThan(200);
+        assertThat(contacts).filteredOn(c -> c.purpose() == Purpose.AHEAD).allMatch(c -> Math.abs(c.slot() - 50) <= 18);
+        assertThat(contacts).filteredOn(c -> c.slot() >= 100).hasSizeLessThan(10);
+    }
+
+    @Test
+    void aNearestQueryReadsOnlyWhileItWaitsAndOnlyWhatCanDecideIt() {
+        town.pass(HOUR);
+        List<Contact> contacts = town.pass(1, NEAREST);
+
+        assertThat(contacts).hasSizeBetween(5, 25).allMatch(c -> c.purpose() == Purpose.QUERY);
+        assertThat(contacts).allMatch(c -> Math.abs(c.slot() - 50) <= 12);
+        assertThat(town.pass(HOUR)).noneMatch(c -> c.purpose() == Purpose.AHEAD);
+    }
+
+    @Test
+    void everySensorIsReadWithinADayThoughNobodyAsks() {
+        List<Contact> contacts = town.pass(24 * HOUR);
+
+        assertThat(contacts.stream().map(Contact::slot).distinct()).hasSize(200);
+        assertThat(contacts).anyMatch(c -> c.purpose() == Purpose.AUDIT).hasSizeLessThan(200 * 4);
+    }
+
+    @Test
+    void aLooserSettingRaisesThePriceAndSavesContacts() {
+        Town relaxed = new Town(200);
+        relaxed.leader.setQualityPollSeconds(900);
+        town.pass(HOUR, LISTING);
+        relaxed.pass(HOUR, LISTING);
+
+        assertThat(relaxed.pass(HOUR, LISTING).size()).isLessThan(town.pass(HOUR, LISTING).size() / 2);
+        assertThat(relaxed.follower.price()).isGreaterThan(2 * town.follower.price());
+    }
+
+    @Test
+    void aFollowerThatTakesOverNeitherBurstsNorIdles() {
+        town.pass(HOUR, LISTING);
+        int before = town.pass(600, LISTING).size();
+
+        town.leader = town.follower;
+        town.follower = town.newPlanner();
+        town.leader.lead(town.nowMillis);
+
+        // No query comes, so these reads rest on what it learnt as a follower.
+        assertThat(town.pass(600).size()).isCloseTo(before, withinPercentage(20));
+    }
+
+    @Test
+    void thePriceSurvivesASnapshot() {
+        town.pass(HOUR, LISTING);
+        Planner restored = town.newPlanner();
+        assertThat(restored.price()).isNotEqualTo(town.leader.price());
+
+        restored.importState(town.leader.exportState());
+
+        assertThat(restored.price()).isEqualTo(town.leader.price());
+        assertThatIllegalArgumentException().isThrownBy(() -> restored.importState(new byte[] {1, 2, 3}));
+    }
+
+    @Test
+    void aLostReplyIsRetriedAtOnceAndAnOutageLessAndLessOften() {
+        town.pass(600, LISTING);
+        town.silent = slot -> slot == 50;
+
+        List<Long> tries = town.pass(3 * HOUR, LISTING).stream()
+                .filter(c -> c.slot() == 50)
+                .map(Contact::atMillis)
+                .toList();
+
+        assertThat(tries.get(1) - tries.get(0)).isLessThan(140_000);
+        assertThat(tries).hasSizeBetween(5, 20);
+        town.silent = _ -> false;
+        town.pass(HOUR, LISTING);
+        assertThat(town.table.misses(50)).isZero();
+    }
+
+    @Test
+    void anAnsweredSensorRestsHoweverHardItIsAskedFor() {
+        Query verified = NEAREST.withThresholds(1, 0.1);
+        town.pass(60);
+
+        List<Contact> contacts = town.pass(HOUR, verified, verified);
+
+        int nearestFree = contacts.getFirst().slot();
+        List<Long> times = contacts.stream()
+                .filter(c -> c.slot() == nearestFree)
+                .map(Contact::atMillis)
+                .toList();
+        assertThat(times).hasSizeBetween(10, 30);
+        assertThat(IntStream.range(1, times.size()).mapToLong(i -> times.get(i) - times.get(i - 1)))
+                .allMatch(gap -> gap > 5000);
+    }
+
+    @Test
+    void verificationCannotSpendADistrict() {
+        Town large = new Town(5000);
+        Query[] everywhere = IntStream.range(0, 100)
+                .mapToObj(i -> Town.near(50 * i, Mode.RELIABLE).withWaitMillis(1000).withThresholds(1, 0))
+                .toArray(Query[]::new);
+        large.pass(10);
+
+        List<Contact> contacts = large.pass(120, everywhere);
+
+        // Their buckets hold 11,000 reads. The allowance is 3 a sensor-hour, and two minutes' savings.
+        assertThat(contacts).filteredOn(c -> c.purpose() == Purpose.VERIFY).hasSizeBetween(500, 1010);
+        assertThat(large.ask(everywhere[99])).contains(Reason.BUDGET);
+    }
+
+    @Test
+    void aFullGatewayAdmitsOnlyTheMostValuableReads() {
+        town.pass(120);
+        float price = (float) town.leader.price();
+        town.gatewayLoad = 1;
+
+        assertThat(town.leader.request(1, 2 * price, Purpose.QUERY, town.nowMillis, town)).isEqualTo(Reason.GATEWAY_BUSY);
+        assertThat(town.leader.request(1, 20 * price, Purpose.QUERY, town.nowMillis, town)).isNull();
+        town.gatewayLoad = 0;
+        assertThat(town.leader.request(2, 2 * price, Purpose.QUERY, town.nowMillis, town)).isNull();
+    }
+}

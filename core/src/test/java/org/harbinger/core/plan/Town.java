@@ -1,0 +1,159 @@
+package org.harbinger.core.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import org.harbinger.api.Area;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Reason;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.ledger.Reads;
+import org.harbinger.core.search.Scope;
+import org.harbinger.core.search.ShardSearch;
+import org.harbinger.core.search.Wants;
+import org.harbinger.core.table.SensorTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A line of parking bays 11 m apart, each changing about twice an hour, behind one shard with a leader and a follower.
+ * The clock moves a second at a time, and a read is answered within its second.
+ */
+final class Town implements Reads {
+    record Contact(long atMillis, int slot, Purpose purpose) {}
+
+    private static final Kind KIND = Kind.PARKING_BAY;
+    private static final double DEGREES_APART = 1e-4;
+
+    final SensorTable table;
+    final List<Contact> contacts = new ArrayList<>();
+    Planner leader;
+    Planner follower;
+    IntPredicate silent = _ -> false;
+    double gatewayLoad;
+    long nowMillis = 1_799_020_800_000L;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Forecaster forecaster;
+    private final boolean[] free;
+    private final Scope scope = new Scope();
+    private int answered;
+
+    Town(int bays) {
+        table = new SensorTable(bays);
+        forecaster = new Forecaster(KIND, table);
+        free = new boolean[bays];
+        for (int bay = 0; bay < bays; bay++) {
+            forecaster.add(table.add(Sensor.of("bay" + bay, KIND.name(), "g", bay * DEGREES_APART, 0), 1));
+            free[bay] = random.nextBoolean();
+        }
+        table.publish();
+        for (int bay = 0; bay < bays; bay++) {
+            learn(bay, Purpose.LEARN, nowMillis);
+        }
+        leader = newPlanner();
+        follower = newPlanner();
+        leader.lead(nowMillis);
+    }
+
+    Planner newPlanner() {
+        return new Planner(KIND, table, forecaster, random.split());
+    }
+
+    /** The free bays within 200 m of one. */
+    static Query near(int bay, Mode mode) {
+        Area area = new Area.Circle(bay * DEGREES_APART, 0, 200);
+        Query query = Query.of(KIND.name(), area, Range.atLeast(1), mode);
+        return mode == Mode.TOP ? query.withLimit(5) : query.withWaitMillis(0);
+    }
+
+    /** Asks the follower, and returns why each read that it wanted was refused. */
+    List<Reason> ask(Query query) {
+        new ShardSearch(table, forecaster).scope(query, nowMillis, scope);
+        Wants wants = new Wants();
+        follower.choose(query, scope, nowMillis, query.waitMillis(), wants);
+        List<Reason> refusals = new ArrayList<>();
+        for (int i = 0; i < wants.size(); i++) {
+            Reason refusal = leader.request(wants.slot(i), wants.value(i), wants.purpose(i), nowMillis, this);
+            if (refusal != null) {
+                refusals.add(refusal);
+            }
+        }
+        answerReads();
+        new ShardSearch(table, forecaster).scope(query, nowMillis, scope);
+        follower.noteQuery(query, scope, 1, nowMillis);
+        return refusals;
+    }
+
+    /** Returns the contacts made meanwhile. */
+    List<Contact> pass(int seconds, Query... eachSecond) {
+        int before = contacts.size();
+        for (int second = 0; second < seconds; second++) {
+            nowMillis += 1000;
+            for (int bay = 0; bay < free.length; bay++) {
+                free[bay] ^= random.nextInt(1800) == 0;
+            }
+            for (Query query : eachSecond) {
+                ask(query);
+            }
+            leader.mergeDemand(follower.drainDemand());
+            leader.plan(nowMillis, this);
+            follower.takeAdvice(leader.advice(), nowMillis);
+            answerReads();
+        }
+        return List.copyOf(contacts.subList(before, contacts.size()));
+    }
+
+    private void answerReads() {
+        for (; answered < contacts.size(); answered++) {
+            int slot = contacts.get(answered).slot;
+            Purpose purpose = contacts.get(answered).purpose;
+            double value = silent.test(slot) ? Double.NaN : free[slot] ? 1 : 0;
+            leader.onOutcome(slot, purpose, value, nowMillis);
+            follower.onOutcome(slot, purpose, value, nowMillis);
+            table.setFlag(slot, SensorTable.CHARGED, false);
+            table.setFullAtMillis(slot, Ledger.afterContact(table.fullAtMillis(slot), nowMillis, 30));
+            table.setMisses(slot, Double.isNaN(value) ? table.misses(slot) + 1 : 0);
+            if (!Double.isNaN(value)) {
+                learn(slot, purpose, nowMillis);
+            }
+        }
+    }
+
+    private void learn(int slot, Purpose purpose, long atMillis) {
+        forecaster.learn(slot, free[slot] ? 1 : 0, atMillis, purpose);
+        table.setReading(slot, free[slot] ? 1 : 0, table.seq(slot) + 1, atMillis, atMillis);
+    }
+
+    @Override
+    public @Nullable Reason refusal(int slot) {
+        return Ledger.allows(table.fullAtMillis(slot), nowMillis) ? null : Reason.BUDGET;
+    }
+
+    @Override
+    public boolean inFlight(int slot) {
+        return table.has(slot, SensorTable.CHARGED);
+    }
+
+    @Override
+    public double available(int slot) {
+        return Ledger.available(table.fullAtMillis(slot), nowMillis, 30);
+    }
+
+    @Override
+    public double gatewayLoad(int slot) {
+        return gatewayLoad;
+    }
+
+    @Override
+    public boolean read(int slot, Purpose purpose) {
+        table.setFlag(slot, SensorTable.CHARGED, true);
+        return contacts.add(new Contact(nowMillis, slot, purpose));
+    }
+}
