@@ -28,7 +28,7 @@ final class Admission {
     private static final double GAIN = K.d("gain", 0.1);
     private final float[] usual = new float[100000];
     private static final double RESERVE = K.d("reserve", 0);
-private double verifyPaidUntilMillis;
+    private double verifyPaidUntilMillis;
 
     Admission(SensorTable table, Silences silences, Valuation valuation, Prices prices) {
         this.table = table;
@@ -75,7 +75,7 @@ private double verifyPaidUntilMillis;
         double load = reads.gatewayLoad(slot);
         double gateway = FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8);
         if (value >= prices.price() * (1 + sensor + gateway)) {
-usual[slot] = usual[slot] == 0 ? value : (float) (usual[slot] * Math.pow(value / usual[slot], GAIN));
+            usual[slot] = usual[slot] == 0 ? value : (float) (usual[slot] * Math.pow(value / usual[slot], GAIN));
             return null;
         }
         if (value < prices.price()) {

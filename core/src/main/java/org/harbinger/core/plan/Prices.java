@@ -22,8 +22,8 @@ final class Prices {
     private static final Tolerance HOURLY = new Tolerance(K.d("htimes", 1.15), K.d("hshare", 0.003));
     private static final Tolerance QUIET = new Tolerance(K.d("qtimes", 1.15), K.d("qshare", 0.0035));
     private static final double LEGAL_POLL_SECONDS = 121;
-/** At the legal poll. An operator who accepts a slower one accepts as many times more. */
-private static final double MOST_UNCHECKED = K.d("unchecked", 0.06);
+    /** At the legal poll. An operator who accepts a slower one accepts as many times more. */
+    private static final double MOST_UNCHECKED = K.d("unchecked", 0.06);
 
     /** The contacts paid to prevent one wrong answer. */
     private static final double FIRST_PAYMENT = 1 / K.d("price", 0.02);
@@ -52,7 +52,7 @@ private static final double MOST_UNCHECKED = K.d("unchecked", 0.06);
     private double forMissed = FIRST_PAYMENT;
     private double forWrong = FIRST_PAYMENT;
     private double urgency = 1;
-private double pollSeconds = LEGAL_POLL_SECONDS;
+    private double pollSeconds = LEGAL_POLL_SECONDS;
     private double settlingSeconds = FIRST_SETTLING_SECONDS;
     private volatile float price = (float) (1 / FIRST_PAYMENT);
     private volatile float tilt = 0.5f;
@@ -112,7 +112,7 @@ private double pollSeconds = LEGAL_POLL_SECONDS;
             forWrong = Math.clamp(Math.max(w, m / MOST_TILT), LEAST_PAYMENT, MOST_PAYMENT);
         }
         double mostUnchecked = MOST_UNCHECKED * pollSeconds / LEGAL_POLL_SECONDS;
-double excess = Math.max(everywhere.excess(HOURLY), everywhere.uncheckedShare() / mostUnchecked);
+        double excess = Math.max(everywhere.excess(HOURLY), everywhere.uncheckedShare() / mostUnchecked);
         urgency = follow(urgency, excess, evident / URGENT_SETTLING_SECONDS, MOST_URGENCY);
         double speed = seconds * quiet.evidence() / QUIET_SETTLING_SECONDS;
         quietBoost = (float) follow(quietBoost, quiet.excess(QUIET), speed, MOST_BOOST);

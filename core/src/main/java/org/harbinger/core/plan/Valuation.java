@@ -17,7 +17,7 @@ final class Valuation {
     private static final long UNKNOWN_AGE_MILLIS = 3_600_000;
 
     private static final float STORM_PRICE = (float) K.d("storm", 2);
-private static final float STORM_WEIGHT = (float) K.d("stormw", 3);
+    private static final float STORM_WEIGHT = (float) K.d("stormw", 3);
     private static final float FUTURE = (float) K.d("future", 0.7);
     private static final float AHEAD = (float) K.d("ahead", 1);
     private static final double POWER = K.d("power", 0.5);
@@ -29,7 +29,6 @@ private static final float STORM_WEIGHT = (float) K.d("stormw", 3);
     private final Demand demand;
     private final Silences silences;
     private final Prices prices;
-    
 
     Valuation(SensorTable table, Forecaster forecaster, Demand demand, Silences silences, Prices prices) {
         this.table = table;
@@ -50,8 +49,6 @@ private static final float STORM_WEIGHT = (float) K.d("stormw", 3);
         float risk = prices.trust(claimed).realRisk(Stakes.risk(probability), ageMillis(slot, nowMillis));
         return claimed ? Math.max(Math.nextUp(0.5f), 1 - risk) : risk;
     }
-
-    
 
     /**
      * The chance that a poller would be wrong about a sensor. Its last value is half a period old on average, and a

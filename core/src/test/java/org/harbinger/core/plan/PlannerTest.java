@@ -54,7 +54,8 @@ class PlannerTest {
         town.pass(HOUR, LISTING);
         relaxed.pass(HOUR, LISTING);
 
-        assertThat(relaxed.pass(HOUR, LISTING).size()).isLessThan(town.pass(HOUR, LISTING).size() / 2);
+        assertThat(relaxed.pass(HOUR, LISTING).size())
+                .isLessThan(town.pass(HOUR, LISTING).size() / 2);
         assertThat(relaxed.follower.price()).isGreaterThan(2 * town.follower.price());
     }
 
@@ -121,7 +122,8 @@ class PlannerTest {
     void verificationCannotSpendADistrict() {
         Town large = new Town(5000);
         Query[] everywhere = IntStream.range(0, 100)
-                .mapToObj(i -> Town.near(50 * i, Mode.RELIABLE).withWaitMillis(1000).withThresholds(1, 0))
+                .mapToObj(i ->
+                        Town.near(50 * i, Mode.RELIABLE).withWaitMillis(1000).withThresholds(1, 0))
                 .toArray(Query[]::new);
         large.pass(10);
 
@@ -138,9 +140,12 @@ class PlannerTest {
         float price = (float) town.leader.price();
         town.gatewayLoad = 1;
 
-        assertThat(town.leader.request(1, 2 * price, Purpose.QUERY, town.nowMillis, town)).isEqualTo(Reason.GATEWAY_BUSY);
-        assertThat(town.leader.request(1, 20 * price, Purpose.QUERY, town.nowMillis, town)).isNull();
+        assertThat(town.leader.request(1, 2 * price, Purpose.QUERY, town.nowMillis, town))
+                .isEqualTo(Reason.GATEWAY_BUSY);
+        assertThat(town.leader.request(1, 20 * price, Purpose.QUERY, town.nowMillis, town))
+                .isNull();
         town.gatewayLoad = 0;
-        assertThat(town.leader.request(2, 2 * price, Purpose.QUERY, town.nowMillis, town)).isNull();
+        assertThat(town.leader.request(2, 2 * price, Purpose.QUERY, town.nowMillis, town))
+                .isNull();
     }
 }

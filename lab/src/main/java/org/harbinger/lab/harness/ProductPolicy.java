@@ -56,8 +56,8 @@ public final class ProductPolicy implements Policy, Reads {
 
     private ProductPolicy(World world, Harness harness, CityModels models) {
         this.world = world;
-closedMillis = new long[world.sensors().size() * Sensor.MAX_READS_PER_HOUR];
-contacts = new int[world.sensors().size()];
+        closedMillis = new long[world.sensors().size() * Sensor.MAX_READS_PER_HOUR];
+        contacts = new int[world.sensors().size()];
         table = new SensorTable(world.sensors().size());
         forecaster = new Forecaster(world.kind(), table);
         forecaster.uploadKindModel(
@@ -89,7 +89,7 @@ contacts = new int[world.sensors().size()];
         Probe probe = Objects.requireNonNull(probes.remove(slot));
         table.setFullAtMillis(slot, Ledger.afterContact(table.fullAtMillis(slot), nowMillis, table.readsPerHour(slot)));
         closedMillis[slot * Sensor.MAX_READS_PER_HOUR + contacts[slot]++ % Sensor.MAX_READS_PER_HOUR] = nowMillis;
-planner.onOutcome(slot, probe.purpose, value, nowMillis);
+        planner.onOutcome(slot, probe.purpose, value, nowMillis);
         if (Double.isNaN(value)) {
             table.setMisses(slot, table.misses(slot) + 1);
         } else {
