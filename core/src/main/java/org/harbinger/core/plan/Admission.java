@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The leader's last word on a read: its price, with surcharges for what is scarce. Writer thread only. */
 final class Admission {
     /** The last read in a sensor's bucket costs this much more than the first. */
-    private static final double LAST_READ_SURCHARGE = K.d("scarce", 1);
+    private static final double LAST_READ_SURCHARGE = 2;
 
     private static final double FULL_GATEWAY_SURCHARGE = 10;
     /** Verification may spend a tenth of a shard's legal budget, and in a small shard that of a few hundred sensors. */
@@ -23,11 +23,6 @@ final class Admission {
     private final Silences silences;
     private final Valuation valuation;
     private final Prices prices;
-    private static final double SHADOW = K.d("shadow", 0);
-    private static final double SHAPE = K.d("shape", 1);
-    private static final double GAIN = K.d("gain", 0.1);
-    private final float[] usual = new float[100000];
-    private static final double RESERVE = K.d("reserve", 0);
     private double verifyPaidUntilMillis;
 
     Admission(SensorTable table, Silences silences, Valuation valuation, Prices prices) {
@@ -65,17 +60,10 @@ final class Admission {
 
     private @Nullable Reason overpriced(int slot, float value, Reads reads) {
         double spent = Math.clamp((Ledger.BURST - reads.available(slot)) / (Ledger.BURST - 1), 0, 1);
-        double sensor = Math.pow(1 + LAST_READ_SURCHARGE, spent * spent) - 1;
-        if (SHADOW > 0) {
-            sensor = Math.max(0, SHADOW * Math.pow(spent, SHAPE) * usual[slot] / prices.price() - 1);
-        }
-        if (reads.available(slot) < RESERVE && table.misses(slot) == 0) {
-            return Reason.BUDGET;
-        }
+        double sensor = LAST_READ_SURCHARGE * spent * spent;
         double load = reads.gatewayLoad(slot);
         double gateway = FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8);
         if (value >= prices.price() * (1 + sensor + gateway)) {
-            usual[slot] = usual[slot] == 0 ? value : (float) (usual[slot] * Math.pow(value / usual[slot], GAIN));
             return null;
         }
         if (value < prices.price()) {

@@ -3,43 +3,43 @@ package org.harbinger.core.plan;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.harbinger.api.Area;
-import org.harbinger.api.Query;
 import org.harbinger.core.geo.Cells;
 
 /**
  * How often each place is asked about. It tells quiet places from busy ones, and a herd from steady demand. Places
- * are S2 cells, hashed into tables of a fixed size. One thread writes; any thread may ask {@link #isQuiet}.
+ * are S2 cells, hashed into tables of a fixed size. One thread counts and fades; any may ask.
  */
 final class Places {
     private static final int BUCKETS = 1 << 13;
-    private static final int HERD_BUCKETS = 1 << 9;
+    private static final int HERD_BUCKETS = 1 << 11;
     /** Cells about 280 m across. */
     private static final int PLACE_SHIFT = 2 * (30 - 15);
 
-    /** Like queries that come together get one answer, so only this many of them count, and then so many a second. */
-    private static final float HERD_QUERIES = 10;
+    /** Like queries that come together get one answer, so a replica counts only this many, and then one a gap. */
+    private static final int HERD_QUERIES = 5;
 
-    private static final float HERD_QUERIES_PER_SECOND = 4;
-    private static final double QUIET_SHARE = K.d("quietShare", 0.62);
+    private static final long HERD_GAP_MILLIS = 500;
+    /** A place spills into the cells around it, so the quieter half of places is rather more than half of cells. */
+    private static final double QUIET_SHARE = K.d("quietShare", 0.7);
 
     private final float[] queries = new float[BUCKETS];
     private final long[] herdClearsAtMillis = new long[HERD_BUCKETS];
     private volatile float quietBelow;
 
-    /** Returns how much of a sample's weight counts. */
-    float saturate(Query query, float weight, long nowMillis) {
+    /** Whether a query counts as demand, or is one more of a herd. Any thread: a race lets an extra one through. */
+    boolean admit(Area area, long nowMillis) {
         // A wide query is like any other within a good part of its radius.
-        int doublings = query.area() instanceof Area.Circle circle
+        int doublings = area instanceof Area.Circle circle
                 ? Math.clamp(Math.getExponent(circle.radiusMeters() / 400), 0, 15)
                 : 0;
-        long key = (cell(query.area()) >>> (PLACE_SHIFT + 2 * doublings)) * 16 + doublings;
+        long key = (cell(area) >>> (PLACE_SHIFT + 2 * doublings)) * 16 + doublings;
         int bucket = (int) HashCommon.murmurHash3(key) & (HERD_BUCKETS - 1);
         long busyUntilMillis = Math.max(nowMillis, herdClearsAtMillis[bucket]);
-        float room = HERD_QUERIES - (float) (busyUntilMillis - nowMillis) / 1000 * HERD_QUERIES_PER_SECOND;
-        // A sample may stand for many seconds of steady demand, so one that finds room may overdraw it.
-        float counted = room > 0 ? Math.min(weight, room + HERD_QUERIES) : 0;
-        herdClearsAtMillis[bucket] = busyUntilMillis + (long) (counted / HERD_QUERIES_PER_SECOND * 1000);
-        return counted;
+        if (busyUntilMillis - nowMillis >= HERD_QUERIES * HERD_GAP_MILLIS) {
+            return false;
+        }
+        herdClearsAtMillis[bucket] = busyUntilMillis + HERD_GAP_MILLIS;
+        return true;
     }
 
     void count(Area area, float weight) {

@@ -26,6 +26,7 @@ public final class Planner {
 
     private final SensorTable table;
     private final Demand demand = new Demand();
+    private final Places places = new Places();
     private final Prices prices = new Prices();
     private final Silences silences;
     private final Valuation valuation;
@@ -38,7 +39,7 @@ public final class Planner {
 
     public Planner(Kind kind, SensorTable table, Forecaster forecaster, RandomGenerator random) {
         this.table = table;
-        Places places = new Places();
+
         silences = new Silences(table);
         valuation = new Valuation(table, forecaster, demand, silences, prices);
         sampler = new Sampler(table, valuation);
@@ -59,7 +60,9 @@ public final class Planner {
      * @param share this shard's part of the query, above 0 and up to 1
      */
     public void noteQuery(Query query, Scope scope, float share, long nowMillis) {
-        sampler.offer(query, scope, share, nowMillis);
+        if (places.admit(query.area(), nowMillis)) {
+            sampler.offer(query, scope, share, nowMillis);
+        }
     }
 
     /**
@@ -101,7 +104,7 @@ public final class Planner {
     }
 
     /** On every replica: a contact has ended, and neither the table nor the forecaster knows yet. {@code value} is NaN if it brought no reading. */
-    public void onOutcome(int slot, Purpose purpose, double value, long timeMillis) {
+    public void onOutcome(int slot, double value, long timeMillis) {
         grow(timeMillis);
         if (!Double.isNaN(value)) {
             valuation.test(slot, value, timeMillis);

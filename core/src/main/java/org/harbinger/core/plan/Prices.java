@@ -18,9 +18,9 @@ import org.harbinger.core.plan.wire.Sample;
  */
 final class Prices {
     // Each aims a little inside its tolerance, since what it steers by is an estimate.
-    private static final Tolerance DAILY = new Tolerance(K.d("times", 1.08), K.d("share", 0.0018));
+    private static final Tolerance DAILY = new Tolerance(K.d("times", 1.09), K.d("share", 0.0013));
     private static final Tolerance HOURLY = new Tolerance(K.d("htimes", 1.15), K.d("hshare", 0.003));
-    private static final Tolerance QUIET = new Tolerance(K.d("qtimes", 1.15), K.d("qshare", 0.0035));
+    private static final Tolerance QUIET = new Tolerance(K.d("qtimes", 1.1), K.d("qshare", 0.003));
     private static final double LEGAL_POLL_SECONDS = 121;
     /** At the legal poll. An operator who accepts a slower one accepts as many times more. */
     private static final double MOST_UNCHECKED = K.d("unchecked", 0.06);

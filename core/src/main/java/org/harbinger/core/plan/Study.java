@@ -22,7 +22,7 @@ final class Study {
     /** About a millisecond of work. */
     private static final int VISITS_PER_TURN = 40_000;
 
-    private static final float COUNT_WEIGHT = (float) K.d("countw", 4);
+    private static final float COUNT_WEIGHT = (float) K.d("countw", 12);
     private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
     private static final long FADE_MILLIS = 60_000;
     /** A longer break in study is time that this replica was cut off, not time without demand. */
@@ -78,16 +78,10 @@ final class Study {
         for (int visits = 0; visits < VISITS_PER_TURN && !waiting.isEmpty(); ) {
             Sample sample = waiting.remove();
             Query query = Samples.query(kind, sample);
-            if (leading) {
-                float weight = places.saturate(query, sample.getWeight(), nowMillis);
-                sample = sample.toBuilder().setWeight(weight).build();
-            }
-            if (sample.getWeight() > 0) {
-                study(sample, query, leading, nowMillis);
-                visits += Sampler.visits(scope);
-                if (leading && studied.size() < MOST_WAITING) {
-                    studied.add(sample);
-                }
+            study(sample, query, leading, nowMillis);
+            visits += Sampler.visits(scope);
+            if (leading && studied.size() < MOST_WAITING) {
+                studied.add(sample);
             }
         }
     }

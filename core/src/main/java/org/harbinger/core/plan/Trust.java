@@ -13,7 +13,7 @@ import org.harbinger.core.plan.wire.Doubt;
  */
 final class Trust {
     private static final double LEAST_PER_HOUR = K.d("doubt", 0.0003);
-    private static final double MEMORY_SECONDS = K.d("trustMemory", 1800);
+    private static final double MEMORY_SECONDS = K.d("trustMemory", 600);
     /** How many failed tests it takes to move halfway from trusting the forecasts. */
     private static final double PRIOR_FAILURES = K.d("trustPrior", 5);
 

@@ -2,6 +2,7 @@ package org.harbinger.core.plan;
 
 import org.harbinger.api.Range;
 import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -16,13 +17,13 @@ final class Valuation {
     /** The age at which a sensor with no evidence is valued. */
     private static final long UNKNOWN_AGE_MILLIS = 3_600_000;
 
+    private static final long CLOCK_SLACK_MILLIS = 1000;
+
+    /** Of the errors to come, this part is left to prevent: some later query would have had the sensor read anyway. */
+    private static final float LATER = 0.7f;
+
     private static final float STORM_PRICE = (float) K.d("storm", 2);
     private static final float STORM_WEIGHT = (float) K.d("stormw", 3);
-    private static final float FUTURE = (float) K.d("future", 0.7);
-    private static final float AHEAD = (float) K.d("ahead", 1);
-    private static final double POWER = K.d("power", 0.5);
-    private static final double ALPHA = K.d("alpha", 0);
-    private static final double BETA = K.d("beta", 0);
 
     private final SensorTable table;
     private final Forecaster forecaster;
@@ -70,7 +71,7 @@ final class Valuation {
     void test(int slot, double value, long nowMillis) {
         long ageMillis = ageMillis(slot, nowMillis);
         double atStake = (double) demand.perSecond(slot, 1) * ageMillis;
-        for (int entry = 0; entry < Demand.RANGES && table.misses(slot) < 2; entry++) {
+        for (int entry = 0; entry < Demand.RANGES && !Silences.isLasting(table, slot); entry++) {
             float share = demand.share(slot, entry);
             Range range = demand.range(slot, entry);
             float p = share > 0 ? probability(slot, range, nowMillis) : Float.NaN;
@@ -86,17 +87,26 @@ final class Valuation {
     float whileWaiting(int slot, float atStake, long nowMillis) {
         long ageMillis = ageMillis(slot, nowMillis);
         float news = silences.chanceOfNews(slot, ageMillis, nowMillis);
-        if (news == 0 || table.has(slot, SensorTable.PAUSED)) {
+        if (news == 0 || table.has(slot, SensorTable.PAUSED) || isSpent(slot, ageMillis)) {
             return 0;
         }
         float perSecond = demand.covers(slot) ? demand.perSecond(slot, prices.quietBoost()) : 0;
-        float later = perSecond == 0 ? 0 : FUTURE * perSecond * riskSeconds(slot, ageMillis, nowMillis, perSecond * 3);
+        float later = perSecond == 0 ? 0 : LATER * perSecond * riskSeconds(slot, ageMillis, nowMillis);
         return discount(slot, news * (atStake + later));
     }
 
     /**
+     * Saves asking the leader in vain. The last reading ties shard time to ours, and shard time never runs ahead, so
+     * a sensor that could be read is never passed over.
+     */
+    private boolean isSpent(int slot, long ageMillis) {
+        long sentTickMillis = table.sentTickMillis(slot);
+        return sentTickMillis > 0 && !Ledger.allows(table.fullAtMillis(slot), sentTickMillis + ageMillis + CLOCK_SLACK_MILLIS);
+    }
+
+    /**
      * With no query waiting. Queries that wait can have their reads when they come, so only the others' losses urge
-     * one now; but they share what it costs, which makes the urge go with the square of the others' part.
+     * one now; but they share what it costs, so the urge falls faster than the others' part of the demand.
      */
     float ahead(int slot, long ageMillis, long nowMillis) {
         float all = demand.perSecond(slot, prices.quietBoost());
@@ -105,8 +115,7 @@ final class Valuation {
         if (news == 0) {
             return 0;
         }
-        float rate = AHEAD * news * hasty * (POWER == 1 ? hasty / all : (float) Math.pow(hasty / all, POWER));
-        return discount(slot, rate * riskSeconds(slot, ageMillis, nowMillis, rate));
+        return discount(slot, news * hasty * (float) Math.sqrt(hasty / all) * riskSeconds(slot, ageMillis, nowMillis));
     }
 
     /**
@@ -118,7 +127,7 @@ final class Valuation {
         return surprise == 0 && forecaster.inStorm(slot) ? STORM_WEIGHT * value : value / (1 + STORM_PRICE * surprise);
     }
 
-    private float riskSeconds(int slot, long ageMillis, long nowMillis, float rate) {
+    private float riskSeconds(int slot, long ageMillis, long nowMillis) {
         // Putting off a silent sensor delays the news by the time between tries, however old its reading is.
         float seconds = (float) ageMillis / 1000;
         if (Silences.isLasting(table, slot)) {
@@ -132,31 +141,10 @@ final class Valuation {
                 Range range = demand.range(slot, entry);
                 float p = probability(slot, range, nowMillis);
                 float risk = prices.trust(p > 0.5f).realRisk(Stakes.risk(p), ageMillis);
-                float part = share * prices.cost(p > 0.5f, topShare) * risk * seconds / 2;
-                if ((ALPHA != 0 || BETA != 0)
-                        && rate * part > 0.15 * prices.price()
-                        && !Float.isNaN(p)
-                        && ageMillis > 20_000) {
-                    if (ALPHA != 0) {
-                        long step = Math.min(ageMillis / 3, 1_200_000);
-                        float[] out = new float[1];
-                        forecaster.outlook(slot, range, nowMillis, new long[] {step}, out);
-                        float later = prices.trust(p > 0.5f).realRisk(p > 0.5f ? 1 - out[0] : out[0], ageMillis + step);
-                        double alpha =
-                                Math.clamp(Math.log(later / risk) / Math.log1p((double) step / ageMillis), 0.2, 5);
-                        part *= (float) Math.pow(2 * alpha / (1 + alpha), ALPHA);
-                    }
-                    if (BETA != 0) {
-                        long horizon = Math.min(ageMillis, 1_800_000);
-                        float fresh = forecaster.crossing(slot, range, nowMillis, horizon);
-                        fresh = prices.trust(p > 0.5f).realRisk(fresh, horizon) * ageMillis / horizon;
-                        part *= (float) Math.pow(Math.clamp(risk / fresh, 0.2, 5), BETA);
-                    }
-                }
-                sum += part;
+                sum += share * prices.cost(p > 0.5f, topShare) * risk;
             }
         }
-        return sum;
+        return sum * seconds / 2;
     }
 
     /** Asks for it as a batch of one, since only batches are served from the forecaster's cache. */

@@ -55,7 +55,7 @@ final class Town implements Reads {
         }
         table.publish();
         for (int bay = 0; bay < bays; bay++) {
-            learn(bay, Purpose.LEARN, nowMillis);
+            learn(bay, nowMillis);
         }
         leader = newPlanner();
         follower = newPlanner();
@@ -113,22 +113,22 @@ final class Town implements Reads {
     private void answerReads() {
         for (; answered < contacts.size(); answered++) {
             int slot = contacts.get(answered).slot;
-            Purpose purpose = contacts.get(answered).purpose;
+            
             double value = silent.test(slot) ? Double.NaN : free[slot] ? 1 : 0;
-            leader.onOutcome(slot, purpose, value, nowMillis);
-            follower.onOutcome(slot, purpose, value, nowMillis);
+            leader.onOutcome(slot, value, nowMillis);
+            follower.onOutcome(slot, value, nowMillis);
             table.setFlag(slot, SensorTable.CHARGED, false);
             table.setFullAtMillis(slot, Ledger.afterContact(table.fullAtMillis(slot), nowMillis, 30));
             table.setMisses(slot, Double.isNaN(value) ? table.misses(slot) + 1 : 0);
             if (!Double.isNaN(value)) {
-                learn(slot, purpose, nowMillis);
+                learn(slot, nowMillis);
             }
         }
     }
 
-    private void learn(int slot, Purpose purpose, long atMillis) {
-        forecaster.learn(slot, free[slot] ? 1 : 0, atMillis, purpose);
-        table.setReading(slot, free[slot] ? 1 : 0, table.seq(slot) + 1, atMillis, atMillis);
+    private void learn(int slot, long atMillis) {
+        forecaster.learn(slot, free[slot] ? 1 : 0, atMillis);
+ table.setReading(slot, free[slot] ? 1 : 0, table.seq(slot) + 1, atMillis, atMillis);
     }
 
     @Override

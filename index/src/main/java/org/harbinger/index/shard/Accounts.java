@@ -1,7 +1,6 @@
 package org.harbinger.index.shard;
 
 import java.util.List;
-import org.harbinger.api.Purpose;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Charge;
@@ -16,7 +15,6 @@ import org.harbinger.index.shard.wire.ShardTime;
  * it applies it, so no mistake by a leader or its planner can break the budget.
  */
 public final class Accounts {
-    private static final Purpose[] PURPOSES = Purpose.values();
     /** More charges than a sensor could have had in entries that were lost: about four years' worth. */
     private static final long LOST_CHARGES = 1 << 20;
 
@@ -124,9 +122,8 @@ public final class Accounts {
         Contents contents = state.contents;
         boolean usable =
                 close.getEnding() == Ending.ENDING_READING && contents.kind().accepts(close.getValue());
-        Purpose purpose = PURPOSES[charge.getPurpose()];
         long atMillis = charge.getChargedAtMs();
-        contents.planner().onOutcome(slot, purpose, usable ? close.getValue() : Double.NaN, atMillis);
+        contents.planner().onOutcome(slot, usable ? close.getValue() : Double.NaN, atMillis);
         if (usable) {
             contents.forecaster().learn(slot, close.getValue(), atMillis);
             state.table.setReading(slot, close.getValue(), close.getSeq(), atMillis, charge.getTickMs());

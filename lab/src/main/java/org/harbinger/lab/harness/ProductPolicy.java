@@ -9,7 +9,6 @@ import org.harbinger.api.Purpose;
 import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
-import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.ledger.GatewayMeter;
 import org.harbinger.core.ledger.Ledger;
@@ -29,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProductPolicy implements Policy, Reads {
     private static final long PLAN_MILLIS = 200;
-    private static final long WAVE_MILLIS = Long.getLong("wave", 350);
+    private static final long WAVE_MILLIS = 350;
 
-    private record Probe(Purpose purpose, long sentMillis, List<Wave> waiters) {}
+    private record Probe(long sentMillis, List<Wave> waiters) {}
 
     private final World world;
     private final SensorTable table;
@@ -43,11 +42,6 @@ public final class ProductPolicy implements Policy, Reads {
     private final Scope scope = new Scope();
     private final Wants wants = new Wants();
     private long lastSeq;
-    /** Under study: an exact log of the last contacts. The planner sees this many of them as a full bucket. */
-    private static final int EXACT = Integer.getInteger("exact", 0);
-
-    private final long[] closedMillis;
-    private final int[] contacts;
 
     /** Makes policies that start with the models that an operator would upload. */
     public static Policy.Factory factory(Harness harness, CityModels models) {
@@ -56,8 +50,6 @@ public final class ProductPolicy implements Policy, Reads {
 
     private ProductPolicy(World world, Harness harness, CityModels models) {
         this.world = world;
-        closedMillis = new long[world.sensors().size() * Sensor.MAX_READS_PER_HOUR];
-        contacts = new int[world.sensors().size()];
         table = new SensorTable(world.sensors().size());
         forecaster = new Forecaster(world.kind(), table);
         forecaster.uploadKindModel(
@@ -88,8 +80,7 @@ public final class ProductPolicy implements Policy, Reads {
         long nowMillis = world.nowMillis();
         Probe probe = Objects.requireNonNull(probes.remove(slot));
         table.setFullAtMillis(slot, Ledger.afterContact(table.fullAtMillis(slot), nowMillis, table.readsPerHour(slot)));
-        closedMillis[slot * Sensor.MAX_READS_PER_HOUR + contacts[slot]++ % Sensor.MAX_READS_PER_HOUR] = nowMillis;
-        planner.onOutcome(slot, probe.purpose, value, nowMillis);
+        planner.onOutcome(slot, value, probe.sentMillis);
         if (Double.isNaN(value)) {
             table.setMisses(slot, table.misses(slot) + 1);
         } else {
@@ -102,7 +93,7 @@ public final class ProductPolicy implements Policy, Reads {
 
     @Override
     public @Nullable Reason refusal(int slot) {
-        if (available(slot) < 1) {
+        if (!Ledger.allows(table.fullAtMillis(slot), world.nowMillis())) {
             return Reason.BUDGET;
         }
         return meter(slot).hasRoom(world.nowMillis()) ? null : Reason.GATEWAY_BUSY;
@@ -115,13 +106,6 @@ public final class ProductPolicy implements Policy, Reads {
 
     @Override
     public double available(int slot) {
-        if (EXACT > 0) {
-            int left = 0;
-            for (int i = 0; i < Sensor.MAX_READS_PER_HOUR; i++) {
-                left += world.nowMillis() - closedMillis[slot * Sensor.MAX_READS_PER_HOUR + i] >= 3_640_000 ? 1 : 0;
-            }
-            return left == 0 ? 0 : Math.min(Ledger.BURST, 1 + (Ledger.BURST - 1.0) * (left - 1) / EXACT);
-        }
         return Ledger.available(table.fullAtMillis(slot), world.nowMillis(), table.readsPerHour(slot));
     }
 
@@ -136,7 +120,7 @@ public final class ProductPolicy implements Policy, Reads {
             return false;
         }
         meter(slot).take(world.nowMillis());
-        probes.put(slot, new Probe(purpose, world.nowMillis(), new ArrayList<>()));
+        probes.put(slot, new Probe( world.nowMillis(), new ArrayList<>()));
         world.read(slot, purpose);
         return true;
     }
