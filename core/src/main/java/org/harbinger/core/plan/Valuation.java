@@ -101,7 +101,8 @@ final class Valuation {
      */
     private boolean isSpent(int slot, long ageMillis) {
         long sentTickMillis = table.sentTickMillis(slot);
-        return sentTickMillis > 0 && !Ledger.allows(table.fullAtMillis(slot), sentTickMillis + ageMillis + CLOCK_SLACK_MILLIS);
+        return sentTickMillis > 0
+                && !Ledger.allows(table.fullAtMillis(slot), sentTickMillis + ageMillis + CLOCK_SLACK_MILLIS);
     }
 
     /**

@@ -113,7 +113,7 @@ final class Town implements Reads {
     private void answerReads() {
         for (; answered < contacts.size(); answered++) {
             int slot = contacts.get(answered).slot;
-            
+
             double value = silent.test(slot) ? Double.NaN : free[slot] ? 1 : 0;
             leader.onOutcome(slot, value, nowMillis);
             follower.onOutcome(slot, value, nowMillis);
@@ -128,7 +128,7 @@ final class Town implements Reads {
 
     private void learn(int slot, long atMillis) {
         forecaster.learn(slot, free[slot] ? 1 : 0, atMillis);
- table.setReading(slot, free[slot] ? 1 : 0, table.seq(slot) + 1, atMillis, atMillis);
+        table.setReading(slot, free[slot] ? 1 : 0, table.seq(slot) + 1, atMillis, atMillis);
     }
 
     @Override

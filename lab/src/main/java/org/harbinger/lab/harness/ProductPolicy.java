@@ -120,7 +120,7 @@ public final class ProductPolicy implements Policy, Reads {
             return false;
         }
         meter(slot).take(world.nowMillis());
-        probes.put(slot, new Probe( world.nowMillis(), new ArrayList<>()));
+        probes.put(slot, new Probe(world.nowMillis(), new ArrayList<>()));
         world.read(slot, purpose);
         return true;
     }
