@@ -48,6 +48,11 @@ caller names witnesses, and all but one must answer. Without them 5 of 300 seeds
 | 554 | The most complete log was in an earlier term than the others' bar, and its pre-votes were dropped, so it never learnt the term. | Pre-votes are answered in any term, and a refusal's term is adopted, which MicroRaft does not do. |
 | A profile | Two closed replicas asked each other back without end while their answers waited for a full disk. | Ask back once a tick. |
 
+The whole-system seeds found one more. A voter died 50 ms before a healthy one was removed, while it still counted as
+caught up, which left two voters with one dead. The leader did not step down either, because MicroRaft counts a learner's
+replies toward its majority, so the operator's recovery was refused. Now the voter that stays must store a fresh entry
+just before the removal, and we count the majority ourselves. A window of one round trip remains.
+
 None of these lost data; each left a group without a leader or wasted CPU. By reading we also found that MicroRaft makes
 a lone founder leader inside `start()`, before any gate can act. Every group now begins from an empty snapshot at index 1,
 which avoids that path.

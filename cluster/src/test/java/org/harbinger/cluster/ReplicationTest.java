@@ -53,6 +53,27 @@ class ReplicationTest {
     }
 
     @Test
+    void aVoterThatDiesDuringAMoveStrandsTheGroupOnlyWithinOneRoundTrip() {
+        int stranded = 0;
+        for (int delayMillis = 0; delayMillis < 200; delayMillis += 2) {
+            TestCluster moving = new TestCluster(4);
+            moving.create(GROUP, "a", "b", "c");
+            moving.on("a").place(GROUP, moving.names, List.of("a", "c", "d"), Duration.ofSeconds(5));
+            moving.simulation.runFor(Duration.ofMillis(delayMillis));
+            moving.machine("c").losePower();
+            moving.simulation.runFor(Duration.ofSeconds(3));
+            if (moving.leader(GROUP).isPresent()) {
+                moving.write("a", GROUP, 7);
+            } else {
+                stranded++;
+                assertThat(moving.replica("a", GROUP).status().waiting()).contains("no answer from c");
+            }
+        }
+
+        assertThat(stranded).isLessThanOrEqualTo(2);
+    }
+
+    @Test
     void aKilledLeaderIsReplacedAtOnce() {
         cluster.create(GROUP, "a", "b", "c");
 

@@ -118,7 +118,8 @@ final class Elections {
         RaftCore core = replica.core;
         if (!core.isLeader() || replica.lane.tick() - handoverTick > RaftCore.ELECTION_TICKS) {
             successor = null;
-        } else if (core.state.commitIndex() == core.lastIndex() && replica.followers.holdsEverything(successor)) {
+        } else if (core.state.commitIndex() == core.lastIndex()
+                && replica.followers.holds(successor, core.lastIndex())) {
             replica.send(successor, replica.envelope().setTakeOver(core.last()));
             successor = null;
             core.node.toFollower(core.state.term());

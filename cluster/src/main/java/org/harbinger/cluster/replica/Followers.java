@@ -55,9 +55,18 @@ final class Followers {
         return replica.lane.tick() - progress(follower).heardTick;
     }
 
-    boolean holdsEverything(Seat follower) {
+    boolean holds(Seat follower, long index) {
         FollowerState state = stateOf(follower);
-        return state != null && state.matchIndex() == replica.core.lastIndex();
+        return state != null && state.matchIndex() >= index;
+    }
+
+    /** Whether a majority of the voters is in touch. MicroRaft's own check counts learners too. */
+    boolean hasMajority() {
+        int heard = 1;
+        for (RaftEndpoint voter : replica.core.state.remoteVotingMembers()) {
+            heard += silentTicks((Seat) voter) <= RaftCore.ELECTION_TICKS ? 1 : 0;
+        }
+        return heard >= replica.core.state.leaderElectionQuorumSize();
     }
 
     boolean isAnyFetching() {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.wire.Membership;
 import org.harbinger.cluster.wire.PlacementStep;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes a group's membership, on its leader, one step for each request: add a learner, let it catch up, remove a
@@ -18,7 +19,13 @@ final class Placement {
     /** A dead learner would hold up a restart of the whole group, so one that is silent this long is removed. */
     private static final int ABANDON_LEARNER_TICKS = 50;
 
+    private static final int PROOF_TICKS = 15;
+
+    /** A change that waits until {@code needed} have stored the entry at {@code index}. */
+    private record Unproven(Seat seat, MembershipChangeMode mode, List<Seat> needed, int term, long index, long tick) {}
+
     private final Replica replica;
+    private @Nullable Unproven unproven;
 
     Placement(Replica replica) {
         this.replica = replica;
@@ -66,8 +73,37 @@ final class Placement {
         }
     }
 
+    /** Makes or abandons a change that waits for its proof. Call after each step. */
+    void advance() {
+        Unproven next = unproven;
+        if (next == null) {
+            return;
+        }
+        if (!replica.isLeading()
+                || replica.core.state.term() != next.term
+                || replica.lane.tick() - next.tick > PROOF_TICKS) {
+            unproven = null;
+        } else if (next.needed.stream().allMatch(seat -> replica.followers.holds(seat, next.index))) {
+            unproven = null;
+            if (isSettled()) {
+                change(next.seat, next.mode);
+            }
+        }
+    }
+
+    /**
+     * Two voters need each other for everything, the change that makes them two included. So the other must first store
+     * a fresh entry, which leaves it one round trip in which to die and strand the group.
+     */
+    private void changeOnceProven(Seat seat, MembershipChangeMode mode, List<Seat> needed) {
+        replica.core.node.replicate(replica.driver.getNewTermOperation());
+        unproven = new Unproven(
+                seat, mode, needed, replica.core.state.term(), replica.core.lastIndex(), replica.lane.tick());
+    }
+
     private boolean isSettled() {
-        return replica.isLeading()
+        return unproven == null
+                && replica.isLeading()
                 && replica.core.node.getStatus() == RaftNodeStatus.ACTIVE
                 && !replica.elections.isHandingOver()
                 && !replica.server.log().isBackedUp();
@@ -77,7 +113,10 @@ final class Placement {
         if (!servers.contains(learner.server())) {
             change(learner, MembershipChangeMode.REMOVE_MEMBER);
         } else if (replica.followers.isCaughtUp(learner)) {
-            if (replica.core.state.votingMemberCount() < Replicas.MAX_VOTERS) {
+            int voters = replica.core.state.votingMemberCount();
+            if (voters == 1) {
+                changeOnceProven(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER, List.of(learner));
+            } else if (voters < Replicas.MAX_VOTERS) {
                 change(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
             } else {
                 removeVoterOutside(servers);
@@ -85,15 +124,16 @@ final class Placement {
         }
     }
 
-    /** Two voters need each other for everything, so a voter goes only if all that stay are in good health. */
+    /** A voter goes only if all that stay are in good health. */
     private void removeVoterOutside(List<String> servers) {
         List<Seat> others = replica.core.state.remoteVotingMembers().stream()
                 .map(Seat.class::cast)
                 .toList();
         for (Seat leaver : others) {
-            if (!servers.contains(leaver.server())
-                    && others.stream().allMatch(other -> other.equals(leaver) || replica.followers.isCaughtUp(other))) {
-                change(leaver, MembershipChangeMode.REMOVE_MEMBER);
+            List<Seat> staying =
+                    others.stream().filter(other -> !other.equals(leaver)).toList();
+            if (!servers.contains(leaver.server()) && staying.stream().allMatch(replica.followers::isCaughtUp)) {
+                changeOnceProven(leaver, MembershipChangeMode.REMOVE_MEMBER, staying);
                 return;
             }
         }

@@ -97,6 +97,7 @@ final class Replica implements Group, Transport {
         gate.advance();
         elections.advance();
         driver.noteStepDown();
+        placement.advance();
         RaftState state = core.state;
         boolean termHasBegun = core.termAt(state.lastApplied()) == state.term();
         String knownLeader = state.leader() instanceof Seat known ? known.server() : null;
@@ -117,6 +118,9 @@ final class Replica implements Group, Transport {
 
     void tick() {
         core.advanceClock();
+        if (core.isLeader() && !followers.hasMajority()) {
+            core.node.toFollower(core.state.term());
+        }
         if (core.isLeader()) {
             followers.tick();
             placement.tidy();
