@@ -22,13 +22,15 @@ final class ModelRows {
     }
 
     private final Kind kind;
+    private final int modelBytes;
     private final int rowBytes;
     private final Desk[] desks = new Desk[DESKS];
     private volatile Page[] pages = {};
 
     ModelRows(Kind kind) {
         this.kind = kind;
-        rowBytes = SensorModel.BYTES + new Curve(kind).bytes();
+        modelBytes = SensorModel.bytes(kind);
+        rowBytes = modelBytes + new Curve(kind).bytes();
         Arrays.setAll(desks, _ -> new Desk());
     }
 
@@ -106,18 +108,18 @@ final class ModelRows {
         }
 
         void forgetCurve(int slot) {
-            row(slot, SensorModel.BYTES).putInt(NO_CURVE);
+            row(slot, modelBytes).putInt(NO_CURVE);
         }
 
         /** After {@link #loadLast}, loads the curve that covers a moment, and makes it if the row holds another. */
         void loadCurve(int slot, long timeMillis, Network network) {
             int stride = Curve.strideAt(track.ageMillis(timeMillis));
-            if (row(slot, SensorModel.BYTES).getInt() != stride) {
+            if (row(slot, modelBytes).getInt() != stride) {
                 load(slot);
                 predictor.predict(network, stride);
-                curve.write(row(slot, SensorModel.BYTES));
+                curve.write(row(slot, modelBytes));
             }
-            curve.read(row(slot, SensorModel.BYTES));
+            curve.read(row(slot, modelBytes));
         }
     }
 }

@@ -7,8 +7,8 @@ import java.util.random.RandomGenerator;
 /**
  * A small fully connected network with rectified hidden units. Any thread may run one that nobody is training.
  *
- * <p>A layer has a row of weights for each input, and a last row of biases. Every inner loop adds a multiple of one
- * whole row to another, which the JIT turns into vector instructions, and an input of zero skips its row.
+ * <p>A layer has a row of weights for each input, and a last row of biases. Every inner loop adds multiples of
+ * whole rows to another, which the JIT turns into vector instructions.
  */
 final class Network {
     final float[][][] layers;
@@ -111,7 +111,7 @@ final class Network {
 
     void write(ByteBuffer out) {
         for (float[][] rows : layers) {
-            writeRows(out, rows);
+            Floats.write(out, rows);
         }
     }
 
@@ -119,26 +119,7 @@ final class Network {
     float read(ByteBuffer in) {
         float largest = 0;
         for (float[][] rows : layers) {
-            largest = Math.max(largest, readRows(in, rows));
-        }
-        return largest;
-    }
-
-    static void writeRows(ByteBuffer out, float[]... rows) {
-        for (float[] row : rows) {
-            for (float x : row) {
-                out.putFloat(x);
-            }
-        }
-    }
-
-    static float readRows(ByteBuffer in, float[]... rows) {
-        float largest = 0;
-        for (float[] row : rows) {
-            for (int i = 0; i < row.length; i++) {
-                row[i] = in.getFloat();
-                largest = Math.max(largest, Math.abs(row[i]));
-            }
+            largest = Math.max(largest, Floats.read(in, rows));
         }
         return largest;
     }

@@ -111,11 +111,11 @@ final class Onset {
     }
 
     void write(ByteBuffer out) {
-        Network.writeRows(out.putLong(newestBin), logRatios);
+        Floats.write(out.putLong(newestBin), logRatios);
     }
 
     void read(ByteBuffer in) {
         newestBin = in.getLong();
-        Network.readRows(in, logRatios);
+        Floats.read(in, logRatios);
     }
 }

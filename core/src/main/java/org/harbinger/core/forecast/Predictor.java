@@ -5,7 +5,6 @@ import static org.harbinger.core.forecast.Profile.HOUR_MILLIS;
 import static org.harbinger.core.forecast.Profile.STEP_MILLIS;
 import static org.harbinger.core.forecast.Profile.UP;
 
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
@@ -15,11 +14,10 @@ import org.harbinger.api.Kind;
  *
  * <p>It starts from a plain forecast that needs no training: a Markov chain on the profile's hazards for two states,
  * and otherwise a random walk with the recent swing. The kind's network then corrects each parameter. So an untrained
- * network does no harm, and the spread goes on growing at ages that no training has shown. The inputs have no units and
- * are bounded, so a sensor in strange weather looks like the most extreme one seen before.
+ * network does no harm, and the spread goes on growing at ages that no training has shown. The inputs are bounded and
+ * mostly relative to its own swing, so a sensor in strange weather looks like the most extreme one seen before.
  */
 final class Predictor {
-    private static final int INPUTS = 56;
     private static final float LARGEST_INPUT = 4;
     private static final float[] PLAIN_LOG_WEIGHTS = {0, 0, -2};
     private static final float[] PLAIN_LOG_SCALES = {-1.2f, -0.3f, 1.2f};
@@ -51,7 +49,12 @@ final class Predictor {
     }
 
     static int[] widths(Kind kind) {
-        return new int[] {INPUTS, 64, 32, new Curve(kind).parameters.length};
+        int inputs = switch (kind.family()) {
+            case TWO_STATE -> 44;
+            case COUNT -> 58;
+            case CONTINUOUS -> 52;
+        };
+        return new int[] {inputs, 64, 32, new Curve(kind).parameters.length};
     }
 
     static Network untrained(Kind kind, long seed) {
@@ -72,7 +75,9 @@ final class Predictor {
         } else {
             describeLevels(startMillis);
         }
-        Arrays.fill(units[0], inputs, INPUTS, 0);
+        if (inputs != units[0].length) {
+            throw new IllegalStateException(kind.family() + " has " + inputs + " inputs");
+        }
         network.run(units);
         curve.correct(units[units.length - 1]);
     }
@@ -176,21 +181,18 @@ final class Predictor {
             add(Maths.log((track.moved[i] + least) / (track.expected[i] + least)));
             add(Maths.log(track.exposed[i] + 0.5f) - 1 - i);
         }
-        for (int i = 0; i < Track.LAGS; i++) {
-            float step = Maths.squash(track.steps[i] / unit / Maths.sqrt((track.gapSeconds[i] + 1) / 600));
-            add(step);
-            add(Math.abs(step) - 0.5f);
-        }
-        for (float above : track.aboveMean) {
-            add(0.7f * Maths.squash(above / unit));
-            add(0.3f * above / unit);
+        addTrend(unit);
+        for (int i = 0; i < track.aboveLow.length; i++) {
+            add(Maths.squash(track.aboveLow[i] / (counts ? 1 : unit)) - 1);
+            add(Maths.squash(track.belowHigh[i] / (counts ? 1 : unit)) - 1);
+            add(track.aboveLow[i] < 0.3f * unit ? 1 : 0);
         }
         add(0.6f * Maths.squash(level / unit) - 1);
         add(0.6f * Maths.squash(level / usual) - 1);
+        add(Maths.squash(level) - 1.5f);
+        add(0.5f * Maths.log(unit));
         if (counts) {
-            add(Maths.log(unit));
             add(level == 0 ? 1 : 0);
-            add(Maths.log(1 + level) - 2);
             add(Maths.log(1 + Math.max(0, profile.highest() - level)) - 2);
         }
         addHabit(UP, startMillis);
@@ -198,6 +200,21 @@ final class Predictor {
         add(Maths.squash(drift(startMillis, Curve.STRIDE_MILLIS) / unit));
         long waitedMillis = Math.min(startMillis - track.lastMillis, Profile.DAY_MILLIS);
         add(Maths.squash(drift(startMillis - waitedMillis, waitedMillis) / unit));
+    }
+
+    private void addTrend(float unit) {
+        float sum = 0;
+        for (int i = 0; i < Track.LAGS; i++) {
+            float step = Maths.squash(track.steps[i] / unit / Maths.sqrt((track.gapSeconds[i] + 1) / 600));
+            sum += track.steps[i];
+            add(step);
+            add(Math.abs(step) - 0.5f);
+            add(Maths.squash(sum / unit));
+        }
+        for (float above : track.aboveMean) {
+            add(0.7f * Maths.squash(above / unit));
+            add(0.3f * above / unit);
+        }
     }
 
     private void plainWalk(float logOddsOfStayingAStep) {

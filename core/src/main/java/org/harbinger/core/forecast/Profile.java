@@ -32,7 +32,7 @@ final class Profile {
     /** Evidence is capped at two weeks of steps, so that habits can change. */
     private static final float MOST_EXPOSURE = 14 * 144;
     /** Each hour starts with this many steps at the overall rate. */
-    private static final float HOUR_PRIOR = 4;
+    private static final float HOUR_PRIOR = 8;
 
     private static final float LEVELS_PER_LOG = 24;
 

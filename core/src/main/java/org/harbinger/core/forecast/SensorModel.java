@@ -6,15 +6,19 @@ import org.harbinger.api.Kind;
 
 /** A working copy of all that is known about one sensor. It does not depend on the kind's network. */
 final class SensorModel {
-    static final int BYTES = Track.BYTES + Profile.BYTES;
-
     final Kind kind;
-    final Track track = new Track();
+    final Track track;
     final Profile profile;
 
     SensorModel(Kind kind) {
         this.kind = kind;
+        this.track = new Track(kind.family());
         this.profile = new Profile(kind);
+    }
+
+    /** The length of a packed model. */
+    static int bytes(Kind kind) {
+        return Track.bytes(kind.family()) + Profile.BYTES;
     }
 
     /** For bytes from outside: as {@link #unwrap}, and refuses numbers that no readings could have led to. */
@@ -31,16 +35,17 @@ final class SensorModel {
     /** The packed model in some bytes. Refuses them if they are damaged, or no model of this kind's family. */
     static ByteBuffer unwrap(Kind kind, byte[] bytes) {
         ByteBuffer packed = Envelope.SENSOR_MODEL.open(kind.family(), bytes);
-        Envelope.SENSOR_MODEL.require(packed.remaining() == BYTES, "has the wrong length");
+        Envelope.SENSOR_MODEL.require(packed.remaining() == bytes(kind), "has the wrong length");
         return packed;
     }
 
     static byte[] wrap(Kind kind, byte[] packed, int offset) {
-        return Envelope.seal(Envelope.SENSOR_MODEL.begin(kind.family(), BYTES).put(packed, offset, BYTES));
+        return Envelope.seal(
+                Envelope.SENSOR_MODEL.begin(kind.family(), bytes(kind)).put(packed, offset, bytes(kind)));
     }
 
     byte[] encode() {
-        byte[] packed = new byte[BYTES];
+        byte[] packed = new byte[bytes(kind)];
         write(ByteBuffer.wrap(packed));
         return wrap(kind, packed, 0);
     }

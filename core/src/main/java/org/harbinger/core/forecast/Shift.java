@@ -65,13 +65,13 @@ record Shift(float[] sizes, Basis basis, long riseMillis, float[] shares) {
 
     void write(ByteBuffer out) {
         out.put((byte) sizes.length).put((byte) basis.ordinal()).putLong(riseMillis);
-        Network.writeRows(out, sizes, shares);
+        Floats.write(out, sizes, shares);
     }
 
     static Shift read(ByteBuffer in) {
         Shift shift =
                 new Shift(new float[in.get()], Basis.values()[in.get()], in.getLong(), new float[Pull.values().length]);
-        Network.readRows(in, shift.sizes, shift.shares);
+        Floats.read(in, shift.sizes, shift.shares);
         return shift;
     }
 

@@ -176,14 +176,14 @@ final class ShiftStudy {
     }
 
     void write(ByteBuffer out) {
-        Network.writeRows(out.putInt(samples).put((byte) (active ? 1 : 0)), fields);
+        Floats.write(out.putInt(samples).put((byte) (active ? 1 : 0)), fields);
         shift.write(out);
     }
 
     void read(ByteBuffer in) {
         samples = in.getInt();
         active = in.get() != 0;
-        Network.readRows(in, fields);
+        Floats.read(in, fields);
         shift = Shift.read(in);
     }
 }

@@ -2,6 +2,7 @@ package org.harbinger.core.forecast;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.harbinger.api.Family;
 
 /** What a sensor did lately: its last readings, its time in state, its trend and its swing. */
 final class Track {
@@ -10,13 +11,13 @@ final class Track {
 
     static final int LAGS = 3;
     private static final float[] MEAN_SECONDS = {1200, 7200, 43_200};
+    private static final float[] EXTREME_SECONDS = {7200, 86_400};
     private static final float[] SWING_SECONDS = {1800, 14_400};
     /** The share of a swing that outlives a reading however soon it comes. */
     private static final float[] SWING_KEPT = {0.8f, 0.97f};
 
     static final int MEANS = MEAN_SECONDS.length;
     static final int SWINGS = SWING_SECONDS.length;
-    static final int BYTES = 2 * Long.BYTES + (2 + MEANS) * Float.BYTES + (2 * LAGS + 3 + 3 * SWINGS) * Short.BYTES;
 
     long lastMillis = NEVER;
     double value;
@@ -38,7 +39,31 @@ final class Track {
     final float[] exposed = new float[SWINGS];
     final float[] expected = new float[SWINGS];
 
+    /**
+     * How far the value is above its recent lowest and below its recent highest, over a short and a long time. A dock
+     * with two broken bikes never goes under two. Empty for two states.
+     */
+    final float[] aboveLow;
+
+    final float[] belowHigh;
+
+    private final float[][] exactFields;
     private final float[][] roughFields = {gapSeconds, steps, earlierSeconds, moved, exposed, expected};
+
+    Track(Family family) {
+        aboveLow = new float[extremes(family)];
+        belowHigh = new float[extremes(family)];
+        exactFields = new float[][] {aboveMean, aboveLow, belowHigh};
+    }
+
+    private static int extremes(Family family) {
+        return family == Family.TWO_STATE ? 0 : EXTREME_SECONDS.length;
+    }
+
+    static int bytes(Family family) {
+        int floats = 2 + MEANS + 2 * extremes(family);
+        return 2 * Long.BYTES + floats * Float.BYTES + (2 * LAGS + 3 + 3 * SWINGS) * Short.BYTES;
+    }
 
     boolean isEmpty() {
         return lastMillis == NEVER;
@@ -65,6 +90,11 @@ final class Track {
                 float kept = Maths.exp(-spans);
                 aboveMean[i] = aboveMean[i] * kept + step * (spans < 0.01f ? 1 : (1 - kept) / spans);
             }
+            for (int i = 0; i < aboveLow.length; i++) {
+                float kept = Maths.exp(-gap / EXTREME_SECONDS[i]);
+                aboveLow[i] = Math.max(0, aboveLow[i] * kept + step);
+                belowHigh[i] = Math.max(0, belowHigh[i] * kept - step);
+            }
             updateSwing(step, gapMillis, timeMillis - gapMillis / 2, profile);
         }
         calmValue = Maths.narrow(isEmpty() ? next : value);
@@ -74,7 +104,7 @@ final class Track {
 
     /** Takes a reading that a front has moved, which is no part of the sensor's own swing, or has scaled it. */
     void jumpTo(double next, long timeMillis, float scale) {
-        for (float[] field : new float[][] {steps, aboveMean, moved}) {
+        for (float[] field : new float[][] {steps, aboveMean, aboveLow, belowHigh, moved}) {
             for (int i = 0; i < field.length; i++) {
                 field[i] = Maths.narrow(field[i] * scale);
             }
@@ -114,7 +144,9 @@ final class Track {
         value = 0;
         calmValue = 0;
         heldSeconds = 0;
-        Arrays.fill(aboveMean, 0);
+        for (float[] field : exactFields) {
+            Arrays.fill(field, 0);
+        }
         for (float[] field : roughFields) {
             Arrays.fill(field, 0);
         }
@@ -122,9 +154,7 @@ final class Track {
 
     void write(ByteBuffer out) {
         out.putLong(lastMillis).putDouble(value).putFloat(calmValue).putFloat(heldSeconds);
-        for (float x : aboveMean) {
-            out.putFloat(x);
-        }
+        Floats.write(out, exactFields);
         for (float[] field : roughFields) {
             for (float x : field) {
                 out.putShort(Maths.shorten(x));
@@ -142,9 +172,7 @@ final class Track {
         readLast(in);
         calmValue = in.getFloat();
         heldSeconds = in.getFloat();
-        for (int i = 0; i < MEANS; i++) {
-            aboveMean[i] = in.getFloat();
-        }
+        Floats.read(in, exactFields);
         for (float[] field : roughFields) {
             for (int i = 0; i < field.length; i++) {
                 field[i] = Maths.widen(in.getShort());
@@ -157,6 +185,8 @@ final class Track {
                 && areSizes(heldSeconds)
                 && areSizes(gapSeconds)
                 && areSizes(earlierSeconds)
+                && areSizes(aboveLow)
+                && areSizes(belowHigh)
                 && areSizes(moved)
                 && areSizes(exposed)
                 && areSizes(expected)

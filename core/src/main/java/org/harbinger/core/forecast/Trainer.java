@@ -109,9 +109,9 @@ final class Trainer {
         meanSquares.write(out);
         out.putInt(pending).putInt(batches);
         for (float[][] layer : inputs) {
-            Network.writeRows(out, layer);
+            Floats.write(out, layer);
         }
-        Network.writeRows(out, slopes[slopes.length - 1]);
+        Floats.write(out, slopes[slopes.length - 1]);
     }
 
     void read(ByteBuffer in) {
@@ -120,8 +120,8 @@ final class Trainer {
         pending = in.getInt();
         batches = in.getInt();
         for (float[][] layer : inputs) {
-            Network.readRows(in, layer);
+            Floats.read(in, layer);
         }
-        Network.readRows(in, slopes[slopes.length - 1]);
+        Floats.read(in, slopes[slopes.length - 1]);
     }
 }

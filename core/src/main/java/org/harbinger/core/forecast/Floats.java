@@ -1,0 +1,28 @@
+package org.harbinger.core.forecast;
+
+import java.nio.ByteBuffer;
+
+/** Arrays of floats in stored formats. */
+final class Floats {
+    private Floats() {}
+
+    static void write(ByteBuffer out, float[]... rows) {
+        for (float[] row : rows) {
+            for (float x : row) {
+                out.putFloat(x);
+            }
+        }
+    }
+
+    /** Returns the largest size among those read, which is NaN if one is. */
+    static float read(ByteBuffer in, float[]... rows) {
+        float largest = 0;
+        for (float[] row : rows) {
+            for (int i = 0; i < row.length; i++) {
+                row[i] = in.getFloat();
+                largest = Math.max(largest, Math.abs(row[i]));
+            }
+        }
+        return largest;
+    }
+}
