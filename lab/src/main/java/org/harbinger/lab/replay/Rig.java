@@ -25,7 +25,6 @@ public final class Rig {
     private final Simulation simulation;
     private final UnaryOperator<ClusterConfig> storage;
     private final Field field;
-    private final Map<String, String> seeds = new TreeMap<>();
     private final List<SimServer> servers = new ArrayList<>();
     private final List<SimGateway> gateways = new ArrayList<>();
     private int serversEver;
@@ -44,9 +43,6 @@ public final class Rig {
         for (int number = 0; number < world.city().gateways(); number++) {
             var machine = simulation.addMachine(world.city().gatewayId(number), Role.GATEWAY, 1);
             gateways.add(new SimGateway(simulation, machine, field, number, sent -> judge.contact(Contact.of(sent))));
-        }
-        for (int number = 0; number < Math.min(SEEDS, serverCount); number++) {
-            seeds.put(serverName(number), addressOf(serverName(number)));
         }
         for (int number = 0; number < serverCount; number++) {
             addServer();
@@ -75,9 +71,9 @@ public final class Rig {
 
     /** Adds a machine with an empty disk, whose server joins the cluster once started. */
     public SimServer addServer() {
-        String name = serverName(serversEver++);
-        NodeConfig config = new NodeConfig(name, addressOf(name), "", "", seeds);
-        SimServer server = new SimServer(simulation, simulation.addMachine(name, Role.SERVER, LOOPS), config, storage);
+        String name = "index-" + serversEver++;
+        SimServer server = new SimServer(
+                simulation, simulation.addMachine(name, Role.SERVER, LOOPS), () -> configOf(name), storage);
         servers.add(server);
         return server;
     }
@@ -100,8 +96,11 @@ public final class Rig {
         gateways.get(transmission.gateway()).transmit(transmission);
     }
 
-    private static String serverName(int number) {
-        return "index-" + number;
+    /** The seeds are servers that still exist, as an operator who replaces machines would keep them. */
+    private NodeConfig configOf(String name) {
+        Map<String, String> seeds = new TreeMap<>();
+        servers.stream().limit(SEEDS).forEach(seed -> seeds.put(seed.name(), addressOf(seed.name())));
+        return new NodeConfig(name, addressOf(name), "", "", seeds);
     }
 
     private static String addressOf(String server) {

@@ -14,6 +14,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.lab.load.ClusterUnderTest;
 import org.harbinger.lab.traffic.Request;
@@ -27,6 +28,14 @@ public final class SimClient implements ClusterUnderTest {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration PATIENCE = Duration.ofMinutes(30);
     private static final Duration LONGEST_RUN = Duration.ofDays(60);
+
+    /**
+     * A bulk load is paced like a real one. In no time at all, it would fill one shard for each kind before the first
+     * split, and halving those again and again takes several times the work and memory.
+     */
+    private static final long BULK_ROW_NANOS = 200_000;
+
+    private static final int BULK_ROWS = 1_000;
 
     private final Rig rig;
     private final RandomGenerator random;
@@ -91,7 +100,11 @@ public final class SimClient implements ClusterUnderTest {
 
     @Override
     public CompletableFuture<?> putSensors(List<Sensor> sensors) {
-        return call(node -> node.registry().putAll(sensors)).thenAccept(SimClient::requireAllSaved);
+        return call(node -> node.registry().putAll(sensors))
+                .thenAccept(SimClient::requireAllSaved)
+                .thenCompose(_ -> sensors.size() < BULK_ROWS
+                        ? Futures.done()
+                        : Futures.after(loop(), sensors.size() * BULK_ROW_NANOS));
     }
 
     @Override

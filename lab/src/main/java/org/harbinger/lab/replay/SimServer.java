@@ -36,7 +36,7 @@ public final class SimServer implements Station {
 
     private final Simulation simulation;
     private final Machine machine;
-    private final NodeConfig config;
+    private final Supplier<NodeConfig> config;
     private final UnaryOperator<ClusterConfig> storage;
     private final Map<Long, CompletableFuture<?>> openCalls = new LinkedHashMap<>();
     private @Nullable Life life;
@@ -44,7 +44,8 @@ public final class SimServer implements Station {
     private long calls;
     private int unreadCalls;
 
-    SimServer(Simulation simulation, Machine machine, NodeConfig config, UnaryOperator<ClusterConfig> storage) {
+    SimServer(
+            Simulation simulation, Machine machine, Supplier<NodeConfig> config, UnaryOperator<ClusterConfig> storage) {
         this.simulation = simulation;
         this.machine = machine;
         this.config = config;
@@ -57,7 +58,7 @@ public final class SimServer implements Station {
     }
 
     public String name() {
-        return config.name();
+        return machine.name();
     }
 
     @Override
@@ -65,7 +66,7 @@ public final class SimServer implements Station {
         if (!machine.isUp() && !retired) {
             forgetLife();
             Host host = machine.boot();
-            host.loops().getFirst().execute(() -> life = new Life(host, IndexNode.start(host, config, storage)));
+            host.loops().getFirst().execute(() -> life = new Life(host, IndexNode.start(host, config.get(), storage)));
         }
     }
 
