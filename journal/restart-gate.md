@@ -48,7 +48,11 @@ caller names witnesses, and all but one must answer. Without them 5 of 300 seeds
 | 554 | The most complete log was in an earlier term than the others' bar, and its pre-votes were dropped, so it never learnt the term. | Pre-votes are answered in any term, and a refusal's term is adopted, which MicroRaft does not do. |
 | A profile | Two closed replicas asked each other back without end while their answers waited for a full disk. | Ask back once a tick. |
 
-The whole-system seeds found one more. A voter died 50 ms before a healthy one was removed, while it still counted as
+The whole-system seeds found two more, both with a server that never returns, which `BurnTest` does not have. Raft does
+not store its commit index, so after a restart the last change of members looked open again, and if it was a removal the
+gate waited for ever for the server that had left. A replica now records each change that it sees committed.
+
+In the other, a voter died 50 ms before a healthy one was removed, while it still counted as
 caught up, which left two voters with one dead. The leader did not step down either, because MicroRaft counts a learner's
 replies toward its majority, so the operator's recovery was refused. Now the voter that stays must store a fresh entry
 just before the removal, and we count the majority ourselves. A window of one round trip remains.

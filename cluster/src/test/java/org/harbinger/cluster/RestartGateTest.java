@@ -101,6 +101,19 @@ class RestartGateTest {
     }
 
     @Test
+    void aRestartDoesNotWaitForAServerThatWasRemovedLast() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.write("a", GROUP, 7);
+        cluster.crash("c");
+        cluster.place("a", GROUP, "a", "b");
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        List.of("a", "b").forEach(name -> cluster.machine(name).losePower());
+        List.of("a", "b").forEach(cluster::boot);
+
+        assertThat(cluster.read("b", GROUP)).isEqualTo(7);
+    }
+
+    @Test
     void aMembershipThatHasBeenReplacedDoesNotComeBackToLife() {
         cluster.create(GROUP, "a", "b", "c");
         Map<String, SimDisk.Image> old = new TreeMap<>();

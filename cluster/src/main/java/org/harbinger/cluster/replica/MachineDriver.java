@@ -85,6 +85,7 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
 
     @Override
     public void onInternalCommit(long index) {
+        replica.store.markSettled(index);
         replica.compaction.applied(index);
     }
 

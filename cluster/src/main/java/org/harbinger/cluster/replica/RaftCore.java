@@ -135,7 +135,14 @@ final class RaftCore implements RaftNodeExecutor {
 
     /** Applies up to an entry that the leader of this term has committed, if this log holds it already. */
     void learnCommitted(long index) {
-        if (index > state.commitIndex() && termAt(index) == state.term()) {
+        if (termAt(index) == state.term()) {
+            commit(index);
+        }
+    }
+
+    /** Applies up to an entry of this log that is known to be committed. */
+    void commit(long index) {
+        if (index > state.commitIndex()) {
             state.commitIndex(index);
             node.applyLogEntries();
         }

@@ -74,6 +74,7 @@ final class Replica implements Group, Transport {
     void start(boolean trusted) {
         step(() -> {
             core.node.start();
+            core.commit(store.settledIndex());
             gate.start(trusted);
         });
         publishStatus();

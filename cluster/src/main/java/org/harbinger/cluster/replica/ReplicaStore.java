@@ -78,6 +78,17 @@ final class ReplicaStore implements RaftStore {
         write(LogRecord.newBuilder().setCheckpoint(contents()));
     }
 
+    long settledIndex() {
+        return state.getSettledIndex();
+    }
+
+    /** Remembers that a change of members is committed, or a restart would wait for a server that it removed. */
+    void markSettled(long index) {
+        if (index > settledIndex()) {
+            save(state.toBuilder().setSettledIndex(index));
+        }
+    }
+
     void markComplete() {
         if (state.getIncomplete()) {
             save(state.toBuilder().setIncomplete(false));

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.wire.Envelope;
 import org.harbinger.cluster.wire.Member;
+import org.harbinger.cluster.wire.Membership;
 import org.harbinger.cluster.wire.Position;
 import org.harbinger.cluster.wire.Standing;
 import org.jspecify.annotations.Nullable;
@@ -94,20 +95,22 @@ final class Survey {
         return new Bar(term, latest().getLast());
     }
 
-    /** The standing with the most complete log, and of those the one that knows the most to be committed. */
+    /** The standing with the most complete log. */
     private Standing latest() {
         return answers.values().stream()
                 .map(Envelope::getStanding)
-                .max(Comparator.comparing(Standing::getLast, Models.COMPLETENESS)
-                        .thenComparingLong(standing -> standing.getCommitted().getIndex()))
+                .max(Comparator.comparing(Standing::getLast, Models.COMPLETENESS))
                 .orElseThrow();
     }
 
     /** While a change is not known to be committed, the members from before it count too. */
     private Set<String> members() {
-        Standing latest = latest();
-        Set<String> servers = new TreeSet<>(Models.servers(Models.everyone(latest.getEffective())));
-        servers.addAll(Models.servers(Models.everyone(latest.getCommitted())));
+        Membership committed = answers.values().stream()
+                .map(answer -> answer.getStanding().getCommitted())
+                .max(Comparator.comparingLong(Membership::getIndex))
+                .orElseThrow();
+        Set<String> servers = new TreeSet<>(Models.servers(Models.everyone(latest().getEffective())));
+        servers.addAll(Models.servers(Models.everyone(committed)));
         return servers;
     }
 
