@@ -78,5 +78,5 @@ tuned city went from 5.01, as defined, to 4.80. A factor of 8 was 2% better agai
 ## Tuning
 
 Bisection would need about nine runs to come within 2% over a knob's range. Error is close to a power of each knob, so the
-tuner uses the secant method on logarithms, and took four to eight runs for the model-free baselines. On a small city, a run
+tuner uses the secant method on logarithms, and took three to seven runs for the model-free baselines. On a small city, a run
 can fail by chance right beside one that passes with 13% to spare, and the first tuner stopped there. It now strides on.
