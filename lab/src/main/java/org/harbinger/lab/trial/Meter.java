@@ -70,10 +70,19 @@ final class Meter {
                 .start()
                 .onExit()
                 .join();
-        return Files.readAllLines(histogram).stream()
-                .filter(line -> line.startsWith("Total"))
-                .map(line -> Long.valueOf(line.substring(line.lastIndexOf(' ') + 1)))
-                .findFirst()
-                .orElseThrow(() -> new IOException("jcmd could not measure the heap; see " + histogram));
+        List<String> rows = Files.readAllLines(histogram);
+        if (rows.isEmpty() || !rows.getLast().startsWith("Total")) {
+            throw new IOException("jcmd could not measure the heap; see " + histogram);
+        }
+        // Fillers are dead space that the collector chose not to compact.
+        return bytesIn(rows.getLast())
+                - rows.stream()
+                        .filter(row -> row.contains("jdk.internal.vm.Filler"))
+                        .mapToLong(Meter::bytesIn)
+                        .sum();
+    }
+
+    private static long bytesIn(String histogramRow) {
+        return Long.parseLong(histogramRow.strip().split("\\s+", -1)[2]);
     }
 }
