@@ -24,6 +24,7 @@
     <module>index</module>
     <module>server</module>
     <module>client</module>
+    <module>transfer</module>
     <module>field</module>
     <module>lab</module>
     <module>cli</module>

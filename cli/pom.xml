@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>org.harbinger</groupId>
+      <artifactId>harbinger-transfer</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.harbinger</groupId>
       <artifactId>harbinger-lab</artifactId>
       <version>${project.version}</version>
     </dependency>

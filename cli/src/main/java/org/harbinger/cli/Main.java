@@ -39,6 +39,8 @@ import picocli.CommandLine.ScopeType;
             ReplayCommand.class,
             CompareCommand.class,
             BurnCommand.class,
+            ImportCommand.class,
+            ExportCommand.class,
             SensorsCommand.class,
             GatewaysCommand.class,
             KindsCommand.class,

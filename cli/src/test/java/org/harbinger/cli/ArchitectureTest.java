@@ -41,6 +41,7 @@ class ArchitectureTest {
         "api, api",
         "wire, api",
         "client, api wire",
+        "transfer, api wire client core",
         "runtime, runtime",
         "sim, runtime",
         "protocol, api runtime",

@@ -1,0 +1,115 @@
+package org.harbinger.cli;
+
+import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.harbinger.transfer.Export;
+import org.harbinger.transfer.Progress;
+import org.harbinger.transfer.RemoteRegistry;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "export",
+        description = "Writes the registered sensors in a form that imports back unchanged.",
+        footer = "  harbinger export --out sensors.csv")
+final class ExportCommand implements Callable<Integer> {
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Option(
+            names = "--out",
+            paramLabel = "FILE",
+            description = "Replaced only by a whole export; otherwise standard output.")
+    @Nullable
+    Path file;
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "csv, jsonl, geojson or gbfs; otherwise by the file's ending, or jsonl.")
+    Export.@Nullable Format format;
+
+    @Option(names = "--kind", paramLabel = "KIND", description = "Only sensors of this kind.")
+    @Nullable
+    String kind;
+
+    @Option(names = "--gateway", paramLabel = "ID", description = "Only sensors behind this gateway.")
+    @Nullable
+    String gateway;
+
+    @Override
+    public Integer call() throws IOException {
+        if (file == null) {
+            writeTo(new FileOutputStream(FileDescriptor.out)); // System.out would hide a full disk.
+        } else if (Files.exists(file) && !Files.isRegularFile(file)) {
+            writeTo(Files.newOutputStream(file));
+        } else {
+            Path partial = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
+            try {
+                long count = writeTo(Files.newOutputStream(partial));
+                Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+                System.out.printf(Locale.ROOT, "Wrote %,d sensors to %s%n", count, file);
+            } finally {
+                Files.deleteIfExists(partial);
+            }
+        }
+        return 0;
+    }
+
+    private long writeTo(OutputStream bytes) throws IOException {
+        try (Writer out = new BufferedWriter(new OutputStreamWriter(bytes, StandardCharsets.UTF_8));
+                ProgressBar bar = new ProgressBar()) {
+            Progress progress = file == null ? (_, _, _) -> {} : bar;
+            return cluster.asOperator(operator -> {
+                Refusal.require(
+                        kind == null
+                                || operator.kinds().join().stream()
+                                        .anyMatch(known -> known.name().equals(kind)),
+                        "--kind",
+                        "is not a kind that the cluster knows");
+                Refusal.require(
+                        gateway == null
+                                || operator.gateways().join().stream()
+                                        .anyMatch(known -> known.id().equals(gateway)),
+                        "--gateway",
+                        "is not a gateway that the cluster knows");
+                try {
+                    return new Export(chosenFormat(), out).run(new RemoteRegistry(operator), this::isWanted, progress);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        }
+    }
+
+    private boolean isWanted(Sensor sensor) {
+        return (kind == null || kind.equals(sensor.kind())) && (gateway == null || gateway.equals(sensor.gateway()));
+    }
+
+    private Export.Format chosenFormat() {
+        String name = String.valueOf(file).toUpperCase(Locale.ROOT);
+        return format != null
+                ? format
+                : Stream.of(Export.Format.values())
+                        .filter(known -> name.endsWith("." + known))
+                        .findFirst()
+                        .orElse(Export.Format.JSONL);
+    }
+}

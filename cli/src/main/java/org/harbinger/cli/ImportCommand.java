@@ -1,0 +1,177 @@
+package org.harbinger.cli;
+
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.harbinger.api.Refusal;
+import org.harbinger.transfer.Column;
+import org.harbinger.transfer.HistoryImport;
+import org.harbinger.transfer.Registry;
+import org.harbinger.transfer.RemoteRegistry;
+import org.harbinger.transfer.Report;
+import org.harbinger.transfer.SensorImport;
+import org.harbinger.transfer.Source;
+import org.harbinger.transfer.Times;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "import",
+        description = {
+            "Loads sensors from CSV, GBFS, GeoJSON or JSON Lines, or fits their models from past readings.",
+            "It is safe to run again. It exits with 3 if some rows were refused."
+        },
+        footer = {
+            "  harbinger import station_information.json --kind bike-dock --gateway north",
+            "  harbinger import readings.csv --history --zone Europe/Paris"
+        })
+final class ImportCommand implements Callable<Integer> {
+    private static final int SOME_REFUSED = 3;
+
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Parameters(paramLabel = "FILE", showDefaultValue = Visibility.NEVER)
+    Path file = Path.of("");
+
+    @Option(names = "--kind", paramLabel = "KIND", description = "For rows that name no kind.")
+    @Nullable
+    String kind;
+
+    @Option(names = "--gateway", paramLabel = "ID", description = "For rows that name no gateway.")
+    @Nullable
+    String gateway;
+
+    @Option(names = "--id-column", paramLabel = "NAME", description = "The column or property that holds the id.")
+    @Nullable
+    String idColumn;
+
+    @Option(
+            names = "--column",
+            paramLabel = "FIELD=NAME",
+            showDefaultValue = Visibility.NEVER,
+            description =
+                    "Where to find a field, as in lat=Y. The fields: id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, time, value.")
+    Map<Column, String> columns = new EnumMap<>(Column.class);
+
+    @Option(names = "--encoding", paramLabel = "NAME", description = "Of a file without a byte-order mark.")
+    Charset encoding = StandardCharsets.UTF_8;
+
+    @Option(names = "--allow-origin", description = "Take 0,0 as a real place.")
+    boolean allowOrigin;
+
+    @Option(names = "--dry-run", description = "Report what would happen, and change nothing.")
+    boolean dryRun;
+
+    @Option(
+            names = "--refused",
+            paramLabel = "FILE",
+            description = "Where to list refused rows; otherwise a temporary file.")
+    @Nullable
+    Path refusedFile;
+
+    @Option(names = "--history", description = "The rows are past readings: id, time and value.")
+    boolean history;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "Of times without an offset, such as Europe/Paris.")
+    @Nullable
+    ZoneId zone;
+
+    @Option(
+            names = "--time-format",
+            paramLabel = "PATTERN",
+            description = "unix-ms, or a pattern such as 'dd/MM/yyyy HH:mm'.")
+    @Nullable
+    String timeFormat;
+
+    @Option(
+            names = "--decimal-mark",
+            paramLabel = "MARK",
+            description = "A point or a comma; settles values such as 1,234.")
+    @Nullable
+    Character decimalMark;
+
+    @Option(names = "--retrain", description = "Replace the model that a kind's sensors share, if it has one.")
+    boolean retrain;
+
+    @Override
+    public Integer call() throws IOException {
+        checkOptions();
+        Path list = refusedFile != null ? refusedFile : Files.createTempFile("harbinger-refused-", ".csv");
+        boolean listed = false;
+        try (Writer out =
+                new BufferedWriter(new OutputStreamWriter(Files.newOutputStream(list), StandardCharsets.UTF_8))) {
+            Report report = new Report(out);
+            cluster.asOperator(operator -> load(new RemoteRegistry(operator), report));
+            System.out.print((dryRun ? "Dry run: nothing was changed.\n" : "") + report.summary());
+            listed = report.refused() > 0;
+            System.out.print(listed ? "Every refused row is listed in " + list + "\n" : "");
+            return listed ? SOME_REFUSED : 0;
+        } finally {
+            if (!listed && refusedFile == null) {
+                Files.delete(list);
+            }
+        }
+    }
+
+    private void checkOptions() throws IOException {
+        if (!Files.exists(file)) {
+            throw new NoSuchFileException(file.toString());
+        }
+        Refusal.require(
+                refusedFile == null || !Files.exists(refusedFile) || !Files.isSameFile(file, refusedFile),
+                "--refused",
+                "must not be the file to import");
+        Refusal.require(
+                decimalMark == null || decimalMark == '.' || decimalMark == ',', "--decimal-mark", "must be . or ,");
+        Refusal.require(
+                history || (zone == null && timeFormat == null && !retrain),
+                "--history",
+                "is needed for --zone, --time-format and --retrain");
+    }
+
+    private Report load(Registry registry, Report report) {
+        if (idColumn != null) {
+            columns.put(Column.ID, idColumn);
+        }
+        Source source = new Source(file, encoding, columns);
+        try (ProgressBar bar = new ProgressBar()) {
+            if (history) {
+                Times times = new Times(timeFormat, zone, System.currentTimeMillis());
+                new HistoryImport(registry, new HistoryImport.Options(times, decimalMark, retrain, dryRun), report, bar)
+                        .run(source);
+            } else {
+                new SensorImport(registry, new SensorImport.Options(kind, gateway, allowOrigin, dryRun), report, bar)
+                        .run(source);
+            }
+            return report;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (CompletionException e) {
+            if (!dryRun && e.getCause() instanceof Refusal refusal && refusal.code() == Refusal.Code.UNAVAILABLE) {
+                System.err.printf(
+                        Locale.ROOT,
+                        "Stopped with at least %,d saved. Run the same command again to finish.%n",
+                        report.accepted());
+            }
+            throw e;
+        }
+    }
+}

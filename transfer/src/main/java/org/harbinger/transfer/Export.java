@@ -1,0 +1,123 @@
+package org.harbinger.transfer;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.io.Writer;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.harbinger.api.Sensor;
+import org.harbinger.wire.Json;
+import org.harbinger.wire.SensorState;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Writes the registry in a form that imports back unchanged. */
+public final class Export {
+    /** The forms of an export. */
+    public enum Format {
+        CSV,
+        JSONL,
+        GEOJSON,
+        GBFS
+    }
+
+    private final Format format;
+    private final Writer out;
+    private final CsvWriter csv;
+    private long written;
+
+    /** The caller closes {@code out}, which must encode as UTF-8. */
+    public Export(Format format, Writer out) {
+        this.format = format;
+        this.out = out;
+        this.csv = CsvWriter.builder().bufferSize(0).build(out);
+    }
+
+    /** Writes the {@code wanted} sensors, each page while the next is fetched, and says how many there were. */
+    public long run(Registry registry, Predicate<Sensor> wanted, Progress progress) throws IOException {
+        CompletableFuture<SensorState.Page> next = CompletableFuture.completedFuture(registry.list(null));
+        out.write(opening());
+        while (next != null) {
+            SensorState.Page page = next.join();
+            next = page.nextCursor() == null
+                    ? null
+                    : CompletableFuture.supplyAsync(() -> registry.list(page.nextCursor()));
+            for (SensorState state : page.sensors()) {
+                if (wanted.test(state.sensor())) {
+                    write(state.sensor());
+                }
+            }
+            progress.at("Exporting", written, 0);
+        }
+        out.write(
+                switch (format) {
+                    case CSV, JSONL -> "";
+                    case GEOJSON -> "\n]}\n";
+                    case GBFS -> "\n]}}\n";
+                });
+        return written;
+    }
+
+    private String opening() {
+        return switch (format) {
+            // Without the byte-order mark, Excel takes UTF-8 for a Windows code page.
+            case CSV -> "\uFEFFid,kind,gateway,lat,lon,name,capacity,reads_per_hour,paused\r\n";
+            case JSONL -> "";
+            case GEOJSON -> "{\"type\":\"FeatureCollection\",\"features\":[";
+            case GBFS ->
+                "{\"last_updated\":" + Instant.now().getEpochSecond()
+                        + ",\"ttl\":0,\"version\":\"2.3\",\"data\":{\"stations\":[";
+        };
+    }
+
+    private void write(Sensor sensor) throws IOException {
+        String comma = written++ == 0 ? "\n" : ",\n";
+        switch (format) {
+            case CSV -> csv.writeRecord(cells(sensor));
+            case JSONL -> out.write(Json.MAPPER.writeValueAsString(sensor) + "\n");
+            case GEOJSON -> out.write(comma + Json.MAPPER.writeValueAsString(feature(sensor)));
+            case GBFS -> out.write(comma + Json.MAPPER.writeValueAsString(station(sensor)));
+        }
+    }
+
+    private static List<String> cells(Sensor sensor) {
+        return List.of(
+                Cells.guard(sensor.id()),
+                Cells.guard(sensor.kind()),
+                Cells.guard(sensor.gateway()),
+                Double.toString(sensor.lat()),
+                Double.toString(sensor.lon()),
+                Cells.guard(sensor.name()),
+                Integer.toString(sensor.capacity()),
+                Integer.toString(sensor.readsPerHour()),
+                Boolean.toString(sensor.paused()));
+    }
+
+    private static ObjectNode feature(Sensor sensor) {
+        ObjectNode feature =
+                Json.MAPPER.createObjectNode().put("type", "Feature").put("id", sensor.id());
+        feature.putObject("geometry")
+                .put("type", "Point")
+                .putArray("coordinates")
+                .add(sensor.lon())
+                .add(sensor.lat());
+        ObjectNode properties = Json.MAPPER.valueToTree(sensor);
+        return feature.set("properties", properties.remove(List.of("lat", "lon")));
+    }
+
+    /** GBFS reserves names that start with an underscore for extensions. */
+    private static ObjectNode station(Sensor sensor) {
+        return Json.MAPPER
+                .createObjectNode()
+                .put("station_id", sensor.id())
+                .put("name", sensor.name())
+                .put("lat", sensor.lat())
+                .put("lon", sensor.lon())
+                .put("capacity", sensor.capacity())
+                .put("_kind", sensor.kind())
+                .put("_gateway", sensor.gateway())
+                .put("_reads_per_hour", sensor.readsPerHour())
+                .put("_paused", sensor.paused());
+    }
+}

@@ -1,0 +1,179 @@
+package org.harbinger.transfer;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Names;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.History;
+import org.harbinger.wire.Model;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fits models to one file of past readings, once. It checks and groups the whole file, then trains and uploads each
+ * kind's model from a sample of its sensors, and then fits and uploads the sensors' own.
+ */
+public final class HistoryImport {
+    private static final List<Column> COLUMNS = List.of(Column.ID, Column.TIME, Column.VALUE);
+    private static final long LEAST_TRAINING_SPAN_MILLIS = Duration.ofDays(1).toMillis();
+    private static final int BATCH_MODELS = 2000;
+
+    /** Fixed, so that a rerun gives the same models. */
+    private static final long SEED = 1;
+
+    /**
+     * The operator's choices.
+     *
+     * @param decimalMark settles values such as 1,234
+     * @param retrain whether to replace a kind's model. All its sensors share it, and the file may cover only a few.
+     */
+    public record Options(Times times, @Nullable Character decimalMark, boolean retrain, boolean dryRun) {}
+
+    /** A uniform sample of a kind's histories, by reservoir. */
+    private static final class Sample {
+        final List<History> histories = new ArrayList<>();
+        final SplittableRandom random = new SplittableRandom(SEED);
+        long offered;
+
+        void offer(History history) {
+            long place = random.nextLong(++offered);
+            if (histories.size() < Fitter.SAMPLE_SENSORS) {
+                histories.add(history);
+            } else if (place < Fitter.SAMPLE_SENSORS) {
+                histories.set((int) place, history);
+            }
+        }
+    }
+
+    private final Registry registry;
+    private final Options options;
+    private final Report report;
+    private final Progress progress;
+    private final Map<Kind, Sample> samples = new LinkedHashMap<>();
+    private long rows;
+    private long readings;
+    private long sensors;
+
+    public HistoryImport(Registry registry, Options options, Report report, Progress progress) {
+        this.registry = registry;
+        this.options = options;
+        this.report = report;
+        this.progress = progress;
+    }
+
+    public void run(Source source) throws IOException {
+        try (Spill spill = new Spill(Files.size(source.file()))) {
+            source.read(COLUMNS, List.of(), row -> take(row, spill));
+            for (int part = 0; part < spill.parts(); part++) {
+                progress.at("Grouping", part, spill.parts());
+                usable(spill.read(part), report).forEach(this::sample);
+            }
+            report.note(
+                    "%,d rows: %,d readings of %,d sensors, %,d refused.", rows, readings, sensors, report.refused());
+            if (!options.dryRun()) {
+                Map<Kind, Fitter> fitters = new HashMap<>();
+                samples.forEach((kind, sample) -> fitters.put(kind, fitKind(kind, sample.histories)));
+                fitSensors(spill, fitters);
+                report.note("Saved the models of %,d sensors.", report.accepted());
+            }
+        }
+    }
+
+    private void take(Row row, Spill spill) {
+        progress.at("Checking", ++rows, 0);
+        try {
+            row.requireSound();
+            Names.requireId("id", row.text(Column.ID));
+            spill.add(
+                    row.text(Column.ID),
+                    row.line(),
+                    options.times().millisOf(row),
+                    Numbers.value(row, options.decimalMark()));
+        } catch (Refusal why) {
+            report.refuse(row, why);
+        }
+    }
+
+    private List<Series.Usable> usable(Map<String, Series> part, Report refusals) {
+        Map<String, Sensor> registered = registry.find(List.copyOf(part.keySet()));
+        Map<String, Kind> kinds = registry.kinds().stream().collect(Collectors.toMap(Kind::name, kind -> kind));
+        List<Series.Usable> usable = new ArrayList<>();
+        part.forEach((id, series) -> {
+            Sensor sensor = registered.get(id);
+            Kind kind = sensor == null ? null : kinds.get(sensor.kind());
+            if (kind == null) {
+                series.refuseAll(id, "id is not registered; import the sensors first", refusals);
+            } else if (series.clean(id, kind, refusals) instanceof Series.Usable clean) {
+                usable.add(clean);
+            }
+        });
+        return usable;
+    }
+
+    private void sample(Series.Usable sensor) {
+        sensors++;
+        readings += sensor.readings();
+        Sample sample = samples.computeIfAbsent(sensor.kind(), _ -> new Sample());
+        if (sensor.spanMillis() >= LEAST_TRAINING_SPAN_MILLIS) {
+            sample.offer(sensor.history());
+        }
+    }
+
+    private Fitter fitKind(Kind kind, List<History> sample) {
+        byte[] current = registry.kindModel(kind.name());
+        if (current.length > 0 && !options.retrain()) {
+            report.note("Kept the model that %s sensors share; --retrain replaces it.", kind.name());
+            return Fitter.of(kind, current);
+        }
+        progress.at("Training " + kind.name(), sample.size(), 0);
+        Fitter fitter = Fitter.train(kind, sample, Fitter.Effort.THOROUGH, SEED);
+        if (sample.isEmpty()) {
+            report.note("Trained no shared model for %s: no sensor has a day of history.", kind.name());
+        } else {
+            registry.putKindModel(kind.name(), fitter.kindModel());
+            report.note("Trained the model that %s sensors share on %,d of them.", kind.name(), sample.size());
+        }
+        return fitter;
+    }
+
+    private void fitSensors(Spill spill, Map<Kind, Fitter> fitters) throws IOException {
+        Report alreadyTold = new Report(Writer.nullWriter());
+        try (Pipeline pipeline = new Pipeline()) {
+            for (int part = 0; part < spill.parts(); part++) {
+                List<Series.Usable> all = usable(spill.read(part), alreadyTold).stream()
+                        .filter(sensor -> fitters.containsKey(sensor.kind()))
+                        .toList();
+                for (int from = 0; from < all.size(); from += BATCH_MODELS) {
+                    List<Series.Usable> batch = all.subList(from, Math.min(all.size(), from + BATCH_MODELS));
+                    pipeline.submit(() -> registry.putModels(fit(batch, fitters)), verdict -> {
+                        report.add(
+                                verdict,
+                                batch.stream().mapToLong(Series.Usable::line).toArray());
+                        progress.at("Fitting", report.accepted(), sensors);
+                    });
+                }
+            }
+            pipeline.finish();
+        }
+    }
+
+    private static List<Model> fit(List<Series.Usable> batch, Map<Kind, Fitter> fitters) {
+        return batch.parallelStream()
+                .map(sensor -> Model.of(
+                        sensor.id(),
+                        Objects.requireNonNull(fitters.get(sensor.kind())).fitSensor(sensor.history())))
+                .toList();
+    }
+}

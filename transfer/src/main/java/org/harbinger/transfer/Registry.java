@@ -1,0 +1,29 @@
+package org.harbinger.transfer;
+
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Sensor;
+import org.harbinger.wire.BulkReport;
+import org.harbinger.wire.Model;
+import org.harbinger.wire.SensorState;
+import org.jspecify.annotations.Nullable;
+
+/** What a transfer needs of a cluster. Calls block, are thread-safe, and are safe to repeat. */
+public interface Registry {
+    /** Those of {@code ids} that are registered, by id. */
+    Map<String, Sensor> find(List<String> ids);
+
+    BulkReport putSensors(List<Sensor> sensors, boolean dryRun);
+
+    SensorState.Page list(@Nullable String cursor);
+
+    List<Kind> kinds();
+
+    /** Empty if none was uploaded. */
+    byte[] kindModel(String kind);
+
+    void putKindModel(String kind, byte[] model);
+
+    BulkReport putModels(List<Model> models);
+}

@@ -1,0 +1,59 @@
+package org.harbinger.transfer;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Sensor;
+import org.harbinger.client.Operator;
+import org.harbinger.wire.BulkReport;
+import org.harbinger.wire.Model;
+import org.harbinger.wire.SensorState;
+import org.jspecify.annotations.Nullable;
+
+/** A running cluster's registry. */
+public record RemoteRegistry(Operator operator) implements Registry {
+    /** This many of the longest ids fit in the body of one look-up. */
+    private static final int LOOKUP_IDS = 5000;
+
+    @Override
+    public Map<String, Sensor> find(List<String> ids) {
+        Map<String, Sensor> found = new HashMap<>();
+        for (int from = 0; from < ids.size(); from += LOOKUP_IDS) {
+            operator.sensors(ids.subList(from, Math.min(ids.size(), from + LOOKUP_IDS)), false)
+                    .join()
+                    .forEach(state -> found.put(state.sensor().id(), state.sensor()));
+        }
+        return found;
+    }
+
+    @Override
+    public BulkReport putSensors(List<Sensor> sensors, boolean dryRun) {
+        return operator.putSensors(sensors, dryRun).join();
+    }
+
+    @Override
+    public SensorState.Page list(@Nullable String cursor) {
+        return operator.listSensors(cursor, Operator.BATCH_ROWS, false).join();
+    }
+
+    @Override
+    public List<Kind> kinds() {
+        return operator.kinds().join();
+    }
+
+    @Override
+    public byte[] kindModel(String kind) {
+        return operator.kindModel(kind).join();
+    }
+
+    @Override
+    public void putKindModel(String kind, byte[] model) {
+        operator.putKindModel(kind, model).join();
+    }
+
+    @Override
+    public BulkReport putModels(List<Model> models) {
+        return operator.putModels(models).join();
+    }
+}

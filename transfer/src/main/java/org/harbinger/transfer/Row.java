@@ -1,0 +1,30 @@
+package org.harbinger.transfer;
+
+import java.util.Map;
+import org.harbinger.api.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record of a file, in any format, as text by meaning.
+ *
+ * @param line where it starts, from 1
+ * @param cells without the columns that the file lacks
+ * @param pointMayGroup whether the file comes from a locale that writes a thousand as 1.000
+ * @param flaw why the record as a whole cannot be used, if so
+ */
+record Row(
+        long line,
+        Map<Column, String> cells,
+        boolean pointMayGroup,
+        @Nullable Refusal flaw) {
+    /** Empty if the cell is blank or absent. */
+    String text(Column column) {
+        return cells.getOrDefault(column, "");
+    }
+
+    void requireSound() {
+        if (flaw != null) {
+            throw flaw;
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package org.harbinger.transfer;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.harbinger.client.Operator;
+import org.harbinger.wire.BulkReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads one file of sensors, once.
+ *
+ * <p>The file is read twice. The first pass sends nothing, so a damaged or ambiguous file changes nothing. It also
+ * notes which ids' hashes occur twice; the second pass then finds shared ids exactly while remembering only those rows.
+ */
+public final class SensorImport {
+    /**
+     * The operator's choices.
+     *
+     * @param kind for rows that have none, as is {@code gateway}
+     * @param allowOrigin whether 0,0 is a real place
+     */
+    public record Options(@Nullable String kind, @Nullable String gateway, boolean allowOrigin, boolean dryRun) {}
+
+    private record Placed(long line, Draft draft) {}
+
+    private final Registry registry;
+    private final Options options;
+    private final Report report;
+    private final Progress progress;
+    private final IntSet repeatedHashes = new IntOpenHashSet();
+    private final Map<String, Placed> firstOfId = new HashMap<>();
+    private final List<Placed> batch = new ArrayList<>();
+    private final DoubleSummaryStatistics lats = new DoubleSummaryStatistics();
+    private final DoubleSummaryStatistics lons = new DoubleSummaryStatistics();
+    private long rows;
+    private long copies;
+
+    public SensorImport(Registry registry, Options options, Report report, Progress progress) {
+        this.registry = registry;
+        this.options = options;
+        this.report = report;
+        this.progress = progress;
+    }
+
+    public void run(Source source) throws IOException {
+        survey(source);
+        try (Pipeline pipeline = new Pipeline()) {
+            source.read(Draft.REQUIRED, Draft.OPTIONAL, row -> {
+                take(row);
+                if (batch.size() == Operator.BATCH_ROWS) {
+                    send(pipeline);
+                }
+            });
+            if (!batch.isEmpty()) {
+                send(pipeline);
+            }
+            pipeline.finish();
+        }
+        report.note("%,d rows: %s", rows, report.totals());
+        if (copies > 0) {
+            report.note("%,d rows repeat an earlier one and were skipped.", copies);
+        }
+        if (lats.getCount() > 0) {
+            report.note(
+                    "Places span lat %.4f to %.4f, lon %.4f to %.4f.",
+                    lats.getMin(), lats.getMax(), lons.getMin(), lons.getMax());
+        }
+    }
+
+    private void survey(Source source) throws IOException {
+        IntSet hashes = new IntOpenHashSet();
+        source.read(Draft.REQUIRED, Draft.OPTIONAL, row -> {
+            int hash = row.text(Column.ID).hashCode();
+            if (!hashes.add(hash)) {
+                repeatedHashes.add(hash);
+            }
+            progress.at("Checking", ++rows, 0);
+        });
+    }
+
+    private void take(Row row) {
+        Placed placed;
+        try {
+            placed = new Placed(row.line(), Draft.of(row, options));
+        } catch (Refusal why) {
+            report.refuse(row, why);
+            return;
+        }
+        String id = placed.draft.id();
+        Placed first = repeatedHashes.contains(id.hashCode()) ? firstOfId.putIfAbsent(id, placed) : null;
+        if (first == null) {
+            batch.add(placed);
+            lats.accept(placed.draft.lat());
+            lons.accept(placed.draft.lon());
+        } else if (first.draft.equals(placed.draft)) {
+            copies++;
+        } else {
+            report.refuse(
+                    row.line(),
+                    id,
+                    "id is shared with an earlier row that differs",
+                    "conflicts with line " + first.line);
+        }
+    }
+
+    private void send(Pipeline pipeline) {
+        List<Draft> drafts = batch.stream().map(Placed::draft).toList();
+        long[] lines = batch.stream().mapToLong(Placed::line).toArray();
+        batch.clear();
+        pipeline.submit(() -> put(drafts), verdict -> {
+            report.add(verdict, lines);
+            progress.at("Loading", report.accepted() + report.refused() + copies, rows);
+        });
+    }
+
+    /** A file that says nothing of budgets or pauses must not undo those that the operator has set. */
+    private BulkReport put(List<Draft> drafts) {
+        Map<String, Sensor> registered = registry.find(
+                drafts.stream().filter(draft -> !draft.isWhole()).map(Draft::id).toList());
+        return registry.putSensors(
+                drafts.stream()
+                        .map(draft -> draft.over(registered.get(draft.id())))
+                        .toList(),
+                options.dryRun());
+    }
+}
