@@ -77,6 +77,9 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--allow-origin", description = "Take 0,0 as a real place.")
     boolean allowOrigin;
 
+    @Option(names = "--fix-swapped", description = "Exchange lat and lon in the rows that are reported as swapped.")
+    boolean fixSwapped;
+
     @Option(names = "--dry-run", description = "Report what would happen, and change nothing.")
     boolean dryRun;
 
@@ -158,7 +161,11 @@ final class ImportCommand implements Callable<Integer> {
                 new HistoryImport(registry, new HistoryImport.Options(times, decimalMark, retrain, dryRun), report, bar)
                         .run(source);
             } else {
-                new SensorImport(registry, new SensorImport.Options(kind, gateway, allowOrigin, dryRun), report, bar)
+                new SensorImport(
+                                registry,
+                                new SensorImport.Options(kind, gateway, allowOrigin, fixSwapped, dryRun),
+                                report,
+                                bar)
                         .run(source);
             }
             return report;

@@ -48,6 +48,8 @@ class OperatorCommandsTest {
             run(0, "sensors pause n1");
             assertThat(run(0, "sensors show n1")).containsPattern("paused +true");
 
+            importsAndExports();
+
             run(0, "replace-token --out new.token");
             assertThat(run(1, "keys")).contains("not the operator's token");
             environment.put("HARBINGER_TOKEN", Files.readString(folder.resolve("new.token")));
@@ -64,6 +66,17 @@ class OperatorCommandsTest {
         assertThat(Files.readString(folder.resolve("log")))
                 .contains("Key 'app'")
                 .doesNotContain("hbo_", "hbk_");
+    }
+
+    private void importsAndExports() throws Exception {
+        Files.writeString(folder.resolve("in.csv"), "id;lat;lon\nn1;48,8566;2,3522\nm;-37,814;144,963\nlost;;\n");
+        assertThat(run(3, "import in.csv --kind noise --gateway north --refused refused.csv"))
+                .contains("1 created, 0 updated, 1 unchanged, 1 refused", "line 4, id lost");
+        run(0, "export --out out.csv");
+        assertThat(Files.readString(folder.resolve("out.csv")))
+                .contains("n1,noise,north,48.8566,2.3522,,0,30,true", "m,noise,north,-37.814,144.963,,0,30,false");
+        Files.writeString(folder.resolve("past.csv"), "id,time,value\nm,1700000000,55\nm,1700090000,61\n");
+        assertThat(run(0, "import past.csv --history")).contains("Trained the model", "Saved the models of 1");
     }
 
     private String run(int exitCode, String words) throws Exception {

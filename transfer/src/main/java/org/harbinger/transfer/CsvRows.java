@@ -50,7 +50,7 @@ final class CsvRows {
             if (e.getCause() instanceof BadFile bad) {
                 throw bad;
             }
-            throw new BadFile("the row after line " + line + " has a quote that is never closed, or is too large");
+            throw new BadFile("the row after line " + line + " has a quote that is misplaced or never closed");
         }
     }
 
@@ -63,8 +63,11 @@ final class CsvRows {
                         .limit(MAX_RECORDS_ABOVE_HEADER)
                         .forEach(record -> candidates.add(candidate(separator, record)));
             } catch (CsvParseException e) {
-                throw new BadFile("the start of the file is not CSV or JSON");
+                // Quotes look misplaced under the wrong separator. Under the right one, reading will report them.
             }
+        }
+        if (candidates.isEmpty()) {
+            throw new BadFile(1, "a quote is misplaced, or the file is neither CSV nor JSON");
         }
         Header best = Collections.min(
                 candidates,

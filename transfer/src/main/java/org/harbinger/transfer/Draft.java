@@ -52,6 +52,10 @@ record Draft(
         return draft;
     }
 
+    Draft mirrored() {
+        return new Draft(id, kind, gateway, lon, lat, name, capacity, readsPerHour, paused);
+    }
+
     boolean isWhole() {
         return name != null && capacity != null && readsPerHour != null && paused != null;
     }

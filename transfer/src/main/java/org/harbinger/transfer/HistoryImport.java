@@ -115,8 +115,8 @@ public final class HistoryImport {
             Kind kind = sensor == null ? null : kinds.get(sensor.kind());
             if (kind == null) {
                 series.refuseAll(id, "id is not registered; import the sensors first", refusals);
-            } else if (series.clean(id, kind, refusals) instanceof Series.Usable clean) {
-                usable.add(clean);
+            } else {
+                series.clean(id, kind, refusals).ifPresent(usable::add);
             }
         });
         return usable;

@@ -27,7 +27,10 @@ import tools.jackson.databind.ObjectReader;
 final class JsonRows {
     private static final ObjectReader LINE = Json.MAPPER
             .reader()
-            .withFeatures(JsonReadFeature.ALLOW_TRAILING_COMMA, JsonReadFeature.ALLOW_JAVA_COMMENTS);
+            .withFeatures(
+                    JsonReadFeature.ALLOW_TRAILING_COMMA,
+                    JsonReadFeature.ALLOW_JAVA_COMMENTS,
+                    JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
     private static final ObjectReader PART = LINE.without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final Pattern START = Pattern.compile("\\s*(\\{|/[/*]|\\[\\s*[{\\]])");
     private static final Pattern WGS_84 = Pattern.compile("CRS:?84|4326");
@@ -63,12 +66,18 @@ final class JsonRows {
 
     /** Whether the first line, or the second in case the first is damaged, is a whole record. */
     private static boolean isLines(String head) {
-        List<String> lines =
-                head.lines().filter(line -> !line.isBlank()).limit(2).toList();
+        List<String> lines = head.lines().filter(JsonRows::hasContent).limit(2).toList();
+        if (lines.isEmpty()) {
+            return true;
+        }
         return isRecord(lines.getFirst())
                 || (lines.getFirst().startsWith("{\"")
                         && isRecord(lines.getLast())
                         && LISTS.stream().noneMatch(list -> lines.getFirst().contains('"' + list + '"')));
+    }
+
+    private static boolean hasContent(String line) {
+        return !line.isBlank() && !line.startsWith("//");
     }
 
     private static boolean isRecord(String line) {
@@ -85,7 +94,7 @@ final class JsonRows {
         long line = 0;
         for (String json = text.readLine(); json != null; json = text.readLine()) {
             line++;
-            if (!json.isBlank()) {
+            if (hasContent(json)) {
                 rows.accept(parseLine(line, json));
             }
         }
@@ -196,13 +205,13 @@ final class JsonRows {
         JsonNode value = column == Column.NAME && node.isArray() ? node.path(0).path("text") : node; // GBFS 3
         Refusal.require(!value.isContainer(), column.key(), "must not be a list or an object");
         if (value.isFloatingPointNumber()) {
-            cells.put(column, spell(column, value.doubleValue()));
+            cells.put(column, Double.isNaN(value.doubleValue()) ? "" : spell(column, value.doubleValue()));
         } else if (!value.isNull() && !value.isMissingNode()) {
             cells.put(column, value.asString());
         }
     }
 
-    /** Spells a number so that it cannot be taken for another: 7.0 is the id 7, and 1.234 is not 1234. */
+    /** Spells a whole number without its point, so that 7.0 is the id 7. */
     private static String spell(Column column, double number) {
         boolean whole = number == Math.rint(number) && Math.abs(number) < MAX_EXACT_WHOLE;
         if (column == Column.ID || column == Column.GATEWAY || column == Column.CAPACITY) {

@@ -42,7 +42,7 @@ final class Numbers {
         return decimal(column, parts.group(1)) * (side.equals("S") || side.equals("W") ? -1 : 1);
     }
 
-    /** Null for a blank. A count has no fraction, so 1,234 can only be grouped, while 1,000 may also be one. */
+    /** Null for a blank. A count has no fraction, so 1.234 can only be grouped, while 1.000 may also be one. */
     static @Nullable Integer count(Column column, String text) {
         if (isBlank(text)) {
             return null;

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Loads one file of sensors, once.
  *
  * <p>The file is read twice. The first pass sends nothing, so a damaged or ambiguous file changes nothing. It also
- * notes which ids' hashes occur twice; the second pass then finds shared ids exactly while remembering only those rows.
+ * notes where the places crowd, and which ids' hashes occur twice. The second pass then finds shared ids exactly while
+ * remembering only those rows.
  */
 public final class SensorImport {
     /**
@@ -26,8 +27,12 @@ public final class SensorImport {
      *
      * @param kind for rows that have none, as is {@code gateway}
      * @param allowOrigin whether 0,0 is a real place
+     * @param fixSwapped whether to turn round the rows that look swapped, rather than only name them
      */
-    public record Options(@Nullable String kind, @Nullable String gateway, boolean allowOrigin, boolean dryRun) {}
+    public record Options(
+            @Nullable String kind, @Nullable String gateway, boolean allowOrigin, boolean fixSwapped, boolean dryRun) {}
+
+    private static final int SWAPPED_SHOWN = 5;
 
     private record Placed(long line, Draft draft) {}
 
@@ -40,6 +45,9 @@ public final class SensorImport {
     private final List<Placed> batch = new ArrayList<>();
     private final DoubleSummaryStatistics lats = new DoubleSummaryStatistics();
     private final DoubleSummaryStatistics lons = new DoubleSummaryStatistics();
+    private final Crowd crowd = new Crowd();
+    private final List<String> firstSwapped = new ArrayList<>();
+    private long swapped;
     private long rows;
     private long copies;
 
@@ -73,23 +81,36 @@ public final class SensorImport {
                     "Places span lat %.4f to %.4f, lon %.4f to %.4f.",
                     lats.getMin(), lats.getMax(), lons.getMin(), lons.getMax());
         }
+        if (swapped > 0) {
+            report.note(
+                    "%,d rows look swapped: far from the others, but among them with lat and lon exchanged.", swapped);
+            firstSwapped.forEach(row -> report.note("    %s", row));
+            report.note(
+                    "    They were %s.",
+                    options.fixSwapped() ? "exchanged" : "taken as written; --fix-swapped exchanges them");
+        }
     }
 
     private void survey(Source source) throws IOException {
         IntSet hashes = new IntOpenHashSet();
         source.read(Draft.REQUIRED, Draft.OPTIONAL, row -> {
-            int hash = row.text(Column.ID).hashCode();
-            if (!hashes.add(hash)) {
-                repeatedHashes.add(hash);
-            }
             progress.at("Checking", ++rows, 0);
+            try {
+                Draft draft = Draft.of(row, options);
+                crowd.add(draft.lat(), draft.lon());
+                if (!hashes.add(draft.id().hashCode())) {
+                    repeatedHashes.add(draft.id().hashCode());
+                }
+            } catch (Refusal _) {
+                // The second pass reports it.
+            }
         });
     }
 
     private void take(Row row) {
         Placed placed;
         try {
-            placed = new Placed(row.line(), Draft.of(row, options));
+            placed = new Placed(row.line(), oriented(row.line(), Draft.of(row, options)));
         } catch (Refusal why) {
             report.refuse(row, why);
             return;
@@ -109,6 +130,16 @@ public final class SensorImport {
                     "id is shared with an earlier row that differs",
                     "conflicts with line " + first.line);
         }
+    }
+
+    private Draft oriented(long line, Draft draft) {
+        if (!crowd.looksSwapped(draft.lat(), draft.lon())) {
+            return draft;
+        }
+        if (swapped++ < SWAPPED_SHOWN) {
+            firstSwapped.add("line " + line + ", id " + draft.id() + ": lat " + draft.lat() + ", lon " + draft.lon());
+        }
+        return options.fixSwapped() ? draft.mirrored() : draft;
     }
 
     private void send(Pipeline pipeline) {

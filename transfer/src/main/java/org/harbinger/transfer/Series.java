@@ -4,10 +4,10 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.History;
-import org.jspecify.annotations.Nullable;
 
 /** One sensor's readings, in the order of the file. */
 final class Series {
@@ -30,9 +30,8 @@ final class Series {
         }
     }
 
-    /** Puts the readings in time order, without fault codes and repeats. Null if none is left. */
-    @Nullable
-    Usable clean(String id, Kind kind, Report report) {
+    /** Puts the readings in time order, without fault codes and repeats. Empty if none is left. */
+    Optional<Usable> clean(String id, Kind kind, Report report) {
         int[] order = IntStream.range(0, lines.size()).toArray();
         IntArrays.stableSort(order, (a, b) -> Long.compare(timesMillis.getLong(a), timesMillis.getLong(b)));
         LongArrayList keptMillis = new LongArrayList(order.length);
@@ -56,10 +55,10 @@ final class Series {
             }
         }
         if (last < 0) {
-            return null;
+            return Optional.empty();
         }
         long spanMillis = timesMillis.getLong(last) - keptMillis.getLong(0);
         History history = History.ofSamples(keptMillis.toLongArray(), keptValues.toFloatArray());
-        return new Usable(id, kind, lines.getLong(0), keptMillis.size(), spanMillis, history);
+        return Optional.of(new Usable(id, kind, lines.getLong(0), keptMillis.size(), spanMillis, history));
     }
 }

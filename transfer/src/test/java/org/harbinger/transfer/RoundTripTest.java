@@ -1,0 +1,124 @@
+package org.harbinger.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.harbinger.api.Sensor;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Seeded: exports of awkward sensors come back unchanged, and damaged files fail only by naming a cause. */
+class RoundTripTest {
+    private static final List<String> PIECES = List.of(
+            "'", "'", "=", "+", "-", "@", "\"", ",", ";", " ", "\u00a0", "0", "7", "E+", ".", "a", "é", "😀", "\uFFFD",
+            "\\", "{", "]", "null", "id", "|", "\t", "\n", "\r", "\0");
+    private static final int PRINTABLE_PIECES = PIECES.size() - 4;
+    private static final Pattern RUNS_AS_FORMULA = Pattern.compile("(^|[;\\t\\r\\n]) *[=+\\-@]");
+
+    @ParameterizedTest
+    @EnumSource
+    void anExportImportsBackUnchanged(Export.Format format, @TempDir Path folder) throws IOException {
+        for (int count : new int[] {0, 1, 3000}) {
+            Desk from = deskOf(folder, count);
+            Desk to = new Desk(folder);
+            to.options = new SensorImport.Options(null, null, false, false, false);
+            assertThat(to.load(from.export(format)).refused())
+                    .as(to.refused.toString())
+                    .isZero();
+            assertThat(to.registry.sensors).isEqualTo(from.registry.sensors);
+        }
+    }
+
+    @Test
+    void geoJsonPutsLongitudeFirst(@TempDir Path folder) throws IOException {
+        assertThat(deskOf(folder, 0).export(Export.Format.GEOJSON)).contains("[144.963,-37.814]", "[2.3522,48.8566]");
+    }
+
+    @Test
+    void noExportedTextRunsAsAFormula(@TempDir Path folder) throws IOException {
+        for (CsvRecord record :
+                CsvReader.builder().ofCsvRecord(deskOf(folder, 3000).export(Export.Format.CSV))) {
+            for (int textColumn : new int[] {0, 2, 5}) {
+                assertThat(record.getField(textColumn)).doesNotContainPattern(RUNS_AS_FORMULA);
+            }
+        }
+        assertThat(Stream.of("007", "193358829981", "7", "'t Zand").map(Cells::guard))
+                .containsExactly("'007", "'193358829981", "7", "'t Zand");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aDamagedFileIsLoadedInPartOrRefusedWhole(Export.Format format, @TempDir Path folder) throws IOException {
+        String sound = deskOf(folder, 4).export(format);
+        SplittableRandom random = new SplittableRandom(format.ordinal());
+        for (int round = 0; round < 500; round++) {
+            Desk desk = new Desk(folder);
+            String damaged = damage(sound, random);
+            try {
+                assertThat(desk.load(damaged).accepted()).as(damaged).isEqualTo(desk.registry.sensors.size());
+            } catch (BadFile refused) {
+                assertThat(desk.registry.sensors).as(damaged).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aDamagedHistoryIsLoadedInPartOrRefusedWhole(@TempDir Path folder) throws IOException {
+        String sound = "id,time,value\nparis,2026-03-01T10:00:00+01:00,4\nparis,1772359500,5.0\n";
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 500; round++) {
+            Desk desk = deskOf(folder, 0);
+            try {
+                assertThat(desk.loadHistory(damage(sound, random)).accepted()).isEqualTo(desk.registry.models.size());
+            } catch (BadFile refused) {
+                assertThat(desk.registry.models).isEmpty();
+            }
+        }
+    }
+
+    private static String damage(String sound, SplittableRandom random) {
+        StringBuilder text = new StringBuilder(sound);
+        for (int edits = random.nextInt(1, 4); edits > 0; edits--) {
+            int at = random.nextInt(text.length());
+            text.replace(at, at + random.nextInt(6), text(random, PIECES.size()));
+        }
+        return text.substring(0, random.nextInt(8) == 0 ? random.nextInt(text.length()) : text.length());
+    }
+
+    private static Desk deskOf(Path folder, int randomSensors) {
+        Desk desk = new Desk(folder);
+        desk.register(
+                Sensor.of("melbourne", "bike-dock", "g", -37.814, 144.963),
+                Sensor.of("paris", "bike-dock", "g", 48.8566, 2.3522));
+        SplittableRandom random = new SplittableRandom(randomSensors);
+        for (int i = 0; i < randomSensors; i++) {
+            desk.register(new Sensor(
+                    text(random, PRINTABLE_PIECES),
+                    "air-monitor",
+                    text(random, PRINTABLE_PIECES),
+                    random.nextDouble(-90, 90),
+                    random.nextBoolean() ? random.nextDouble(-180, 180) : random.nextDouble(-1e-4, 1e-4),
+                    random.nextInt(9) == 0 ? "" : text(random, PIECES.size()),
+                    random.nextInt(5000),
+                    random.nextInt(1, 31),
+                    random.nextBoolean()));
+        }
+        return desk;
+    }
+
+    private static String text(SplittableRandom random, int pieces) {
+        return random.ints(random.nextInt(1, 6), 0, pieces)
+                .mapToObj(PIECES::get)
+                .collect(Collectors.joining());
+    }
+}

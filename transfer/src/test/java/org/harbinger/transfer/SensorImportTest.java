@@ -1,0 +1,185 @@
+package org.harbinger.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.harbinger.api.Sensor;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SensorImportTest {
+    private static final Sensor CAFE = new Sensor("7", "bike-dock", "g", 48.8566, 2.3522, "Café", 1200, 30, false);
+
+    private final Desk desk;
+
+    SensorImportTest(@TempDir Path folder) {
+        desk = new Desk(folder);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"id\";\"name\";\"lat\";\"lon\";\"capacity\"\n\"7\";\"Café\";\"48.8566\";\"2.3522\";\"1200\"",
+                "id,name,lat,lon,capacity\n7,Café,48.8566,2.3522,1200",
+                "\uFEFFsep=;\r\nStation ID;Name;Longitude (deg);Latitude;Capacity\r\n\r\n7; Café ;2,3522;48,8566;1.200\r\n;;;;\r\n",
+                "Docks, by id\n\nid\tname\tlat\tlng\tcapacity\t\r=\"7\"\tCafé\t48.8566° N\t2.3522E\t1,200",
+                "id,note,name,lat,lon,capacity\n7,\"two\nlines\",Café,\"48,8566\",2.3522,1200.0\nid,note,name,lat,lon,capacity",
+                "{\"data\":{\"stations\":[{\"station_id\":7,\"name\":\"Café\",\"lat\":\"48.8566\",\"lon\":2.3522,\"capacity\":1200}]}}",
+                "{\"data\":{\"stations\":[\n{\"station_id\":\"7\",\"name\":[{\"text\":\"Café\",\"language\":\"fr\"}],"
+                        + "\"lat\":48.8566,\"lon\":2.3522,\"capacity\":1.2e3}\n]},\"version\":\"3.0\"}",
+                "{\"features\":[{\"type\":\"Feature\",\"id\":0,\"geometry\":{\"type\":\"Point\",\"coordinates\":[2.3522,48.8566,35]},"
+                        + "\"properties\":{\"id\":7.0,\"name\":\"Café\",\"capacity\":1200}}]}",
+                "[{\"id\":7,\"name\":\"Café\",\"lat\":48.8566,\"lon\":2.3522,\"capacity\":1200}]",
+                "\n{\"id\":7,\"name\":\"Café\",\"lat\":48.8566,\"lon\":2.3522,\"capacity\":1200,\"other\":[]}\r\n\r\n"
+            })
+    void everySpellingGivesTheSameSensor(String file) throws IOException {
+        assertThat(desk.load(file).refused()).isZero();
+        assertThat(desk.registry.sensors.values()).containsExactly(CAFE);
+    }
+
+    @Test
+    void anEncodingIsMarkedOrNamedButNeverGuessed() throws IOException {
+        String file = "id,name,lat,lon,capacity\n7,Café,48.8566,2.3522,1200";
+        Charset windows = Charset.forName("windows-1252");
+        assertThatThrownBy(() -> desk.load(file.getBytes(windows))).hasMessageContaining("--encoding windows-1252");
+        desk.encoding = windows;
+        desk.load(file.getBytes(windows));
+        assertThat(desk.load(("\uFEFF" + file).getBytes(StandardCharsets.UTF_16LE))
+                        .summary())
+                .contains("1 unchanged");
+        assertThat(desk.registry.sensors.values()).containsExactly(CAFE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        id,x,y~a,1,2                             | --column lat=NAME
+        site_id,device_id,lat,lon~a,b,1,2        | --id-column
+        id,lat,lat,lon~a,1,2,3                   | could be the lat
+        id,lat,lon~a,1,2~"b,1,2~c,1,2            | never closed
+        [{"id":1,"lat":1,"lon":2},~{"id":2,      | line 2: the JSON is damaged
+        {"data":{"en":{"feeds":[]}}}             | station_information
+        {"features":[],"crs":{"name":"EPSG:3857"}} | WGS 84
+        ~                                        | empty
+        """)
+    void anAmbiguousOrDamagedFileNamesItsCauseAndChangesNothing(String file, String cause) {
+        assertThatThrownBy(() -> desk.load(file.replace('~', '\n')))
+                .isInstanceOf(BadFile.class)
+                .hasMessageContaining(cause);
+        assertThat(desk.registry.sensors).isEmpty();
+    }
+
+    @Test
+    void damageAfterManyBatchesChangesNothing() {
+        assertThatThrownBy(() -> desk.load(rows(25_000) + "\"x,1,2")).isInstanceOf(BadFile.class);
+        assertThat(desk.registry.sensors).isEmpty();
+    }
+
+    @Test
+    void aRowHasALimit() {
+        assertThatThrownBy(() -> desk.load("[{\"id\":\"" + "x".repeat(Text.MAX_ROW_CHARS + 100_000) + "\"}]"))
+                .hasMessageContaining("characters long");
+    }
+
+    @Test
+    void columnsCanBeMapped() throws IOException {
+        desk.columns.putAll(Map.of(Column.ID, "code", Column.LAT, "Y", Column.LON, "X"));
+        desk.load("id,X,Y,code\n1,144.963,-37.814,m");
+        assertThat(desk.registry.sensors.values()).containsExactly(Sensor.of("m", "bike-dock", "g", -37.814, 144.963));
+    }
+
+    @Test
+    void numericIdsKeepTheirDigits() throws IOException {
+        desk.load(Stream.of("7", "\"7\"", "\"007\"", "19335882998", "123456789012345678901", "1.5e30")
+                .map(id -> "{\"id\":" + id + ",\"lat\":1,\"lon\":2}\n")
+                .collect(Collectors.joining()));
+        assertThat(desk.load("id,lat,lon\n1.93359E+10,1,2\n007,1,2").summary())
+                .contains("rounded by a spreadsheet", "1 unchanged");
+        assertThat(desk.registry.sensors).containsOnlyKeys("7", "007", "19335882998", "123456789012345678901");
+    }
+
+    @Test
+    void aSharedIdIsReportedAcrossBatches() throws IOException {
+        Report report = desk.load(rows(12_000) + "s0,3,4\ns1,1,2\nAa,1,2\nBB,3,4\n");
+        assertThat(report.summary())
+                .contains("12,002 created", "1 refused", "line 12002, id s0: conflicts with line 2");
+        assertThat(desk.sensor("s0").lat()).isEqualTo(1);
+    }
+
+    @Test
+    void aRerunKeepsALoweredBudgetAndAPause() throws IOException {
+        Sensor tended = new Sensor("a", "bike-dock", "g", 1, 2, "Weak battery", 9, 4, true);
+        desk.register(tended);
+        assertThat(desk.load("id,lat,lon,reads_per_hour\na,1,2,").summary()).contains("1 unchanged");
+        assertThat(desk.sensor("a")).isEqualTo(tended);
+    }
+
+    @Test
+    void aRerunFinishesAnInterruptedImport() throws IOException {
+        desk.registry.writesLeft = 1;
+        assertThatThrownBy(() -> desk.load(rows(20_000))).hasMessageContaining("no leader");
+        desk.registry.writesLeft = 2;
+        assertThat(desk.load(rows(20_000)).summary()).contains("10,000 created, 0 updated, 10,000 unchanged");
+    }
+
+    @Test
+    void aDryRunChangesNothing() throws IOException {
+        desk.options = new SensorImport.Options("bike-dock", "g", false, false, true);
+        assertThat(desk.load(rows(3)).summary()).contains("3 created");
+        assertThat(desk.registry.sensors).isEmpty();
+    }
+
+    @Test
+    void anUnknownPlaceNeverBecomesZero() throws IOException {
+        Report report = desk.load("id,lat,lon\na,0,0\nb,,\nc,5\nd,n/a,5\ne,51.4769,0\nf,48,85,2,35\ng,144.963,-37.814");
+        assertThat(report.summary()).contains("3 refused: row has no place", "is at 0,0", "more cells", "look swapped");
+        desk.load("{\"id\":\"h\",\"lat\":null,\"lon\":3}\n{\"type\":\"Feature\",\"id\":\"i\",\"geometry\":null}");
+        assertThat(desk.registry.sensors).containsOnlyKeys("e");
+    }
+
+    @Test
+    void aSwappedRowThatStaysInRangeIsNamedAndCanBePutRight() throws IOException {
+        String file = "id,lat,lon\nodd,2.35,48.86\nfar,-37.8,14.9\n"
+                + IntStream.range(0, 20)
+                        .mapToObj(i -> "p" + i + ",48.8" + i + ",2.3\n")
+                        .collect(Collectors.joining());
+        assertThat(desk.load(file).summary())
+                .contains("line 2, id odd", "--fix-swapped")
+                .doesNotContain("id far");
+        desk.options = new SensorImport.Options("bike-dock", "g", false, true, false);
+        assertThat(desk.load(file).summary()).contains("1 updated, 21 unchanged");
+        assertThat(desk.sensor("odd")).isEqualTo(Sensor.of("odd", "bike-dock", "g", 48.86, 2.35));
+    }
+
+    @Test
+    void aDamagedLineDoesNotStopTheOthers() throws IOException {
+        assertThat(desk.load("{\"id\":1,\"la\n{\"id\":2,\"lat\":1,\"lon\":2}\n[]")
+                        .summary())
+                .contains("1 created", "not valid JSON\n    line 1", "not a JSON object\n    line 3");
+    }
+
+    @Test
+    void manyRefusalsFitOnAScreenAndAreAllListed() throws IOException {
+        Report report = desk.load("id,lat,lon,gateway\n" + "=x\33[0m,,\n".repeat(5000) + "a,1,2,unknown");
+        assertThat(report.summary())
+                .contains("5,000 refused", "line 5002, id a")
+                .doesNotContain("\33")
+                .hasLineCount(8);
+        assertThat(desk.refused.toString()).hasLineCount(5002).doesNotContain(",=x");
+    }
+
+    private static String rows(int count) {
+        return "id,lat,lon\n"
+                + IntStream.range(0, count).mapToObj(i -> "s" + i + ",1,2\n").collect(Collectors.joining());
+    }
+}
