@@ -53,7 +53,7 @@ record Draft(
     }
 
     Draft mirrored() {
-        return new Draft(id, kind, gateway, lon, lat, name, capacity, readsPerHour, paused);
+        return new Draft(id, kind, gateway, /* lat= */ lon, /* lon= */ lat, name, capacity, readsPerHour, paused);
     }
 
     boolean isWhole() {
