@@ -124,7 +124,9 @@ public final class Burn {
                 });
             });
         }
-        at(episode.fromMillis() - 5_000, chaos::copyDisks);
+        if (plan.has(Mishap.OLD_DISK)) {
+            at(episode.fromMillis() - 5_000, chaos::copyDisks);
+        }
         at(episode.toMillis() + 5_000, operator::episodeEnds);
     }
 

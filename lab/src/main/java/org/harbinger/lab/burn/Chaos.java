@@ -67,6 +67,7 @@ final class Chaos {
             case BUSY_CPU -> harm(machine, () -> machine.lag(drawMillis(1, 300)), () -> machine.lag(Duration.ZERO));
             case SLOW_DISK ->
                 harm(server.machine(), () -> disk.slow(drawMillis(10, 8_000)), () -> disk.slow(SimDisk.USUAL_SYNC));
+            case SLOW_DISKS_ALL -> slowAllDisks();
             case FULL_DISK -> harm(server.machine(), () -> disk.setFull(true), () -> disk.setFull(false));
             case CRASH_ALL -> stopAll(Station::crash);
             case POWER_LOSS_ALL -> stopAll(Chaos::losePower);
@@ -125,6 +126,14 @@ final class Chaos {
         Duration jump = drawMillis(1_000, 30L * 86_400_000).multipliedBy(random.nextBoolean() ? 1 : -1);
         machine.clock().jump(jump);
         return new Harm(machine + " by " + jump, () -> machine.clock().jump(jump.negated()));
+    }
+
+    private Harm slowAllDisks() {
+        List<SimDisk> disks =
+                rig.servers().stream().map(server -> server.machine().disk()).toList();
+        Duration maxSync = drawMillis(20, 2_000);
+        disks.forEach(disk -> disk.slow(maxSync));
+        return new Harm("all " + maxSync, () -> disks.forEach(disk -> disk.slow(SimDisk.USUAL_SYNC)));
     }
 
     private Harm stopAll(Consumer<Station> stop) {

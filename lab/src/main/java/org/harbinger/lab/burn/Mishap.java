@@ -17,6 +17,8 @@ enum Mishap {
     CLOCK_JUMP,
     BUSY_CPU,
     SLOW_DISK,
+    /** Always followed by {@link #POWER_LOSS_ALL}, which then finds much unsynced. */
+    SLOW_DISKS_ALL,
     FULL_DISK,
     CRASH_ALL,
     POWER_LOSS_ALL,

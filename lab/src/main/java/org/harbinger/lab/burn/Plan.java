@@ -17,6 +17,7 @@ record Plan(List<Episode> episodes) {
     private static final long SHORTEST_MILLIS = 20;
     private static final long LONGEST_MILLIS = 180_000;
     private static final long LONGEST_GAP_MILLIS = 30_000;
+    private static final long SLOW_BEFORE_BLACKOUT_MILLIS = 3_000;
     private static final long MOST_EXTRA_CALM_MILLIS = 90_000;
 
     /** One fault, in scenario time. */
@@ -50,6 +51,10 @@ record Plan(List<Episode> episodes) {
         }
     }
 
+    boolean has(Mishap mishap) {
+        return strikes().stream().anyMatch(strike -> strike.mishap() == mishap);
+    }
+
     List<Strike> strikes() {
         return episodes.stream().flatMap(episode -> episode.strikes().stream()).toList();
     }
@@ -65,7 +70,13 @@ record Plan(List<Episode> episodes) {
         for (int left = random.nextInt(MOST_STRIKES); left >= 0; left--) {
             // Leaning long, since most protocols shrug off a fault shorter than their timeouts.
             long lastsMillis = logUniform(random, logUniform(random, SHORTEST_MILLIS, LONGEST_MILLIS), LONGEST_MILLIS);
-            strikes.add(new Strike(mishaps.get(random.nextInt(mishaps.size())), atMillis, atMillis + lastsMillis));
+            Mishap mishap = mishaps.get(random.nextInt(mishaps.size()));
+            if (mishap == Mishap.SLOW_DISKS_ALL) {
+                strikes.add(new Strike(mishap, atMillis, atMillis + SLOW_BEFORE_BLACKOUT_MILLIS + 1));
+                atMillis += SLOW_BEFORE_BLACKOUT_MILLIS;
+                mishap = Mishap.POWER_LOSS_ALL;
+            }
+            strikes.add(new Strike(mishap, atMillis, atMillis + lastsMillis));
             // The next one falls during this one, or just as the cluster begins to recover from it.
             atMillis += (random.nextInt(3) == 0 ? lastsMillis : 0) + logUniform(random, 1, LONGEST_GAP_MILLIS);
         }

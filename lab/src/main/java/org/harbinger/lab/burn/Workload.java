@@ -35,7 +35,7 @@ final class Workload {
                         town.kinds().get(random.nextInt(town.kinds().size()))));
             }
             // So soon before the fault that it lands in the write, or just after its acknowledgement.
-            long atMillis = strike.fromMillis() - Plan.logUniform(random, 1, 300);
+            long atMillis = strike.fromMillis() - Plan.logUniform(random, 1, 1_000);
             int choice = random.nextInt(10);
             if (choice == 0 && splits++ < MOST_SPLITS) {
                 events.add(new Event.Split(atMillis, 1));
