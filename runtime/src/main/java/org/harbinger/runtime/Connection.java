@@ -31,6 +31,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     /** A frame is dropped if this much is already waiting for the socket. */
     static final long MAX_WAITING_BYTES = 32 << 20;
 
+    /** With this much waiting on all of an endpoint's connections, each may hold only one batch. */
+    private static final long MAX_ENDPOINT_BYTES = 128 << 20;
+
+    private static final long UNCOUNTED = Long.MIN_VALUE / 2;
     private static final int BATCH_BYTES = 256 << 10;
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
@@ -39,6 +43,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private final Liveness liveness;
     private final Queue<byte[]> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
+    private final AtomicLong endpointBytes;
     private final AtomicBoolean drainDue = new AtomicBoolean();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
@@ -47,10 +52,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private volatile long lastUsedNanos = System.nanoTime();
 
     /** {@code receiver} must not throw. */
-    Connection(NettyLoop loop, Receiver receiver, int maxUnusedTicks) {
+    Connection(NettyLoop loop, Receiver receiver, int maxUnusedTicks, AtomicLong endpointBytes) {
         this.loop = loop;
         this.receiver = receiver;
         this.liveness = new Liveness(maxUnusedTicks);
+        this.endpointBytes = endpointBytes;
+        ended.whenComplete((_, _) -> endpointBytes.addAndGet(-waitingBytes.getAndSet(UNCOUNTED)));
     }
 
     /** Takes over a new channel of this connection's loop. */
@@ -84,13 +91,20 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     @Override
     public void send(byte[] frame) {
         Network.checkSize(frame);
-        if (ended.isDone() || waitingBytes.get() >= MAX_WAITING_BYTES) {
+        long mostBytes = endpointBytes.get() < MAX_ENDPOINT_BYTES ? MAX_WAITING_BYTES : BATCH_BYTES;
+        if (ended.isDone() || waitingBytes.get() >= mostBytes) {
             return;
         }
-        waitingBytes.addAndGet(FrameCodec.HEADER_BYTES + frame.length);
+        countWaiting(FrameCodec.HEADER_BYTES + frame.length);
         waiting.add(frame);
         if (!drainDue.getAndSet(true)) {
             loop.execute(this::drain);
+        }
+    }
+
+    private void countWaiting(long bytes) {
+        if (waitingBytes.addAndGet(bytes) >= 0) {
+            endpointBytes.addAndGet(bytes);
         }
     }
 
@@ -174,7 +188,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         ByteBuf out = open.alloc().heapBuffer(batchBytes);
         batch.forEach(frame -> FrameCodec.writeData(out, frame));
         liveness.sentData();
-        open.write(out).addListener(_ -> waitingBytes.addAndGet(-batchBytes));
+        open.write(out).addListener(_ -> countWaiting(-batchBytes));
     }
 
     private void tick() {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ final class TlsEndpoint implements Endpoint {
     private final Receiver receiver;
     private final int maxConnections;
     private final Map<String, Connection> dialled = new ConcurrentHashMap<>();
+    private final AtomicLong waitingBytes = new AtomicLong();
     private final Set<Connection> accepted = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable Channel listener;
@@ -105,7 +107,8 @@ final class TlsEndpoint implements Endpoint {
     }
 
     private void accept(Channel channel) {
-        Connection connection = new Connection(host.loopOf(channel.eventLoop()), this::deliver, 2 * MAX_UNUSED_TICKS);
+        Connection connection =
+                new Connection(host.loopOf(channel.eventLoop()), this::deliver, 2 * MAX_UNUSED_TICKS, waitingBytes);
         connection.attach(channel, credentials.listening());
         accepted.add(connection);
         connection.ended().whenComplete((_, failure) -> {
@@ -127,7 +130,7 @@ final class TlsEndpoint implements Endpoint {
         }
         boolean retry = previous != null && !previous.wasEstablished();
         NettyLoop loop = host.nextLoop();
-        Connection connection = new Connection(loop, this::deliver, MAX_UNUSED_TICKS);
+        Connection connection = new Connection(loop, this::deliver, MAX_UNUSED_TICKS, waitingBytes);
         connection.ended().exceptionally(failure -> {
             if (!retry && !connection.wasEstablished()) {
                 LOG.warn("Cannot reach {}: {}", hostPort, failure.toString());

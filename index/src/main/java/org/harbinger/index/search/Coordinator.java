@@ -42,6 +42,7 @@ public final class Coordinator {
     private final LocalParts local;
     private final PartFetcher fetcher;
     private final Shared<Query, Answer> counts;
+    private final List<Backlog> backlogs;
     private final AtomicInteger turn = new AtomicInteger();
 
     /** {@code clock} must be steady: forecasts are made for its time. */
@@ -53,6 +54,8 @@ public final class Coordinator {
         this.local = new LocalParts(replicas, clock, host.background());
         this.fetcher = new PartFetcher(rpc, local, topology, clock);
         this.counts = new Shared<>(clock, COUNT_LIFE_NANOS, MOST_SHARED_COUNTS);
+        this.backlogs =
+                host.loops().stream().map(loop -> new Backlog(loop, clock)).toList();
         rpc.register(PART_SERVICE, (_, request) -> serve(request));
     }
 
@@ -133,10 +136,13 @@ public final class Coordinator {
     }
 
     private CompletableFuture<ByteString> serve(ByteString message) {
-        Loop loop = host.loops()
-                .get(Math.floorMod(turn.getAndIncrement(), host.loops().size()));
-        return CompletableFuture.completedFuture(PartCodec.decode(Futures.parse(AskPart.parser(), message)))
-                .thenComposeAsync(request -> local.read(request, loop), loop)
+        AskPart ask = Futures.parse(AskPart.parser(), message);
+        Backlog backlog = backlogs.get(Math.floorMod(turn.getAndIncrement(), backlogs.size()));
+        return Futures.done()
+                .thenComposeAsync(
+                        _ -> backlog.admit(
+                                ask.getHedge(), () -> local.read(PartCodec.decode(ask), backlog.loop(), backlog)),
+                        backlog.loop())
                 .thenApply(
                         part -> PartCodec.encode(part, clock.monotonicNanos()).toByteString());
     }

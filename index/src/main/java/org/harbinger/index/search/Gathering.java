@@ -4,10 +4,8 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.harbinger.api.Label;
@@ -22,8 +20,7 @@ import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One query's dealings with its shards: rounds of parts, with waits for sensors between them. Each round asks every
- * shard again, so the last one is labelled all at once and as late as possible. Confined to the query's loop.
+ * One query's dealings with its shards: rounds of parts, with waits for sensors between them. A shard is asked again only if it wanted reads. Confined to the query's loop.
  */
 final class Gathering {
     /** How long one set of reads is waited for before asking again, so that one lost reply stalls nothing. */
@@ -43,7 +40,9 @@ final class Gathering {
     private final Coordinator coordinator;
     private final Loop loop;
     private final long deadlineNanos;
-    private final Set<Long> counted = new HashSet<>();
+    /** Parts of earlier rounds that had nothing to wait for, and so have counted the demand, by their first cell. */
+    private final Map<Long, Part> finished = new HashMap<>();
+
     private final Map<String, Reason> refused = new HashMap<>();
     private boolean waitIsOver;
 
@@ -69,7 +68,7 @@ final class Gathering {
             }
             parts.stream()
                     .filter(part -> part.standing() == Part.Standing.CURRENT && !part.wantsReads())
-                    .forEach(part -> counted.add(part.fromCell()));
+                    .forEach(part -> finished.put(part.fromCell(), part));
             return Futures.each(reads, Function.identity()).thenCompose(anyRead -> {
                 if (anyRead.contains(true)) {
                     return settle(round);
@@ -95,16 +94,20 @@ final class Gathering {
                 asOfChange,
                 after,
                 waitLeftMillis(),
-                !counted.isEmpty() && counted.contains(range.fromCell()) ? 0 : share,
+                finished.containsKey(range.fromCell()) ? 0 : share,
                 List.of());
         return coordinator.fetcher().fetch(request, range.members(), loop);
     }
 
-    /** The newest parts of several ranges, which share the query's weight. */
+    /** The parts of several ranges, which share the query's weight. With no weight, all are fetched afresh. */
     CompletableFuture<List<Part>> fetchAll(Query query, List<ShardRange> ranges, int rowLimit, float weight) {
         List<CompletableFuture<List<Part>>> pieces = new ArrayList<>(ranges.size());
         for (ShardRange range : ranges) {
-            pieces.add(fetch(query, range, rowLimit, PartRequest.NOW, null, weight / ranges.size()));
+            Part kept = weight > 0 ? finished.get(range.fromCell()) : null;
+            pieces.add(
+                    kept != null && kept.toCell() == range.toCell()
+                            ? CompletableFuture.completedFuture(List.of(kept))
+                            : fetch(query, range, rowLimit, PartRequest.NOW, null, weight / ranges.size()));
         }
         return PartFetcher.concat(pieces);
     }

@@ -50,29 +50,31 @@ final class LocalParts {
         return group != null && group.isSound();
     }
 
-    /** Completes on {@code loop}, where it must be called. */
-    CompletableFuture<Part> read(PartRequest request, Loop loop) {
+    /** Completes on {@code loop}, where it must be called. {@code maker} runs the work there, in its own time. */
+    CompletableFuture<Part> read(PartRequest request, Loop loop, Executor maker) {
         Query query = request.query();
         // A request that carries no demand is a second look, and must be a fresh one.
         if (!Coordinator.isSharedCount(query) || request.demandShare() == 0) {
-            return new Read(request, loop).start();
+            return new Read(request, loop, maker).start();
         }
         return totals.get(
                 new TotalsKey(query, request.group(), request.fromCell(), request.toCell()),
                 loop,
-                () -> new Read(request, loop).start());
+                () -> new Read(request, loop, maker).start());
     }
 
     /** One request, from its confirmation to its part. Confined to its loop. */
     private final class Read {
         private final PartRequest request;
         private final Loop loop;
+        private final Executor maker;
         private final CompletableFuture<Part> result = new CompletableFuture<>();
         private @Nullable CompletableFuture<ReadPoint> confirming;
         private @Nullable Cancellable timer;
         private boolean decided;
 
-        Read(PartRequest request, Loop loop) {
+        Read(PartRequest request, Loop loop, Executor maker) {
+            this.maker = maker;
             this.request = request;
             this.loop = loop;
         }
@@ -135,7 +137,7 @@ final class LocalParts {
                 });
             } else {
                 // Its own task, so that a bug halts the process and is not swallowed by a future.
-                loop.execute(() -> result.complete(PartMaker.make(request, contents, vouch, leader, clock)));
+                maker.execute(() -> result.complete(PartMaker.make(request, contents, vouch, leader, clock)));
             }
         }
     }

@@ -14,9 +14,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.harbinger.api.Area;
+import org.harbinger.api.Refusal;
+import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.search.wire.AskPart;
 import org.harbinger.index.search.wire.PartReply;
 import org.harbinger.index.shard.wire.Successor;
 import org.harbinger.runtime.Cancellable;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets the parts that cover a range of cells, from this server's replica if it has one and otherwise from the first
- * other replica to answer. It never fails: what nobody answers for comes back as a missing part. Thread-safe.
+ * other replica to answer. What nobody answers for comes back as a missing part, and only overload fails it. Thread-safe.
  */
 final class PartFetcher {
     /** A replica that is slower than this may be paused or cut off, so the next is asked as well. */
@@ -34,7 +37,7 @@ final class PartFetcher {
 
     private static final long LARGE_HEDGE_NANOS = 250_000_000;
     private static final long SUSPICION_NANOS = 2_000_000_000;
-    private static final long REPLY_MILLIS = 2_000;
+    private static final long REPLY_MILLIS = 4_000;
 
     private final Rpc rpc;
     private final LocalParts local;
@@ -54,7 +57,7 @@ final class PartFetcher {
     /** The parts, in order of cell, tile the request's range exactly. Call it on {@code loop}, where it completes. */
     CompletableFuture<List<Part>> fetch(PartRequest request, List<String> servers, Loop loop) {
         CompletableFuture<Part> first = local.has(request.group())
-                ? local.read(request, loop)
+                ? local.read(request, loop, loop)
                         .thenCompose(part -> part.standing() == Part.Standing.MISSING
                                 ? new Race(request, servers, loop).start()
                                 : CompletableFuture.completedFuture(part))
@@ -98,17 +101,18 @@ final class PartFetcher {
     private final class Race {
         private final PartRequest request;
         private final Loop loop;
-        private final ByteString message;
+        private final AskPart ask;
         private final List<String> servers = new ArrayList<>();
         private final CompletableFuture<Part> result = new CompletableFuture<>();
         private @Nullable Cancellable hedge;
         private int asked;
         private int answered;
+        private boolean busy;
 
         Race(PartRequest request, List<String> members, Loop loop) {
             this.request = request;
             this.loop = loop;
-            this.message = PartCodec.encode(request).toByteString();
+            this.ask = PartCodec.encode(request);
             members.stream().filter(server -> !server.equals(rpc.self())).forEach(servers::add);
             Collections.rotate(servers, turn.getAndIncrement());
             if (!suspects.isEmpty()) {
@@ -129,16 +133,27 @@ final class PartFetcher {
                 hedge.cancel();
             }
             if (asked == servers.size()) {
-                if (answered == asked) {
+                if (answered == asked && busy) {
+                    result.completeExceptionally(
+                            new Refusal(Refusal.Code.UNAVAILABLE, "the servers that hold this area are overloaded"));
+                } else if (answered == asked) {
                     result.complete(Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell()));
                 }
                 return;
             }
+            ByteString message =
+                    ask.toBuilder().setHedge(asked > answered).build().toByteString();
             int index = asked++;
             long askedAtNanos = clock.monotonicNanos();
             Duration timeout = Duration.ofMillis(LocalParts.patienceMillis(request) + REPLY_MILLIS);
             rpc.call(servers.get(index), Coordinator.PART_SERVICE, message, timeout)
-                    .whenCompleteAsync((reply, _) -> hear(index, reply, askedAtNanos), loop);
+                    .whenCompleteAsync(
+                            (reply, failure) -> {
+                                busy |= failure != null
+                                        && ClusterException.of(failure).reason() == ClusterException.Reason.BUSY;
+                                hear(index, reply, askedAtNanos);
+                            },
+                            loop);
             boolean large = !(request.query().area() instanceof Area.Circle);
             hedge = loop.schedule(large ? LARGE_HEDGE_NANOS : HEDGE_NANOS, this::askNext);
         }

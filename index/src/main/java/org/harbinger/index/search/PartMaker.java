@@ -66,7 +66,9 @@ final class PartMaker {
         long nowMillis = clock.wallMillis();
         int rowsLeft = findScope(change, fromCell, toCell, nowMillis);
         AskReads wants = vouch == null ? AskReads.getDefaultInstance() : plan(nowMillis);
-        Rows rows = contents.search().label(query, scope, vouch);
+        // A part that wants reads will be asked for again. Only a ranking uses its rows meanwhile.
+        boolean needsRows = wants.getReadsCount() == 0 || query.mode() == Mode.TOP;
+        Rows rows = needsRows ? contents.search().label(query, scope, vouch) : new Rows(0);
         Counts counts = rows.counts();
         double expectedMatches = expectedMatches(rows);
         if (request.rowLimit() == 0) {
