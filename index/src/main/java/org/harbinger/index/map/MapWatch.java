@@ -29,7 +29,9 @@ public final class MapWatch {
     private static final long HOLD_NANOS = 2_000_000_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     /** Lets a burst of changes share one reply. */
-    private static final long GAP_NANOS = 50_000_000;
+    private static final long LEAST_GAP_NANOS = 50_000_000;
+    /** Keeps the leader to 2,500 replies a second, however large and busy the cluster. */
+    private static final long GAP_PER_SERVER_NANOS = 400_000;
 
     private static final long SEARCH_GAP_NANOS = 250_000_000;
     private static final long IDLE_GAP_NANOS = 1_000_000_000;
@@ -90,9 +92,14 @@ public final class MapWatch {
                             boolean named =
                                     failure == null && !reply.getLeader().isEmpty();
                             reportedLeader = named && !reply.getLeader().equals(self.name()) ? reply.getLeader() : null;
-                            loop.schedule(server.equals(reportedLeader) ? GAP_NANOS : SEARCH_GAP_NANOS, this::poll);
+                            loop.schedule(server.equals(reportedLeader) ? gapNanos() : SEARCH_GAP_NANOS, this::poll);
                         },
                         loop);
+    }
+
+    private long gapNanos() {
+        return Math.max(
+                LEAST_GAP_NANOS, GAP_PER_SERVER_NANOS * map.topology().servers().size());
     }
 
     /** Usually one of the map's members, but sometimes any server, since all of those may be gone. */

@@ -8,8 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -34,7 +33,9 @@ public final class Topology {
     public static final long MAP_GROUP = 1;
 
     private final long version;
-    private final NavigableMap<String, Entry> entries;
+    /** In order of version, so that finding recent changes costs nothing for the rest. */
+    private final SequencedMap<String, Entry> entries;
+
     private final ClusterEntry cluster;
     private final Settings settings;
     private final Map<String, Server> servers;
@@ -47,7 +48,7 @@ public final class Topology {
 
     private Topology() {
         version = 0;
-        entries = new TreeMap<>();
+        entries = new LinkedHashMap<>();
         cluster = ClusterEntry.getDefaultInstance();
         settings = Settings.DEFAULT;
         servers = Map.of();
@@ -62,27 +63,27 @@ public final class Topology {
     /** Applies {@code delta} to {@code old}, and shares with it each index that did not change. */
     private Topology(Topology old, Delta delta) {
         version = delta.getVersion();
-        entries = new TreeMap<>(old.entries);
-        delta.getEntriesList().forEach(entry -> entries.put(Entries.keyOf(entry), entry));
+        entries = new LinkedHashMap<>(old.entries);
+        delta.getEntriesList().stream()
+                .sorted(Comparator.comparingLong(Entry::getVersion))
+                .forEach(entry -> entries.putLast(Entries.keyOf(entry), entry));
         Entry clusterEntry = entries.get("cluster");
         cluster = clusterEntry == null ? old.cluster : clusterEntry.getCluster();
         settings = clusterEntry == null ? old.settings : Entries.settings(cluster);
         servers = touches(delta, ValueCase.SERVER)
-                ? index("server/", entry -> Entries.server(entry.getServer()), Server::name)
+                ? index(ValueCase.SERVER, entry -> Entries.server(entry.getServer()), Server::name)
                 : old.servers;
         gateways = touches(delta, ValueCase.GATEWAY)
-                ? index("gateway/", entry -> Entries.gateway(entry.getGateway()), Gateway::id)
+                ? index(ValueCase.GATEWAY, entry -> Entries.gateway(entry.getGateway()), Gateway::id)
                 : old.gateways;
         kinds = touches(delta, ValueCase.KIND)
-                ? index("kind/", entry -> Entries.kind(entry.getKind()), Kind::name)
+                ? index(ValueCase.KIND, entry -> Entries.kind(entry.getKind()), Kind::name)
                 : old.kinds;
         keysByHash = touches(delta, ValueCase.KEY)
-                ? index("key/", entry -> Entries.key(entry.getKey()), ApiKey::secretHash)
+                ? index(ValueCase.KEY, entry -> Entries.key(entry.getKey()), ApiKey::secretHash)
                 : old.keysByHash;
         boolean groupsChanged = touches(delta, ValueCase.GROUP);
-        groups = groupsChanged
-                ? Collections.unmodifiableMap(new TreeMap<>(index("group/", Entry::getGroup, GroupEntry::getId)))
-                : old.groups;
+        groups = groupsChanged ? index(ValueCase.GROUP, Entry::getGroup, GroupEntry::getId) : old.groups;
         shards = groupsChanged ? rangesByKind(groups.values()) : old.shards;
         directoryGroups = groups.values().stream()
                 .filter(GroupEntry::hasDirectoryPartition)
@@ -177,7 +178,9 @@ public final class Topology {
     }
 
     public Collection<ApiKey> keys() {
-        return keysByHash.values();
+        return keysByHash.values().stream()
+                .sorted(Comparator.comparing(ApiKey::name))
+                .toList();
     }
 
     public @Nullable ApiKey keyWithHash(String secretHash) {
@@ -247,30 +250,28 @@ public final class Topology {
 
     /** What takes a map from {@code oldVersion} to this one. */
     public Delta since(long oldVersion) {
-        Delta.Builder delta = Delta.newBuilder().setVersion(version);
-        if (oldVersion < version) {
-            entries.values().stream()
-                    .filter(entry -> entry.getVersion() > oldVersion)
-                    .forEach(delta::addEntries);
-        }
-        return delta.build();
+        List<Entry> newestFirst = entries.sequencedValues().reversed().stream()
+                .takeWhile(entry -> entry.getVersion() > oldVersion)
+                .toList();
+        return Delta.newBuilder()
+                .setVersion(version)
+                .addAllEntries(newestFirst.reversed())
+                .build();
     }
 
     private static boolean touches(Delta delta, ValueCase type) {
         return delta.getEntriesList().stream().anyMatch(entry -> entry.getValueCase() == type);
     }
 
-    private <K, V> Map<K, V> index(String prefix, Function<Entry, V> valueOf, Function<V, K> keyOf) {
+    /** The live entries of one type: hashed by key, and in its order. */
+    private <K extends Comparable<K>, V> Map<K, V> index(
+            ValueCase type, Function<Entry, V> valueOf, Function<V, K> keyOf) {
         Map<K, V> index = new LinkedHashMap<>();
-        for (Map.Entry<String, Entry> entry : entries.tailMap(prefix).entrySet()) {
-            if (!entry.getKey().startsWith(prefix)) {
-                break;
-            }
-            if (!entry.getValue().getDeleted()) {
-                V value = valueOf.apply(entry.getValue());
-                index.put(keyOf.apply(value), value);
-            }
-        }
+        entries.values().stream()
+                .filter(entry -> entry.getValueCase() == type && !entry.getDeleted())
+                .map(valueOf)
+                .sorted(Comparator.comparing(keyOf))
+                .forEach(value -> index.put(keyOf.apply(value), value));
         return Collections.unmodifiableMap(index);
     }
 

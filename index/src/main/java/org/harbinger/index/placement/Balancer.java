@@ -3,8 +3,10 @@ package org.harbinger.index.placement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -32,6 +34,8 @@ final class Balancer {
 
     private static final double TOLERANCE = 0.1;
     private static final int MAX_LEADER_MOVES = 8;
+    /** If nothing suits a zone's few lightest servers, nothing suits the rest, and each try scans every group. */
+    private static final int MAX_MISSES = 3;
 
     private final Layout layout;
     /** Groups that are splitting or being split off, whose servers are left alone unless they fail. */
@@ -208,17 +212,20 @@ final class Balancer {
         lightestFirst.sort(Comparator.comparingDouble(layout::burden));
         double average =
                 lightestFirst.stream().mapToDouble(layout::burden).average().orElse(0);
-        double heaviest = layout.burden(lightestFirst.getLast());
         List<GroupEntry> movable =
                 new ArrayList<>(layout.groups().stream().filter(this::isHealthy).toList());
+        Map<String, Integer> missesByZone = new HashMap<>();
         for (String target : lightestFirst) {
-            if (hasRoom(target) && layout.burden(target) + TOLERANCE * average < heaviest) {
-                moveOneTo(target, movable, TOLERANCE * average);
+            String zone = layout.zoneOf(target);
+            if (hasRoom(target)
+                    && missesByZone.getOrDefault(zone, 0) < MAX_MISSES
+                    && !moveOneTo(target, movable, TOLERANCE * average)) {
+                missesByZone.merge(zone, 1, Integer::sum);
             }
         }
     }
 
-    private void moveOneTo(String target, List<GroupEntry> movable, double tolerance) {
+    private boolean moveOneTo(String target, List<GroupEntry> movable, double tolerance) {
         GroupEntry best = null;
         List<String> bestServers = List.of();
         double bestGain = 0;
@@ -245,6 +252,7 @@ final class Balancer {
             movable.remove(best);
             layout.want(best, bestServers);
         }
+        return best != null;
     }
 
     private void evenOutLeaders() {

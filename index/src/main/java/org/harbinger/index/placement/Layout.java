@@ -181,7 +181,7 @@ public final class Layout {
         return transfers.getOrDefault(server, 0);
     }
 
-    private String zoneOf(String name) {
+    String zoneOf(String name) {
         Server server = topology.server(name);
         return server == null ? "" : server.zone();
     }
