@@ -27,6 +27,9 @@ final class Cells {
     private Cells() {}
 
     static String guard(String text) {
+        if (isOrdinary(text)) {
+            return text;
+        }
         String inner = INNER_RISK.matcher(text).replaceAll("'");
         return RISKY.matcher(inner).lookingAt() ? "'" + inner : inner;
     }
@@ -52,6 +55,17 @@ final class Cells {
     static String printable(String text, int maxChars) {
         String shown = text.length() > maxChars ? text.substring(0, maxChars) + "..." : text;
         return UNPRINTABLE.matcher(shown).replaceAll("?");
+    }
+
+    /** A quick test for most text: it starts with a letter, ends in a letter or digit, and cannot be split. */
+    private static boolean isOrdinary(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) < ' ' || text.charAt(i) == ';') {
+                return false;
+            }
+        }
+        return text.isEmpty()
+                || (Character.isLetter(text.charAt(0)) && Character.isLetterOrDigit(text.charAt(text.length() - 1)));
     }
 
     /** Unlike {@link String#strip}, takes no-break spaces too. */

@@ -11,20 +11,23 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the times of past readings. It never guesses a zone, a unit or the order of day and month. */
+/** Reads the times of past readings, on one thread. It never guesses a zone, a unit or the order of day and month. */
 public final class Times {
     /** Anything earlier is an unset clock, or a number that is not Unix time. */
     private static final long EARLIEST_MILLIS =
             Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
 
+    private static final int MAX_KNOWN = 100_000;
     private static final long CLOCK_SLACK_MILLIS = 60_000;
     private static final double LEAST_THAT_LOOKS_LIKE_MILLIS = 1e11;
     private static final Pattern UNIX = Pattern.compile("-?\\d{1,19}([.,]\\d{1,9})?");
@@ -36,6 +39,9 @@ public final class Times {
             .appendPattern("[ ][XXX][X]['UTC']")
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
+
+    /** Sensors are usually polled together, so the same times recur, and parsing one is the dearest part of a row. */
+    private final Map<String, Long> known = new HashMap<>();
 
     private final boolean millis;
     private final DateTimeFormatter format;
@@ -63,9 +69,15 @@ public final class Times {
     }
 
     long millisOf(Row row) {
-        String text = row.text(Column.TIME).strip();
+        if (known.size() == MAX_KNOWN) {
+            known.clear();
+        }
+        return known.computeIfAbsent(row.text(Column.TIME).strip(), text -> parse(row.line(), text));
+    }
+
+    private long parse(long line, String text) {
         Refusal.require(!Numbers.isBlank(text), "time", "is missing");
-        long timeMillis = isIso() && UNIX.matcher(text).matches() ? unix(text) : civil(row.line(), text);
+        long timeMillis = isIso() && UNIX.matcher(text).matches() ? unix(text) : civil(line, text);
         Refusal.require(timeMillis >= EARLIEST_MILLIS, "time", "is before the year 2000");
         Refusal.require(timeMillis <= nowMillis + CLOCK_SLACK_MILLIS, "time", "is in the future");
         return timeMillis;

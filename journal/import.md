@@ -1,0 +1,28 @@
+# Import and export
+
+**Two passes.** A file that turns out to be damaged at its last line should change nothing, so the first pass sends
+nothing. That rules out pipes. It also makes shared ids cheap to find: the first pass keeps one 32-bit hash for each id,
+and the second remembers only the rows whose hash repeats, and compares those exactly.
+
+**A rerun must not undo the operator.** A bulk write replaces the whole sensor, so importing a GBFS feed again would
+have raised a lowered budget to 30 and ended a pause. Rows that lack those fields are now laid over the registered
+sensor. The look-up and the write are two calls; closing the gap between them needs a partial bulk write in the registry.
+
+**Swapped coordinates.** The wrong guess was that a range check and named columns were enough. Printing the span of
+places showed latitude 8.8 in a real file of German car parks: one row of its 88 with a place was swapped, and in range.
+Refusing such rows could refuse a real outlier, and so an export; turning them round unasked is a guess. They are loaded
+as written and named, and one option turns them round. This is weaker than a safe default.
+
+**Finding the header.** Each separator is tried, and the record that names the most wanted columns wins. Running about
+250 re-saved variants of five files found one real fault in that: a fully quoted file is a syntax error under the wrong
+separator, which ended the search. The same run showed that one `NaN` stopped a whole JSON feed, and that a comment hid
+JSON Lines. Names are not normalised, so a decomposed accent counts as a change. Encodings are not guessed.
+
+**A kind's model is kept by default.** Otherwise the history of three sensors would replace what thousands share.
+
+**Speed.** In a profile of 3 million readings, parsing times was the largest item, at 538 samples, ahead of the
+network's training at 347. Times recur across sensors, so they are remembered: the command's CPU time fell from 29.3 to
+22.7 s, in one run each. A file whose times all differ gains nothing. In an export of 500,000 sensors, guarding cells
+took 79 samples against 117 for parsing the replies. A quick test for ordinary text took the CPU time from 8.0 to 7.0 s,
+which is no better than an earlier run without it and without the profiler; the wall time, 6.1 s before and 10.5 s
+after, followed the machine's load. Two million rows on three servers have not been timed.
