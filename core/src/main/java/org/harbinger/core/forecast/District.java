@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * the sensors that have not been read since. {@link #storm} and {@link #past} may be read by any thread.
  */
 final class District {
-    static final int BYTES = Evidence.BYTES + 2 * Storm.BYTES + Long.BYTES;
+    static final int BYTES = Evidence.BYTES + 2 * Storm.BYTES + Long.BYTES + 2 * Integer.BYTES;
     /** A front that is less likely than this is ignored. */
     static final float SUSPECT_CHANCE = 1e-3f;
 
@@ -29,6 +29,9 @@ final class District {
     private static final float DEPARTURES_PER_HOUR = 0.2f;
     /** Evidence goes on sharpening a front's time for this long. */
     private static final long SHARPEN_MILLIS = Onset.WINDOW_MILLIS / 2;
+
+    /** A shift whose time stays vaguer than this was a drift, and must not keep the district from seeing a front. */
+    private static final int MOST_SLACK_MILLIS = 50_000;
 
     private static final long LONGEST_STORM_MILLIS = Profile.HOUR_MILLIS;
 
@@ -42,6 +45,11 @@ final class District {
     final Evidence evidence = new Evidence();
     volatile @Nullable Storm storm;
     volatile @Nullable Past past;
+
+    /** The sensors that have shown whether the storm reached them, and those that it did. */
+    private int witnesses;
+
+    private int covered;
 
     District(int key) {
         this.key = key;
@@ -71,6 +79,16 @@ final class District {
         return before != null && lastMillis < before.endMillis && confirmed() == null ? before.storm : storm;
     }
 
+    void noteCover(boolean reached) {
+        witnesses++;
+        covered += reached ? 1 : 0;
+    }
+
+    /** The share of its sensors that the storm reaches, which is low at the storm's rim. Any thread, roughly. */
+    float cover() {
+        return Math.min(1, (covered + 1.9f) / (witnesses + 2));
+    }
+
     /** Weighs the evidence while no arrival is confirmed. */
     void watchForArrival(long nowMillis, float wideUnrestChance, IntFunction<Warning> warningByDirection) {
         float rival =
@@ -81,6 +99,10 @@ final class District {
         Front arrival = direction == UP ? up : down;
         if (arrival.confirmed()) {
             evidence.of(Profile.opposite(direction)).ruleOutThePast();
+        }
+        if (storm == null && arrival.chance() >= SUSPECT_CHANCE) {
+            witnesses = 0;
+            covered = 0;
         }
         storm = arrival.chance() < SUSPECT_CHANCE ? null : new Storm(direction, arrival, Front.NONE);
     }
@@ -98,8 +120,10 @@ final class District {
         Storm next = new Storm(current.direction(), arrival, arrival.confirmed() ? departure : Front.NONE);
         boolean settled = departure.chance() > 1 - SUSPECT_CHANCE
                 && departure.confirmed()
-                && nowMillis - departure.middleMillis() > SHARPEN_MILLIS + riseMillis;
-        if (settled || Math.abs(nowMillis - arrival.middleMillis()) > LONGEST_STORM_MILLIS) {
+                && nowMillis - departure.middleMillis() > Onset.WINDOW_MILLIS + riseMillis;
+        long ageMillis = Math.abs(nowMillis - arrival.middleMillis());
+        boolean drift = ageMillis > SHARPEN_MILLIS && arrival.slackMillis() > MOST_SLACK_MILLIS;
+        if (settled || drift || ageMillis > LONGEST_STORM_MILLIS) {
             past = new Past(settled ? next : new Storm(next.direction(), arrival, Front.NONE), nowMillis);
             storm = null;
             evidence.clear();
@@ -115,7 +139,7 @@ final class District {
     }
 
     void write(ByteBuffer out) {
-        evidence.write(out);
+        evidence.write(out.putInt(witnesses).putInt(covered));
         Past before = past;
         Storm.write(out, storm);
         Storm.write(out, before == null ? null : before.storm);
@@ -123,6 +147,8 @@ final class District {
     }
 
     void read(ByteBuffer in) {
+        witnesses = in.getInt();
+        covered = in.getInt();
         evidence.read(in);
         storm = Storm.read(in);
         Storm before = Storm.read(in);

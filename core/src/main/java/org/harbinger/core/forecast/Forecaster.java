@@ -236,7 +236,8 @@ public final class Forecaster implements ShardSearch.Odds {
             return desk.curve.atLeast(desk.track.value, edge, ageMillis);
         }
         desk.load(slot);
-        return desk.outlook.atLeast(storm, watch.shiftOf(storm), edge, ageMillis);
+        return desk.outlook.atLeast(
+                storm, watch.shiftOf(storm), watch.districts().of(slot).cover(), edge, ageMillis);
     }
 
     private @Nullable Storm stormOver(Desk desk, int slot) {

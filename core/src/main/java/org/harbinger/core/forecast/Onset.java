@@ -83,22 +83,31 @@ final class Onset {
         }
         float priorOdds = 0;
         float odds = 0;
-        float ageSum = 0;
-        float squareSum = 0;
+        float[] oddsUpTo = new float[BINS];
         for (int age = 0; age < BINS; age++) {
             float prior = usualPerHour * BIN_MILLIS / Profile.HOUR_MILLIS + warned(warning, newestBin - age);
-            float weight = prior * Maths.exp(Math.max(-40, logRatios[Math.floorMod(newestBin - age, BINS)] - top));
             priorOdds += prior;
-            odds += weight;
-            ageSum += weight * age;
-            squareSum += weight * age * age;
+            odds += prior * Maths.exp(Math.max(-40, logRatios[Math.floorMod(newestBin - age, BINS)] - top));
+            oddsUpTo[age] = odds;
         }
-        float meanAge = ageSum / odds;
-        // The half width of a uniform distribution with the same variance.
-        float slack = Maths.sqrt(3 * Math.max(0, squareSum / odds - meanAge * meanAge) + 0.25f);
-        long middleMillis = Math.min(nowMillis, newestBin * BIN_MILLIS + (long) ((0.5f - meanAge) * BIN_MILLIS));
+        // The uniform distribution with the same central two thirds. Moments would be ruled by the thin tails.
+        float nearAge = quantile(oddsUpTo, 1f / 6);
+        float farAge = quantile(oddsUpTo, 5f / 6);
+        float slack = 0.75f * (farAge - nearAge);
+        long middleMillis =
+                Math.min(nowMillis, newestBin * BIN_MILLIS + (long) ((1 - (nearAge + farAge) / 2) * BIN_MILLIS));
         int slackMillis = (int) Math.min((long) (slack * BIN_MILLIS), nowMillis - middleMillis);
         return new Posterior(top + Maths.log(odds), top + Maths.log(odds / priorOdds), middleMillis, slackMillis);
+    }
+
+    private static float quantile(float[] sums, float share) {
+        float wanted = share * sums[BINS - 1];
+        int bin = 0;
+        while (sums[bin] < wanted) {
+            bin++;
+        }
+        float before = bin == 0 ? 0 : sums[bin - 1];
+        return bin + (wanted - before) / (sums[bin] - before);
     }
 
     private static float warned(Warning warning, long bin) {

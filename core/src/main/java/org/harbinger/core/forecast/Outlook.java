@@ -36,8 +36,8 @@ final class Outlook {
         return storm.arrival().chance() >= LEAST_CHANCE && !gone;
     }
 
-    /** The chance of being at least {@code edge} at an age. The whole model and its curve must be loaded. */
-    float atLeast(Storm storm, Shift shift, double edge, long ageMillis) {
+    /** The chance of being at least {@code edge} at an age, in a district of which the storm covers a share. The whole model and its curve must be loaded. */
+    float atLeast(Storm storm, Shift shift, float cover, double edge, long ageMillis) {
         float calm = curve.atLeast(track.value, edge, ageMillis);
         if (edge <= kind.min() || edge > kind.max()) {
             return calm;
@@ -48,7 +48,9 @@ final class Outlook {
         goneChance = goneChance > 1 - LEAST_CHANCE ? 1 : goneChance;
         float on = goneChance < 1 ? average(storm, shift, false, edge, ageMillis, calm) : 0;
         float gone = goneChance > 0 ? average(storm, shift, true, edge, ageMillis, calm) : 0;
-        return Math.clamp(calm + storm.arrival().chance() * (on + goneChance * (gone - on) - calm), 0, 1);
+        boolean shown = knowsOwnSize(shift, Shift.strength(storm, track.lastMillis, (float) shift.riseMillis()));
+        return Math.clamp(
+                calm + storm.arrival().chance() * (shown ? 1 : cover) * (on + goneChance * (gone - on) - calm), 0, 1);
     }
 
     private float average(Storm storm, Shift shift, boolean departed, double edge, long ageMillis, float calm) {
@@ -63,7 +65,7 @@ final class Outlook {
                 boolean held = now > 0 && track.value == wall;
                 sum += held ? calm + shift.share(Pull.hold(displaced)) * (atWall - calm) : calm;
             } else if (kind.family() != Family.TWO_STATE) {
-                float size = then >= 0.5f ? ownSize(shift, then, scenario) : size(storm, shift, scenario);
+                float size = knowsOwnSize(shift, then) ? ownSize(shift, then, scenario) : size(storm, shift, scenario);
                 sum += shifted(shift, size * (now - then), edge, ageMillis);
             } else if (now > then) {
                 sum += calm + shift.share(Pull.ARRIVAL) * (atWall - calm);
@@ -72,6 +74,10 @@ final class Outlook {
             }
         }
         return sum / SCENARIOS;
+    }
+
+    private static boolean knowsOwnSize(Shift shift, float strength) {
+        return strength >= 0.5f || strength * (float) shift.riseMillis() >= 60_000;
     }
 
     /** A number from -1 to 1. Over the scenarios each odd {@code stride} gives them all, in an order of its own. */

@@ -70,12 +70,17 @@ final class SensorModel {
         float after = Maths.narrow(value);
         float scale = shift.multiplies() && before > 0 && after > 0 ? Math.clamp(after / before, 0.1f, 10) : 1;
         float calmValue = then == 0 ? before : track.calmValue;
+        // The rise time is learnt late, so soon after a gradual front any change may still be its doing.
+        boolean moving = then != now
+                || (riseMillis > 0
+                        && now > 0
+                        && track.lastMillis - storm.arrival().middleMillis() < Onset.WINDOW_MILLIS);
         if (then == now || kind.family() == Family.TWO_STATE) {
             track.observe(value, timeMillis, profile);
         } else {
             track.jumpTo(value, timeMillis, scale);
         }
-        if (then == now && after != before) {
+        if (!moving && after != before) {
             float moved = shift.multiplies() ? calmValue * scale : calmValue + after - before;
             calmValue = kind.family() == Family.TWO_STATE ? after : Maths.narrow(moved);
         }

@@ -71,7 +71,9 @@ final class ShiftStudy {
         float difference = sign * Maths.narrow(value - before);
         float logRatio = before > 0 && value > 0 ? sign * Maths.log(Maths.narrow(value / before)) : Float.NaN;
         float relative = kind.family() == Family.COUNT ? difference / model.size() : logRatio;
-        if (storm.arrivedBetween(model.track.lastMillis, timeMillis) && hasRoom(model)) {
+        if (storm.arrivedBetween(model.track.lastMillis, timeMillis)
+                && storm.arrival().confirmed()
+                && hasRoom(model)) {
             differences[samples % SAMPLES] = difference;
             relatives[samples % SAMPLES] = relative;
             sinceMillis[samples % SAMPLES] =
@@ -89,7 +91,7 @@ final class ShiftStudy {
     }
 
     /** A count that runs into the end of its range would show only part of the shift. */
-    private boolean hasRoom(SensorModel model) {
+    boolean hasRoom(SensorModel model) {
         float[] sizes = shift.sizes();
         float large = sizes.length == 0 ? 0.3f * model.size() : sizes[sizes.length * 7 / 8] * shift.scaleFor(model);
         double room = sign > 0 ? model.size() - model.track.value : model.track.value - kind.min();
@@ -126,7 +128,10 @@ final class ShiftStudy {
         float relativeRise = bestRise(riseSums[2]);
         float[] absolute = quantiles(differences, absoluteRise);
         float[] scaled = quantiles(relatives, relativeRise);
-        return disagreement(scaled) < disagreement(absolute)
+        // Later samples are the leftovers, so the first full ring settles the basis.
+        boolean relative =
+                samples > SAMPLES ? shift.basis() != Basis.UNIT : disagreement(scaled) < disagreement(absolute);
+        return relative && scaled.length > 0
                 ? new Shift(
                         scaled, kind.family() == Family.COUNT ? Basis.SIZE : Basis.LEVEL, (long) relativeRise, shares)
                 : new Shift(absolute, Basis.UNIT, (long) absoluteRise, shares);

@@ -18,17 +18,27 @@ import org.jspecify.annotations.Nullable;
  * and is kept out of the sensor's habits.
  */
 final class StormWatch {
-    /** A calm forecast is never trusted to rule a reading out more firmly than this. */
-    private static final float LEAST_TAIL = 1e-3f;
-    /** A shifted reading's place in the calm forecast's tail is taken to be a uniform number to the power 1 / this. */
-    private static final float TAIL_POWER = 0.2f;
+    /** A calm forecast is never trusted to rule a state out more firmly than this. */
+    private static final float LEAST_CHANCE = 0.01f;
+    /**
+     * How far into the calm forecast's tail a shifted reading lies, on average. So most of a district must surprise
+     * for a storm, and a few wild sensors or a slow drift do not make one. Counts move less clearly than other values.
+     */
+    private static final float CONTINUOUS_TAIL = 0.06f;
+
+    private static final float COUNT_TAIL = 0.1f;
+
+    /** A reading that is this many times less far into the tail was missed by the storm, and says nothing of its size. */
+    private static final float MISSED_TAILS = 2.5f;
 
     private final Kind kind;
+    private final float tail;
     private final Districts districts;
     private final ShiftStudy[] studies = new ShiftStudy[2];
 
     StormWatch(Kind kind) {
         this.kind = kind;
+        tail = kind.family() == Family.COUNT ? COUNT_TAIL : CONTINUOUS_TAIL;
         Arrays.setAll(studies, direction -> new ShiftStudy(kind, direction));
         districts = new Districts(studies);
     }
@@ -66,6 +76,11 @@ final class StormWatch {
                     ? stateRatio(value == model.wall(direction), same)
                     : tailRatio(direction == UP ? above : below, same);
         }
+        Storm confirmed = district.confirmed();
+        if (confirmed != null && !couldBeLeaving(confirmed, model, value)) {
+            int back = Profile.opposite(confirmed.direction());
+            ratios[back] = Math.min(ratios[back], shiftOf(confirmed).riseMillis() == 0 ? 0 : 1);
+        }
         District.Past past = district.past;
         if (past == null || lastMillis >= past.endMillis()) {
             vote(district, model, curve, timeMillis, ratios);
@@ -76,7 +91,16 @@ final class StormWatch {
             return null;
         }
         if (district.storm != null) {
-            study(storm, model, curve, value, timeMillis, same);
+            boolean spanning = storm.arrivedBetween(lastMillis, timeMillis)
+                    && kind.family() != Family.TWO_STATE
+                    && studies[storm.direction()].hasRoom(model);
+            boolean missed = spanning && (storm.direction() == UP ? above : below) + same / 2 > MISSED_TAILS * tail;
+            if (spanning) {
+                district.noteCover(!missed);
+            }
+            if (!missed) {
+                study(storm, model, curve, value, timeMillis, same);
+            }
         }
         return storm;
     }
@@ -87,7 +111,9 @@ final class StormWatch {
         Storm storm = district.confirmed();
         for (int direction = UP; direction <= DOWN; direction++) {
             boolean returning = storm != null && direction != storm.direction();
-            ratios[direction] = 1 + reach(model, curve, direction, returning) * (ratios[direction] - 1);
+            ratios[direction] = 1
+                    + (hasVoted(model, curve, storm, direction) ? 0 : reach(model, curve, direction, returning))
+                            * (ratios[direction] - 1);
         }
         if (storm == null) {
             district.evidence.add(lastMillis, timeMillis, ratios[UP], ratios[DOWN]);
@@ -101,6 +127,27 @@ final class StormWatch {
         }
     }
 
+    /** Whether a reading gives back as much of the sensor's displacement as the first seconds of a departure would. */
+    private boolean couldBeLeaving(Storm storm, SensorModel model, double value) {
+        float share = 0.4f * Shift.risen(20_000, (float) shiftOf(storm).riseMillis());
+        double displacement = model.track.value - model.track.calmValue;
+        return kind.family() == Family.TWO_STATE
+                || Profile.sign(storm.direction()) * (model.track.value - value - share * displacement) > 0;
+    }
+
+    /** A level that goes on moving after a front would vote again and again, and make the front look later. */
+    private boolean hasVoted(SensorModel model, Curve curve, @Nullable Storm storm, int direction) {
+        if (kind.family() != Family.CONTINUOUS) {
+            return false;
+        }
+        if (storm == null || direction == storm.direction()) {
+            return model.isDisplaced(direction, curve.unit);
+        }
+        Front departure = storm.departure();
+        return Profile.sign(direction) * model.track.steps[0] > 2 * curve.unit
+                || (departure.chance() > 0.5f && model.track.lastMillis > departure.middleMillis());
+    }
+
     /** Whether a sensor has moved freely since its last reading: no front passed, and the storm did not pin it. */
     boolean spared(Storm storm, SensorModel model, long timeMillis) {
         float riseMillis = (float) shiftOf(storm).riseMillis();
@@ -111,14 +158,13 @@ final class StormWatch {
 
     /** How much likelier a reading is if the sensor was pulled to one state. */
     private static float stateRatio(boolean inThatState, float calmChance) {
-        return inThatState ? 1 / Math.max(calmChance, 10 * LEAST_TAIL) : 0;
+        return inThatState ? 1 / Math.max(calmChance, LEAST_CHANCE) : 0;
     }
 
     /** How much likelier a reading is after a shift of unknown size, from the calm chances beyond it and of it. */
-    private static float tailRatio(float beyond, float same) {
-        float from = Math.max(beyond, LEAST_TAIL / 100);
-        float to = Math.max(from + same, Math.max(from * 1.05f, LEAST_TAIL));
-        return (Maths.exp(TAIL_POWER * Maths.log(to)) - Maths.exp(TAIL_POWER * Maths.log(from))) / (to - from);
+    private float tailRatio(float beyond, float same) {
+        float width = Math.max(same, 1e-3f);
+        return Maths.exp(-beyond / tail) * (1 - Maths.exp(-width / tail)) / width;
     }
 
     /** The chance that a front moves this sensor at all. */
@@ -126,7 +172,7 @@ final class StormWatch {
         int stormDirection = returning ? Profile.opposite(direction) : direction;
         boolean displaced = model.isDisplaced(stormDirection, curve.unit);
         if (kind.family() != Family.TWO_STATE) {
-            return !returning || displaced ? 0.95f : 0.2f;
+            return !returning || displaced ? 0.9f : 0.2f;
         }
         if (!returning) {
             return Math.clamp(studies[direction].shift().share(Pull.ARRIVAL), 0.25f, 0.7f);
