@@ -25,6 +25,7 @@
     <module>server</module>
     <module>client</module>
     <module>transfer</module>
+    <module>gateway</module>
     <module>field</module>
     <module>lab</module>
     <module>cli</module>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.harbinger</groupId>
+      <artifactId>harbinger-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.harbinger</groupId>
       <artifactId>harbinger-server</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -82,6 +87,26 @@
                   </manifestEntries>
                 </transformer>
               </transformers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.7.1</version>
+        <executions>
+          <execution>
+            <phase>verify</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <finalName>harbinger-${project.version}</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <descriptors>
+                <descriptor>src/assembly/release.xml</descriptor>
+              </descriptors>
             </configuration>
           </execution>
         </executions>

@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
             FieldCommand.class,
             InitCommand.class,
             IndexCommand.class,
+            GatewayCommand.class,
             SearchCommand.class,
             StatusCommand.class,
             ReplayCommand.class,

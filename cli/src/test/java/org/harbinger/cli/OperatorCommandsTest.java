@@ -2,9 +2,11 @@ package org.harbinger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -49,6 +51,7 @@ class OperatorCommandsTest {
             assertThat(run(0, "sensors show n1")).containsPattern("paused +true");
 
             importsAndExports();
+            verifiesARealDevice();
 
             run(0, "replace-token --out new.token");
             assertThat(run(1, "keys")).contains("not the operator's token");
@@ -77,6 +80,35 @@ class OperatorCommandsTest {
                 .contains("n1,noise,north,48.8566,2.3522,,0,30,true", "m,noise,north,-37.814,144.963,,0,30,false");
         Files.writeString(folder.resolve("past.csv"), "id,time,value\nm,1700000000,55\nm,1700090000,61\n");
         assertThat(run(0, "import past.csv --history")).contains("Trained the model", "Saved the models of 1");
+    }
+
+    private void verifiesARealDevice() throws Exception {
+        HttpServer device = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        device.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, 1);
+            exchange.getResponseBody().write('7');
+            exchange.close();
+        });
+        device.start();
+        Files.writeString(
+                folder.resolve("docks.csv"),
+                "id,lat,lon,url\nd1,51.5,0,http://127.0.0.1:"
+                        + device.getAddress().getPort());
+        Process gateway =
+                start("gateway south --devices docks.csv --address 127.0.0.1:0").start();
+        try (BufferedReader output = gateway.inputReader(StandardCharsets.UTF_8)) {
+            run(
+                    0,
+                    "gateways put south --reads-per-s 5 --address "
+                            + output.readLine().replace("ready ", ""));
+            run(0, "import docks.csv --kind bike-dock --gateway south");
+            assertThat(run(0, "search --kind bike-dock --gte 5 --confidence 1 --wait-ms 4000"))
+                    .contains("verified-match");
+            assertThat(run(0, "sensors contacts d1")).contains("reading");
+        } finally {
+            gateway.destroyForcibly().waitFor();
+            device.stop(0);
+        }
     }
 
     private String run(int exitCode, String words) throws Exception {

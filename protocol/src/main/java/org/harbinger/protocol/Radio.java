@@ -1,5 +1,6 @@
 package org.harbinger.protocol;
 
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.harbinger.protocol.wire.Result;
 
@@ -15,17 +16,22 @@ public interface Radio {
     void transmit(String sensor, long seq, Consumer<Reply> done);
 
     /** How a transmission ended. */
-    record Reply(Result result, double value) {
-        public static final Reply NONE = new Reply(Result.RESULT_NO_REPLY, 0);
+    record Reply(Result result, double value, OptionalLong ageMillis) {
+        public static final Reply NONE = new Reply(Result.RESULT_NO_REPLY, 0, OptionalLong.empty());
 
         /** The sensor took this reading after the request was transmitted. */
         public static Reply fresh(double value) {
-            return new Reply(Result.RESULT_READING, value);
+            return new Reply(Result.RESULT_READING, value, OptionalLong.empty());
         }
 
         /** The value may be older than the request. */
         public static Reply stale(double value) {
-            return new Reply(Result.RESULT_STALE_READING, value);
+            return new Reply(Result.RESULT_STALE_READING, value, OptionalLong.empty());
+        }
+
+        /** The value was measured about this long before the request. */
+        public static Reply aged(double value, long ageMillis) {
+            return new Reply(Result.RESULT_STALE_READING, value, OptionalLong.of(ageMillis));
         }
     }
 }

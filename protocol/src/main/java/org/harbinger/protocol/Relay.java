@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -155,18 +156,17 @@ public final class Relay implements Receiver {
 
     private void transmit(Job job) {
         if (nowMillis() >= job.deadlineMillis) {
-            report(job, Result.RESULT_EXPIRED, 0);
+            report(job, new Radio.Reply(Result.RESULT_EXPIRED, 0, OptionalLong.empty()));
             return;
         }
         airtime.use(clock.monotonicNanos());
-        radio.transmit(
-                job.key.sensor(),
-                job.key.seq(),
-                reply -> loop.execute(() -> report(job, reply.result(), reply.value())));
+        radio.transmit(job.key.sensor(), job.key.seq(), reply -> loop.execute(() -> report(job, reply)));
     }
 
-    private void report(Job job, Result result, double value) {
-        send(job.asker, Report.newBuilder().addOutcomes(finish(job, result, value)));
+    private void report(Job job, Radio.Reply reply) {
+        Outcome.Builder outcome = finish(job, reply.result(), reply.value());
+        reply.ageMillis().ifPresent(outcome::setAgeMs);
+        send(job.asker, Report.newBuilder().addOutcomes(outcome));
     }
 
     private static Outcome.Builder finish(Job job, Result result, double value) {

@@ -258,7 +258,7 @@ public final class Prober implements Reads {
                 return;
             }
             if (link.hasSettled(charge, open.nonce) || link.unregisteredMillis(nowMillis) > GATEWAY_GONE_MILLIS) {
-                close(id, open.seq, Ending.ENDING_UNKNOWN, 0);
+                close(Close.newBuilder().setId(id).setSeq(open.seq).setEnding(Ending.ENDING_UNKNOWN));
             } else {
                 link.ask(nowMillis);
             }
@@ -278,7 +278,12 @@ public final class Prober implements Reads {
             OpenCharge charge = state.openCharges().get(outcome.getSensor());
             // Another boot cannot know what this one did with a repeated frame.
             if (charge != null && charge.getBootId() == report.getBootId()) {
-                close(outcome.getSensor(), outcome.getSeq(), endingOf(outcome.getResult()), outcome.getValue());
+                Close.Builder close = Close.newBuilder()
+                        .setId(outcome.getSensor())
+                        .setSeq(outcome.getSeq())
+                        .setEnding(endingOf(outcome.getResult()))
+                        .setValue(outcome.getValue());
+                close(outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close);
             }
         }
     }
@@ -294,9 +299,8 @@ public final class Prober implements Reads {
         };
     }
 
-    private void close(String id, long seq, Ending ending, double value) {
-        nextEntry.addCloses(
-                Close.newBuilder().setId(id).setSeq(seq).setEnding(ending).setValue(value));
+    private void close(Close.Builder close) {
+        nextEntry.addCloses(close);
         queueFlush();
     }
 

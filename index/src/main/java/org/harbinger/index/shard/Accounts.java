@@ -18,6 +18,8 @@ public final class Accounts {
     /** More charges than a sensor could have had in entries that were lost: about four years' worth. */
     private static final long LOST_CHARGES = 1 << 20;
 
+    private static final long OLDEST_USEFUL_MILLIS = 3_600_000;
+
     /** Hears of each charge as it closes, on the group's loop. */
     public interface Listener {
         void closed(Close close, OpenCharge charge);
@@ -117,16 +119,25 @@ public final class Accounts {
         listener.closed(close, charge);
     }
 
-    /** A value of unknown age, or one that the kind cannot have, teaches no more than silence does. */
+    /**
+     * A value measured before its probe is learnt and shown, but never verified. One of unknown or great age, or that the
+     * kind cannot have, teaches no more than silence does.
+     */
     private static void learn(ShardState state, int slot, Close close, OpenCharge charge) {
         Contents contents = state.contents;
-        boolean usable =
-                close.getEnding() == Ending.ENDING_READING && contents.kind().accepts(close.getValue());
-        long atMillis = charge.getChargedAtMs();
+        boolean fresh = close.getEnding() == Ending.ENDING_READING;
+        long ageMillis = fresh ? 0 : close.getAgeMs();
+        boolean dated = close.getEnding() == Ending.ENDING_STALE_READING
+                && close.hasAgeMs()
+                && 0 <= ageMillis
+                && ageMillis <= OLDEST_USEFUL_MILLIS
+                && charge.getChargedAtMs() - ageMillis > state.table.takenAtMillis(slot);
+        boolean usable = (fresh || dated) && contents.kind().accepts(close.getValue());
+        long atMillis = charge.getChargedAtMs() - (usable ? ageMillis : 0);
         contents.planner().onOutcome(slot, usable ? close.getValue() : Double.NaN, atMillis);
         if (usable) {
             contents.forecaster().learn(slot, close.getValue(), atMillis);
-            state.table.setReading(slot, close.getValue(), close.getSeq(), atMillis, charge.getTickMs());
+            state.table.setReading(slot, close.getValue(), close.getSeq(), atMillis, fresh ? charge.getTickMs() : 0);
             state.table.setMisses(slot, 0);
         } else {
             state.table.setMisses(slot, state.table.misses(slot) + 1);

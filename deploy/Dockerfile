@@ -1,0 +1,10 @@
+# Build it from an unpacked release: docker build -f deploy/Dockerfile -t harbinger .
+FROM eclipse-temurin:25-jre
+RUN useradd --system harbinger && install -d -o harbinger /data
+COPY bin /opt/harbinger/bin
+COPY lib /opt/harbinger/lib
+USER harbinger
+VOLUME /data
+EXPOSE 7400 8080
+ENTRYPOINT ["/opt/harbinger/bin/harbinger"]
+CMD ["--help"]

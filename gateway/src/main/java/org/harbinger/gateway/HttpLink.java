@@ -1,0 +1,116 @@
+package org.harbinger.gateway;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.harbinger.runtime.Transport;
+
+/**
+ * Reads a device with one GET on a connection of its own, and follows no redirect. The JDK's clients are no use here:
+ * both silently repeat a GET whose connection closes before the reply.
+ */
+final class HttpLink implements Link {
+    private final Bootstrap bootstrap;
+    private final SslContext tls = SslContextBuilder.forClient().build();
+
+    HttpLink(EventLoopGroup loops) throws IOException {
+        bootstrap = new Bootstrap().group(loops).channel(Transport.socketChannel());
+    }
+
+    @Override
+    public Optional<Answer> ask(URI device, Duration patience) throws IOException {
+        boolean secure = device.getScheme().equals("https");
+        int port = device.getPort() > 0 ? device.getPort() : secure ? 443 : 80;
+        CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
+        ChannelFuture connecting = bootstrap
+                .clone()
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (secure) {
+                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), device.getHost(), port));
+                        }
+                        channel.pipeline()
+                                .addLast(
+                                        new HttpClientCodec(),
+                                        new HttpObjectAggregator(Payloads.MAX_BYTES),
+                                        new Exchange(device, answer));
+                    }
+                })
+                .connect(InetAddress.getByName(device.getHost()), port);
+        connecting.channel().closeFuture().addListener(_ -> answer.complete(Optional.empty()));
+        try {
+            return answer.completeOnTimeout(Optional.empty(), patience.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        } finally {
+            connecting.channel().close().awaitUninterruptibly();
+        }
+    }
+
+    private static final class Exchange extends SimpleChannelInboundHandler<FullHttpResponse> {
+        private final URI device;
+        private final CompletableFuture<Optional<Answer>> answer;
+
+        Exchange(URI device, CompletableFuture<Optional<Answer>> answer) {
+            this.device = device;
+            this.answer = answer;
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            String target = (device.getRawPath().isEmpty() ? "/" : device.getRawPath())
+                    + (device.getRawQuery() == null ? "" : "?" + device.getRawQuery());
+            FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, target);
+            request.headers()
+                    .set(HttpHeaderNames.HOST, device.getRawAuthority())
+                    .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
+                    .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            context.writeAndFlush(request);
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+            // An age that cannot be read counts as too great to be of use.
+            OptionalLong cachedMillis = response.headers().contains(HttpHeaderNames.AGE)
+                    ? OptionalLong.of(
+                            1000L * Math.max(0, response.headers().getInt(HttpHeaderNames.AGE, Integer.MAX_VALUE)))
+                    : OptionalLong.empty();
+            boolean good =
+                    response.decoderResult().isSuccess() && response.status().equals(HttpResponseStatus.OK);
+            answer.complete(
+                    good
+                            ? Optional.of(new Answer(ByteBufUtil.getBytes(response.content()), cachedMillis))
+                            : Optional.empty());
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+    }
+}

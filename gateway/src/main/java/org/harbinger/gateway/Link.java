@@ -1,0 +1,16 @@
+package org.harbinger.gateway;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** One way of asking a device. */
+interface Link {
+    /** A successful answer, and its age if it came from a cache. */
+    record Answer(byte[] body, OptionalLong cachedMillis) {}
+
+    /** Sends one request, never twice, and blocks. Once this returns or throws, the request can no longer leave. */
+    Optional<Answer> ask(URI device, Duration patience) throws IOException, InterruptedException;
+}

@@ -1,0 +1,117 @@
+package org.harbinger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.harbinger.protocol.Radio.Reply;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.Transport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Counts transmissions where they matter: at the device. The CoAP device is libcoap's example server. */
+class DeviceRadioTest {
+    private final EventLoopGroup loops = Transport.newEventLoops("test", 1);
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void stop() {
+        loops.shutdownGracefully();
+    }
+
+    @Test
+    void aCoapDeviceHearsOneRequestWhetherItAnswersOrNot() throws Exception {
+        int port;
+        try (DatagramSocket free = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+            port = free.getLocalPort();
+        }
+        Path log = folder.resolve("coap.log");
+        String base = "coap://127.0.0.1:" + port;
+        // It fails to send its fifth datagram.
+        Process device = new ProcessBuilder(
+                        "coap-server-notls", "-A", "127.0.0.1", "-p", "" + port, "-d", "5", "-v", "7", "-l", "5")
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        try {
+            while (device.isAlive() && !Files.readString(log).contains("endpoint")) {
+                Thread.sleep(20);
+            }
+            put(base + "/bikes", "7");
+            put(base + "/long", "7" + " ".repeat(900));
+
+            assertThat(read(base + "/bikes")).isEqualTo(Reply.fresh(7));
+            assertThat(read(base + "/missing")).isEqualTo(Reply.NONE);
+            // Waited for past CoAP's first retransmission, which would come after 2 to 3 s.
+            assertThat(read(base + "/bikes")).isEqualTo(Reply.NONE);
+            assertThat(read(base + "/example_data"))
+                    .as("an answer in several blocks")
+                    .isEqualTo(Reply.NONE);
+        } finally {
+            device.destroy();
+            device.waitFor();
+        }
+        assertThat(Files.readAllLines(log, StandardCharsets.ISO_8859_1).stream().filter(line -> line.contains("c:GET")))
+                .hasSize(4);
+    }
+
+    @Test
+    void anHttpDeviceHearsOneRequestEvenIfItHangsUpOrRedirects() throws IOException {
+        List<String> heard = new CopyOnWriteArrayList<>();
+        HttpServer device = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        device.createContext("/", exchange -> {
+            String path = exchange.getRequestURI().getPath();
+            heard.add(path);
+            exchange.getResponseHeaders().add(path.equals("/cached") ? "Age" : "Location", "60");
+            if (!path.equals("/hang-up")) {
+                exchange.sendResponseHeaders(path.equals("/moved") ? 302 : 200, 1);
+                exchange.getResponseBody().write('7');
+            }
+            exchange.close();
+        });
+        device.start();
+        String base = "http://127.0.0.1:" + device.getAddress().getPort();
+        try {
+            assertThat(read(base + "/bikes")).isEqualTo(Reply.fresh(7));
+            assertThat(read(base + "/cached")).isEqualTo(Reply.aged(7, 60_000));
+            assertThat(read(base + "/hang-up")).isEqualTo(Reply.NONE);
+            assertThat(read(base + "/moved")).isEqualTo(Reply.NONE);
+        } finally {
+            device.stop(0);
+        }
+        assertThat(heard).containsExactly("/bikes", "/cached", "/hang-up", "/moved");
+    }
+
+    private static void put(String url, String value) throws Exception {
+        assertThat(new ProcessBuilder("coap-client-notls", "-m", "put", "-e", value, url)
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    private Reply read(String url) throws IOException {
+        try (DeviceRadio radio =
+                new DeviceRadio(Map.of("s", URI.create(url)), Duration.ofSeconds(4), loops, RealHost.CLOCK)) {
+            CompletableFuture<Reply> reply = new CompletableFuture<>();
+            radio.transmit("s", 1, reply::complete);
+            return reply.join();
+        }
+    }
+}
