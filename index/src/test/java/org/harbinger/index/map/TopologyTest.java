@@ -1,0 +1,88 @@
+package org.harbinger.index.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.harbinger.api.Gateway;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.map.wire.Change;
+import org.harbinger.index.map.wire.ChangeResult;
+import org.harbinger.index.map.wire.Delta;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.runtime.Disk;
+import org.harbinger.runtime.Role;
+import org.harbinger.sim.Machine;
+import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Test;
+
+class TopologyTest {
+    @Property(tries = 50, seed = "3")
+    void shouldBringACacheUpToDateFromDeltasThatAreSkippedOrLate(@ForAll long seed) {
+        Random random = new Random(seed);
+        MapMachine map = new MapMachine(_ -> {});
+        Topology cache = Topology.EMPTY;
+        Delta late = Delta.getDefaultInstance();
+        for (int step = 0; step < 60; step++) {
+            Entry entry = gateway("g" + random.nextInt(8), step + 1);
+            write(
+                    map,
+                    random.nextBoolean() ? entry : Entries.deleted(entry),
+                    map.topology().versionOf(entry));
+            Delta fresh = map.topology().since(cache.version());
+            cache = cache.with(random.nextBoolean() ? fresh : late);
+            late = random.nextBoolean() ? fresh : late;
+        }
+
+        cache = cache.with(map.topology().since(cache.version()));
+
+        assertThat(List.copyOf(cache.gateways()))
+                .isEqualTo(List.copyOf(map.topology().gateways()));
+        assertThat(cache.since(30)).isEqualTo(map.topology().since(30));
+    }
+
+    @Test
+    void shouldSendOnlyWhatChangedAndIgnoreALateCopyOfAChange() {
+        MapMachine map = new MapMachine(_ -> {});
+        write(map, gateway("a", 1), 0);
+        write(map, gateway("b", 1), 0);
+        write(map, gateway("a", 2), 1);
+
+        assertThat(write(map, gateway("a", 1), 0)).isFalse();
+
+        assertThat(map.topology().since(2).getEntriesList())
+                .singleElement()
+                .extracting(entry -> entry.getGateway().getReadsPerS())
+                .isEqualTo(2.0);
+    }
+
+    @Test
+    void shouldLoadASavedMapAndDiscardADamagedOne() throws IOException {
+        MapMachine map = new MapMachine(_ -> {});
+        write(map, gateway("a", 1), 0);
+        Simulation sim = new Simulation(1);
+        Machine machine = sim.addMachine("s0", Role.SERVER, 1);
+        Disk disk = machine.boot().disk();
+        sim.await(MapFile.save(disk, map.topology()), Duration.ofSeconds(1));
+
+        assertThat(MapFile.load(disk).gateway("a")).isNotNull();
+        machine.disk().damage();
+        assertThat(MapFile.load(disk).version()).isZero();
+    }
+
+    private static Entry gateway(String id, int readsPerSecond) {
+        return Entries.of(new Gateway(id, "host:1", readsPerSecond, false));
+    }
+
+    private static boolean write(MapMachine map, Entry entry, long seenVersion) {
+        Change change = Change.newBuilder()
+                .addEntries(entry.toBuilder().setVersion(seenVersion))
+                .build();
+        return Futures.parse(ChangeResult.parser(), map.apply(0, change.toByteString()))
+                .getApplied();
+    }
+}
