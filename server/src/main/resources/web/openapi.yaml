@@ -275,6 +275,14 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/overview:
+    get:
+      tags: [Cluster]
+      summary: The cluster's health and its count of contacts, for apps
+      security: [{}, {key: []}, {operator: []}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
       tags: [Cluster]
@@ -624,6 +632,22 @@ components:
       required: [token]
       properties:
         token: {type: string, minLength: 32, maxLength: 256}
+    Overview:
+      type: object
+      required: [health, sensors, poll_s, servers]
+      properties:
+        health: {enum: [healthy, degraded, impaired]}
+        sensors: {type: integer}
+        poll_s: {type: number, description: "Answers aim to be as good as polling this often"}
+        servers: {type: array, items: {$ref: "#/components/schemas/ServerOverview"}}
+    ServerOverview:
+      type: object
+      required: [name, state, up_ms, contacts]
+      properties:
+        name: {type: string}
+        state: {enum: [up, draining, drained, down]}
+        up_ms: {type: integer, description: "Since it started; 0 if it did not answer"}
+        contacts: {type: object, additionalProperties: {type: integer}, description: "Since it started, by purpose; empty if it did not answer"}
     Status:
       type: object
       required: [health, sensors, servers, groups, problems]

@@ -9,6 +9,7 @@ import org.harbinger.api.Query;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.audit.ContactAudit;
+import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.map.Topology;
 import org.harbinger.runtime.Host;
@@ -57,6 +58,8 @@ public interface IndexNode {
     Admin admin();
 
     ContactAudit audit();
+
+    ContactTotals contactTotals();
 
     /** This server's cached map. */
     Topology topology();

@@ -15,6 +15,7 @@ import org.harbinger.cluster.StateMachine;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.admin.MapAdmin;
 import org.harbinger.index.audit.ContactAudit;
+import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.Directory;
@@ -113,6 +114,11 @@ final class IndexServer implements IndexNode {
     @Override
     public ContactAudit audit() {
         return shards.audit();
+    }
+
+    @Override
+    public ContactTotals contactTotals() {
+        return shards.contactTotals();
     }
 
     @Override

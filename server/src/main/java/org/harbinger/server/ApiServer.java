@@ -17,6 +17,7 @@ import org.harbinger.server.http.Route;
 import org.harbinger.server.routes.AccessRoutes;
 import org.harbinger.server.routes.CatalogRoutes;
 import org.harbinger.server.routes.ClusterRoutes;
+import org.harbinger.server.routes.OverviewRoute;
 import org.harbinger.server.routes.SearchRoute;
 import org.harbinger.server.routes.SensorRoutes;
 import org.harbinger.server.routes.StaticFiles;
@@ -35,6 +36,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new CatalogRoutes(node).routes());
         routes.addAll(new AccessRoutes(node.admin()).routes());
         routes.addAll(new ClusterRoutes(node).routes());
+        routes.add(new OverviewRoute(node).route());
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
         front = new HttpFront(host, routes, new Gatekeeper(node::topology), metrics);

@@ -258,6 +258,8 @@ class ApiTest {
     @Test
     void operations() throws Exception {
         ok("GET", "/readyz", "");
+        JsonNode overview = call(200, "GET", "/v1/overview", "", Map.of());
+        assertThat(overview.at("/servers/0/contacts").propertyNames()).contains("query", "audit");
         assertThat(ok("GET", "/v1/status", "").at("/servers/0/name").asString()).isEqualTo("s1");
         assertThat(refusal(400, "PATCH", "/v1/settings", "{'dead_after_s':1}")).isEqualTo("dead_after_s");
         ok("PATCH", "/v1/servers/s1", "{'draining':false}");

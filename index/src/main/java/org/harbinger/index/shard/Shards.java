@@ -16,6 +16,7 @@ import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.index.audit.ContactAudit;
+import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.probe.GatewayPort;
@@ -33,6 +34,7 @@ import org.harbinger.runtime.SteadyClock;
 public final class Shards {
     private static final int DEMAND_SERVICE = 34;
     private static final int AUDIT_SERVICE = 35;
+    private static final int TOTALS_SERVICE = 40;
     /** A shard being tidied is in memory twice, so a server spaces them out. */
     private static final long TIDY_GAP_NANOS = 200_000_000;
 
@@ -43,6 +45,7 @@ public final class Shards {
     private final Supplier<Topology> topology;
     private final GatewayPort port;
     private final ContactAudit audit;
+    private final ContactTotals contactTotals;
     private final Coordinator coordinator;
     private final AtomicLong tidiedNanos;
 
@@ -54,6 +57,7 @@ public final class Shards {
         this.topology = topology;
         this.port = new GatewayPort(host.network());
         this.audit = new ContactAudit(host, clock, rpc, AUDIT_SERVICE);
+        this.contactTotals = new ContactTotals(audit, clock, rpc, TOTALS_SERVICE);
         this.coordinator = new Coordinator(host, clock, rpc, replicas, topology);
         this.tidiedNanos = new AtomicLong(clock.monotonicNanos());
         rpc.register(Coordinator.READS_SERVICE, (_, message) -> {
@@ -81,6 +85,10 @@ public final class Shards {
 
     public ContactAudit audit() {
         return audit;
+    }
+
+    public ContactTotals contactTotals() {
+        return contactTotals;
     }
 
     Host host() {

@@ -2,8 +2,6 @@ package org.harbinger.lab.trial;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -85,7 +83,7 @@ public final class Demo {
         String stormUrl = StormButton.serve(cluster.field());
         out.accept("ready " + url);
         out.accept("  Try:    curl '" + url + exampleSearch(world.city()) + "'");
-        out.accept("  Map:    " + url + "/#storm=" + URLEncoder.encode(stormUrl, StandardCharsets.UTF_8));
+        out.accept("  Map:    " + url + "/#servers=" + String.join(",", cluster.urls()) + "&storm=" + stormUrl);
         out.accept("  Storm:  curl -X POST " + stormUrl);
         out.accept("  Token, servers and their process ids: " + layout.folder().resolve("cluster.json"));
         out.accept("  Ctrl-C stops everything.");

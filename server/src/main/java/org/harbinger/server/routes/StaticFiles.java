@@ -27,8 +27,9 @@ public final class StaticFiles {
             "svg", "image/svg+xml",
             "png", "image/png");
 
-    /** Pages run only scripts from this server. Images may come from a tile server. */
+    /** Pages run only scripts from this server. Images may come from a tile server. A demo has several local ports. */
     private static final String POLICY = "default-src 'self'; img-src 'self' data: https:;"
+            + " connect-src 'self' http://127.0.0.1:*;"
             + " style-src 'self' 'unsafe-inline'; frame-ancestors 'none'; base-uri 'none'";
 
     /** Only files that exist are kept, so the class path bounds it. */

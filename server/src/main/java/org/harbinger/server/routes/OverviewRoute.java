@@ -1,0 +1,69 @@
+package org.harbinger.server.routes;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.WireNames;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.index.audit.ContactTotals.Total;
+import org.harbinger.server.http.Route;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What apps may know of the cluster: its health and its contacts, but no addresses or problems. Callers share one
+ * result a second, so that no number of them adds to the traffic between servers. Thread-safe.
+ */
+public final class OverviewRoute {
+    private static final long KEEP_NANOS = 1_000_000_000;
+
+    record Overview(ClusterStatus.Health health, long sensors, double pollS, List<ServerOverview> servers) {}
+
+    /** {@code contacts} is empty if the server did not answer. */
+    record ServerOverview(String name, String state, long upMs, Map<String, Long> contacts) {}
+
+    private final IndexNode node;
+    private @Nullable CompletableFuture<Overview> latest;
+    private long askedAtNanos;
+
+    public OverviewRoute(IndexNode node) {
+        this.node = node;
+    }
+
+    public Route route() {
+        return Route.of("GET /v1/overview", Route.Access.APP, _ -> recent().join());
+    }
+
+    private synchronized CompletableFuture<Overview> recent() {
+        if (latest == null || (latest.isDone() && System.nanoTime() - askedAtNanos > KEEP_NANOS)) {
+            askedAtNanos = System.nanoTime();
+            latest = node.admin().status().thenCombine(node.contactTotals().gather(), this::combine);
+        }
+        return latest;
+    }
+
+    private Overview combine(ClusterStatus status, List<Total> totals) {
+        return new Overview(
+                status.health(),
+                status.sensors(),
+                node.topology().settings().qualityPollSeconds(),
+                status.servers().stream()
+                        .map(server -> describe(server, totals))
+                        .toList());
+    }
+
+    private static ServerOverview describe(ClusterStatus.ServerStatus server, List<Total> totals) {
+        Total total = totals.stream()
+                .filter(each -> each.server().equals(server.name()))
+                .findFirst()
+                .orElse(new Total(server.name(), 0, List.of()));
+        Map<String, Long> contacts = new LinkedHashMap<>();
+        Purpose[] purposes = Purpose.values();
+        for (int i = 0; i < Math.min(purposes.length, total.byPurpose().size()); i++) {
+            contacts.put(WireNames.of(purposes[i]), total.byPurpose().get(i));
+        }
+        return new ServerOverview(server.name(), server.state(), total.upMillis(), contacts);
+    }
+}

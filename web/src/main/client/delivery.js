@@ -1,0 +1,118 @@
+/** @import { Answer, Candidate, Query, Reading } from "./types.js" */
+import { nowMs } from "./clock.js";
+
+const DEFAULT_CONFIDENCE = 0.9;
+const DEFAULT_REJECT_BELOW = 0.1;
+
+/**
+ * Keeps the freshness and sequence promises for one user, by the method that the Java client's `Delivery` explains.
+ * Call `begin` before a request leaves, and then `deliver` or `abandon`.
+ */
+export class Delivery {
+  /** @type {Set<number>} */
+  #underWay = new Set();
+  /** @type {Map<string, {reading: Reading, lastTicket: number}>} By sensor, in the order of `lastTicket`. */
+  #shown = new Map();
+  #lastTicket = 0;
+  #forgottenThroughTicket = 0;
+  #maxRemembered;
+
+  constructor(maxRemembered = 250_000) {
+    this.#maxRemembered = maxRemembered;
+  }
+
+  /** Returns the ticket of a request that is about to leave. */
+  begin() {
+    this.#underWay.add(++this.#lastTicket);
+    return this.#lastTicket;
+  }
+
+  /**
+   * Ends a request, and changes its answer in place to what the user may see now.
+   * @param {number} ticket
+   * @param {Query} query
+   * @param {Answer} answer
+   */
+  deliver(ticket, query, answer) {
+    for (const candidate of answer.candidates) this.#keepRising(ticket, query, candidate);
+    this.abandon(ticket);
+    demoteExpired(query, answer);
+    return answer;
+  }
+
+  /** @param {number} ticket of a request that failed */
+  abandon(ticket) {
+    this.#underWay.delete(ticket);
+    const [oldestTicket = Infinity] = this.#underWay;
+    for (const [id, { lastTicket }] of this.#shown) {
+      if (lastTicket >= oldestTicket && this.#shown.size <= this.#maxRemembered) break;
+      this.#forgottenThroughTicket = lastTicket;
+      this.#shown.delete(id);
+    }
+  }
+
+  /**
+   * @param {number} ticket
+   * @param {Query} query
+   * @param {Candidate} candidate
+   */
+  #keepRising(ticket, query, candidate) {
+    const { id, reading } = candidate;
+    if (!reading) return;
+    const before = this.#shown.get(id)?.reading;
+    if (!before && ticket <= this.#forgottenThroughTicket) {
+      delete candidate.reading;
+      delete candidate.verified_until_ms;
+    } else if (!before || before.seq < reading.seq) {
+      this.#shown.delete(id);
+      this.#shown.set(id, { reading: { ...reading }, lastTicket: this.#lastTicket });
+    } else if (before.seq > reading.seq) {
+      // The later reading is younger, so it verifies the row for at least as long, if it matches.
+      candidate.reading = { ...before };
+      if (!inRange(query, before.value)) delete candidate.verified_until_ms;
+    }
+  }
+}
+
+/**
+ * Relabels, in place, each verified match that has run out, by its forecast. Call it before using a kept answer.
+ * @param {Query} query
+ * @param {Answer} answer
+ * @returns {boolean} whether anything changed
+ */
+export function demoteExpired(query, answer, atMs = nowMs()) {
+  const expired = answer.candidates.filter(
+    (candidate) => candidate.label === "verified-match" && (candidate.verified_until_ms ?? atMs) <= atMs,
+  );
+  for (const candidate of expired) {
+    const predicted = isPredicted(query, candidate.probability);
+    candidate.label = predicted ? "predicted-match" : "unchecked";
+    if (!predicted) candidate.reason = "not-waited";
+    delete candidate.verified_for_ms;
+    delete candidate.verified_until_ms;
+    // Later pages carry the first page's counts, which need not include this row as verified.
+    if (query.cursor === undefined && answer.counts.verified_match > 0) {
+      answer.counts.verified_match--;
+      answer.counts[predicted ? "predicted_match" : "unchecked"]++;
+    }
+  }
+  return expired.length > 0;
+}
+
+/**
+ * @param {Query} query
+ * @param {number | null} probability
+ */
+function isPredicted({ confidence = DEFAULT_CONFIDENCE, reject_below }, probability) {
+  if (probability === null) return false;
+  const unlikelyButKept = reject_below === 0 && probability < DEFAULT_REJECT_BELOW;
+  return (probability >= confidence && confidence < 1) || unlikelyButKept;
+}
+
+/**
+ * @param {Query} query
+ * @param {number} value
+ */
+function inRange({ gte = -Infinity, gt = -Infinity, lte = Infinity, lt = Infinity }, value) {
+  return value >= gte && value > gt && value <= lte && value < lt;
+}

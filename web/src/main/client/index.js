@@ -1,0 +1,91 @@
+/** @import { Answer, Kind, Options, Overview, Query } from "./types.js" */
+import { Delivery } from "./delivery.js";
+import { Servers } from "./servers.js";
+
+export { nowMs } from "./clock.js";
+export { demoteExpired } from "./delivery.js";
+export { HarbingerError } from "./servers.js";
+
+/** Searches for one user: across its answers, in the order in which they resolve, no sensor's `seq` goes back. */
+export class HarbingerClient {
+  #servers;
+  #delivery = new Delivery();
+
+  /**
+   * @param {string[]} urls any of the cluster's servers
+   * @param {Options} [options]
+   */
+  constructor(urls, options = {}) {
+    this.#servers = new Servers(urls, options);
+  }
+
+  /**
+   * One answer, or one page. A candidate that it calls verified is so as the promise resolves.
+   * @param {Query} query
+   * @param {{signal?: AbortSignal}} [options]
+   * @returns {Promise<Answer>}
+   */
+  async search(query, { signal } = {}) {
+    const waitMs = query.wait_ms ?? (query.mode === "count" ? 0 : 1000);
+    /** @param {number} spentMs */
+    const path = (spentMs) =>
+      searchPath(spentMs === 0 ? query : { ...query, wait_ms: Math.max(0, Math.floor(waitMs - spentMs)) });
+    const ticket = this.#delivery.begin();
+    try {
+      const { body, sentMs } = await this.#servers.get({ path, waitMs, isComplete, signal });
+      for (const candidate of /** @type {Answer} */ (body).candidates) {
+        if (candidate.verified_for_ms !== undefined) candidate.verified_until_ms = sentMs + candidate.verified_for_ms;
+      }
+      return this.#delivery.deliver(ticket, query, body);
+    } catch (error) {
+      this.#delivery.abandon(ticket);
+      throw error;
+    }
+  }
+
+  /**
+   * Every page of an answer. Each is fetched when it is asked for, so none goes stale in a queue.
+   * @param {Query} query
+   * @param {{signal?: AbortSignal}} [options]
+   * @returns {AsyncGenerator<Answer, void>}
+   */
+  async *pages(query, options) {
+    for (let cursor = query.cursor; ;) {
+      const page = await this.search({ ...query, cursor }, options);
+      const next = page.next && new URLSearchParams(page.next.split("?")[1]).get("cursor");
+      yield page;
+      if (!next) return;
+      cursor = next;
+    }
+  }
+
+  /** @returns {Promise<Kind[]>} */
+  async kinds() {
+    return (await this.#read("/v1/kinds", 0)).kinds;
+  }
+
+  /** @returns {Promise<Overview>} */
+  overview() {
+    return this.#read("/v1/overview", 2000);
+  }
+
+  /**
+   * @param {string} path
+   * @param {number} waitMs
+   */
+  async #read(path, waitMs) {
+    return (await this.#servers.get({ path: () => path, waitMs, isComplete: () => true })).body;
+  }
+}
+
+/** @param {Query} query */
+function searchPath(query) {
+  const given = Object.entries(query).filter(([, value]) => value !== undefined);
+  return `/v1/search?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}`;
+}
+
+/** @param {Answer} body */
+function isComplete(body) {
+  if (!Array.isArray(body.candidates)) throw new TypeError("the reply is not an answer");
+  return body.complete;
+}

@@ -1,0 +1,75 @@
+/** The parameters of `GET /v1/search`, under their own names. */
+export interface Query {
+  kind: string;
+  lat?: number;
+  lon?: number;
+  /** Metres, or text such as "2km". */
+  radius?: number | string;
+  bbox?: [west: number, south: number, east: number, north: number];
+  gte?: number;
+  gt?: number;
+  lte?: number;
+  lt?: number;
+  mode?: "reliable" | "top" | "count";
+  wait_ms?: number;
+  confidence?: number;
+  reject_below?: number;
+  limit?: number;
+  cursor?: string;
+}
+
+export interface Reading {
+  value: number;
+  seq: number;
+  taken_at: string;
+}
+
+export type Label = "verified-match" | "predicted-match" | "unchecked";
+
+export interface Candidate {
+  id: string;
+  label: Label;
+  reason?: string;
+  probability: number | null;
+  lat: number;
+  lon: number;
+  distance_m?: number;
+  reading?: Reading;
+  verified_for_ms?: number;
+  /** Added by the client: when verification ends, on the clock of `nowMs`. */
+  verified_until_ms?: number;
+}
+
+export interface Answer {
+  candidates: Candidate[];
+  rejected: { id: string; probability: number | null }[];
+  counts: Record<"in_scope" | "verified_match" | "predicted_match" | "unchecked" | "rejected", number>;
+  complete: boolean;
+  missing: [west: number, south: number, east: number, north: number][];
+  next: string | null;
+  expected_matches: number;
+  sent_at: string;
+}
+
+export interface Kind {
+  name: string;
+  unit: string;
+  family: "two-state" | "count" | "continuous";
+  min: number;
+  max: number;
+}
+
+export interface Overview {
+  health: "healthy" | "degraded" | "impaired";
+  sensors: number;
+  poll_s: number;
+  servers: { name: string; state: string; up_ms: number; contacts: Record<string, number> }[];
+}
+
+export interface Options {
+  apiKey?: string;
+  /** How long past `wait_ms` a server may be silent before another is asked too. 500 by default. */
+  patienceMs?: number;
+  /** How long past `wait_ms` a request may take in all. 5000 by default. */
+  timeoutMs?: number;
+}

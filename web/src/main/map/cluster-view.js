@@ -1,0 +1,134 @@
+/** @import { HarbingerClient } from "../client/index.js" */
+/** @import { Overview } from "../client/types.js" */
+import { contactsOf, contactsPerSecond } from "./contact-rate.js";
+import { byId, element, setText } from "./dom.js";
+import { duration, messageOf, number } from "./words.js";
+
+const REFRESH_MS = 2000;
+const KEPT_OVERVIEWS = 150;
+const AVERAGED_OVERVIEWS = 15;
+
+const HEALTH = {
+  healthy: ["✓ Healthy", "Every shard has a leader and all of its copies."],
+  degraded: ["△ Degraded", "Everything is served, with less to spare. Run “harbinger status” to see what to do."],
+  impaired: [
+    "✕ Impaired",
+    "Some writes fail or some answers are incomplete. Run “harbinger status” to see what to do.",
+  ],
+};
+
+const PURPOSES = {
+  query: "A search was waiting",
+  verify: "A search asked for proof",
+  ahead: "Ahead of steady demand",
+  audit: "To check the forecasts",
+  learn: "To keep a model current",
+  sentinel: "To watch for a shared shift",
+  retry: "After no reply",
+};
+
+/** Shows the cluster's health, and its contacts beside those that polling would make. */
+export class ClusterView {
+  #client;
+  /** @type {Overview[]} Oldest first. */
+  #history = [];
+
+  /** @param {HarbingerClient} client */
+  constructor(client) {
+    this.#client = client;
+  }
+
+  /** Keeps refreshing behind the map too, so that the chart shows what a search cost. */
+  async watch() {
+    try {
+      if (!document.hidden) this.#show(await this.#client.overview());
+      setText("cluster-warning", "");
+    } catch (error) {
+      setText("cluster-warning", `The figures below are out of date: ${messageOf(error)}`);
+      showHealth("unknown", "? Unknown", "No server has said.");
+    }
+    setTimeout(() => void this.watch(), REFRESH_MS);
+  }
+
+  /** @param {Overview} overview */
+  #show(overview) {
+    this.#history = [...this.#history, overview].slice(-KEPT_OVERVIEWS);
+    const [title, detail] = HEALTH[overview.health];
+    showHealth(overview.health, title, `${number(overview.sensors)} sensors. ${detail}`);
+    byId("servers").replaceChildren(...overview.servers.map(serverRow));
+    showSaving(overview, contactsPerSecond(this.#history.slice(-AVERAGED_OVERVIEWS - 1, -1)[0], overview));
+    showChart(this.#history.slice(1).map((later, index) => contactsPerSecond(this.#history[index], later)));
+    showPurposes(overview);
+  }
+}
+
+/**
+ * @param {string} health
+ * @param {string} title
+ * @param {string} detail
+ */
+function showHealth(health, title, detail) {
+  byId("health").dataset.health = health;
+  setText("health", title);
+  setText("health-detail", detail);
+}
+
+/** @param {Overview["servers"][number]} server */
+function serverRow(server) {
+  const figures = `${server.state} · running ${duration(server.up_ms)} · ${number(contactsOf(server))} contacts`;
+  const state = server.up_ms > 0 ? figures : `✕ ${server.state === "down" ? "down" : "not answering"}`;
+  return element("li", {}, element("b", {}, server.name), element("span", {}, state));
+}
+
+/**
+ * @param {Overview} overview
+ * @param {number} rate contacts a second
+ */
+function showSaving({ sensors, poll_s }, rate) {
+  const pollingRate = sensors / poll_s;
+  const saved = 100 * (1 - rate / pollingRate);
+  const verdict = `${number(Math.floor(Math.abs(saved)))}% ${saved < 0 ? "more" : "fewer"} contacts`;
+  setText("saved", sensors === 0 ? "No sensors yet" : verdict);
+  setText("saved-detail", "Over the last half minute. It depends on demand: a quiet cluster saves the most.");
+  const most = Math.max(rate, pollingRate);
+  byId("comparison").replaceChildren(
+    barRow(`Polling each sensor every ${number(poll_s)} s`, pollingRate * 3600, most * 3600, " an hour"),
+    barRow("Harbinger", rate * 3600, most * 3600, " an hour"),
+  );
+}
+
+/** @param {number[]} rates contacts a second, oldest first */
+function showChart(rates) {
+  if (rates.length === 0) return;
+  const peak = Math.max(...rates);
+  setText("rate", `${number(rates[rates.length - 1], 1)} contacts a second`);
+  setText("peak", `The peak was ${number(peak, 1)} a second.`);
+  const step = 300 / Math.max(30, rates.length);
+  const tops = rates.flatMap((rate, index) => {
+    const y = 100 - (90 * rate) / Math.max(1, peak);
+    return [`${index * step},${y}`, `${(index + 1) * step},${y}`];
+  });
+  byId("chart-area").setAttribute("points", ["0,100", ...tops, `${rates.length * step},100`].join(" "));
+}
+
+/** @param {Overview} overview */
+function showPurposes({ servers }) {
+  const all = servers.reduce((sum, server) => sum + contactsOf(server), 0);
+  const rows = Object.entries(PURPOSES).map(([purpose, name]) => {
+    const count = servers.reduce((sum, { contacts }) => sum + (contacts[purpose] ?? 0), 0);
+    return barRow(name, count, all, "");
+  });
+  byId("purposes").replaceChildren(...rows);
+}
+
+/**
+ * @param {string} name
+ * @param {number} value
+ * @param {number} whole
+ * @param {string} unit
+ */
+function barRow(name, value, whole, unit) {
+  const bar = element("span", { className: "bar" });
+  bar.style.setProperty("--share", `${whole > 0 ? (100 * value) / whole : 0}%`);
+  return element("li", {}, element("span", {}, name), element("b", {}, number(value) + unit), bar);
+}

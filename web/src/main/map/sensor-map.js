@@ -1,0 +1,135 @@
+/** @import { Answer, Candidate } from "../client/types.js" */
+import { element } from "./dom.js";
+import { drawSymbol } from "./symbols.js";
+import { distance } from "./words.js";
+
+const REACH_PIXELS = 14;
+const METERS_PER_DEGREE = 111_195;
+
+/** The map. Sensors are drawn on one canvas, which stays quick with thousands. Rings stand in for streets. */
+export class SensorMap {
+  #map;
+  #canvas = element("canvas", {});
+  #area = L.layerGroup();
+  #missing = L.layerGroup();
+  #popup = L.popup({ minWidth: 250, autoPan: false });
+  #bounds = L.latLng(0, 0).toBounds(1);
+  /** @type {Candidate[]} */
+  #sensors = [];
+
+  /**
+   * @param {HTMLElement} container
+   * @param {(sensor: Candidate) => void} onSensor
+   * @param {(place: L.LatLng) => void} onPlace
+   */
+  constructor(container, onSensor, onPlace) {
+    const map = L.map(container, { zoomAnimation: false, zoomSnap: 0.25, maxZoom: 19, worldCopyJump: true });
+    this.#map = map.setView([0, 0], 2);
+    map.attributionControl.setPrefix("Leaflet");
+    const streets = L.tileLayer("https://tile.openstreetmap.org/{z}/{x}/{y}.png", {
+      maxZoom: 19,
+      opacity: 0.6,
+      attribution: '© <a href="https://www.openstreetmap.org/copyright">OpenStreetMap</a> contributors',
+    });
+    L.control.layers({}, { "Streets (online)": streets }, { position: "bottomright", collapsed: false }).addTo(map);
+    L.control.scale({ imperial: false }).addTo(map);
+    map.addLayer(this.#area).addLayer(this.#missing);
+    map.createPane("sensors").append(this.#canvas);
+    map.on("move zoom resize", () => this.#draw());
+    map.on("click", ({ containerPoint, latlng }) => {
+      const sensor = this.#sensorNear(containerPoint);
+      if (sensor) onSensor(sensor);
+      else onPlace(latlng.wrap());
+    });
+    container.addEventListener("keydown", ({ key, target }) => {
+      if (key === "Enter" && target === container) onPlace(map.getCenter().wrap());
+    });
+    new ResizeObserver(() => container.clientWidth > 0 && map.invalidateSize()).observe(container);
+  }
+
+  /** @param {{lat: number, lon: number, radius: number}} circle */
+  showArea({ lat, lon, radius }) {
+    const style = { interactive: false, color: "#0f766e", weight: 1, opacity: 0.3, fillColor: "#fff" };
+    this.#area.clearLayers();
+    for (const share of [1, 0.75, 0.5, 0.25]) {
+      const edge = share === 1 ? { weight: 2, opacity: 0.8, fillOpacity: 0.45 } : { fill: false };
+      L.circle([lat, lon], { ...style, ...edge, radius: radius * share }).addTo(this.#area);
+    }
+    L.circleMarker([lat, lon], { ...style, color: "#14232e", radius: 5, weight: 4, opacity: 1 }).addTo(this.#area);
+    const icon = L.divIcon({ className: "quiet", html: element("b", {}, distance(radius)), iconSize: [60, -6] });
+    L.marker([lat - radius / METERS_PER_DEGREE, lon], { icon, interactive: false, keyboard: false }).addTo(this.#area);
+    this.#bounds = L.latLng(lat, lon).toBounds(2 * radius);
+  }
+
+  fitArea() {
+    this.#map.fitBounds(this.#bounds, { padding: [20, 36], animate: false });
+  }
+
+  /**
+   * @param {Candidate[]} sensors
+   * @param {Answer["missing"]} missing
+   */
+  showSensors(sensors, missing) {
+    this.#sensors = sensors;
+    this.#missing.clearLayers();
+    for (const [west, south, east, north] of missing) {
+      const box = L.latLngBounds([south, west], [north, east < west ? east + 360 : east]);
+      L.rectangle(box, { interactive: false, color: "#b42318", dashArray: "6 6", weight: 2 }).addTo(this.#missing);
+    }
+    this.#draw();
+  }
+
+  /**
+   * Changes the popup, without opening it.
+   * @param {Candidate} sensor
+   * @param {HTMLElement} content
+   */
+  setPopup(sensor, content) {
+    this.#popup.setLatLng(this.#placeOf(sensor)).setContent(content);
+  }
+
+  /** @param {Candidate} sensor is brought into view */
+  openPopup(sensor) {
+    this.#map.panInside(this.#placeOf(sensor), { padding: [160, 140], animate: false });
+    this.#popup.openOn(this.#map);
+  }
+
+  closePopup() {
+    this.#map.closePopup();
+  }
+
+  /** @param {Candidate} sensor is put on the copy of the world that is in view, which matters at the antimeridian */
+  #placeOf({ lat, lon }) {
+    return L.latLng(lat, lon + 360 * Math.round((this.#map.getCenter().lng - lon) / 360));
+  }
+
+  /** @param {Candidate} sensor */
+  #pixelOf(sensor) {
+    return this.#map.latLngToContainerPoint(this.#placeOf(sensor));
+  }
+
+  /** @param {L.Point} point */
+  #sensorNear(point) {
+    return this.#sensors
+      .map((sensor) => ({ sensor, pixels: this.#pixelOf(sensor).distanceTo(point) }))
+      .filter(({ pixels }) => pixels <= REACH_PIXELS)
+      .sort((a, b) => a.pixels - b.pixels)[0]?.sensor;
+  }
+
+  #draw() {
+    const { x: width, y: height } = this.#map.getSize();
+    Object.assign(this.#canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
+    Object.assign(this.#canvas.style, { width: `${width}px`, height: `${height}px` });
+    L.DomUtil.setPosition(this.#canvas, this.#map.containerPointToLayerPoint([0, 0]));
+    const pen = this.#canvas.getContext("2d");
+    if (!pen) return;
+    pen.scale(devicePixelRatio, devicePixelRatio);
+    const roomPixels = Math.min(width, height) / Math.sqrt(this.#sensors.length + 1);
+    const radius = Math.max(4, Math.min(9, roomPixels / 5));
+    for (const label of ["unchecked", "predicted-match", "verified-match"]) {
+      for (const sensor of this.#sensors) {
+        if (sensor.label === label) drawSymbol(pen, sensor, this.#pixelOf(sensor), radius);
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+/** @import { Candidate, Kind } from "../client/types.js" */
+
+export const LABELS = { "verified-match": "Verified", "predicted-match": "Predicted", unchecked: "Unchecked" };
+
+/** @type {Record<string, string>} */
+const REASONS = {
+  budget: "its hourly budget is spent",
+  "gateway-busy": "its gateway is busy",
+  "no-reply": "it did not reply",
+  "not-waited": "no fresh reading in time",
+  "not-worth-a-read": "not worth a contact",
+  "no-model": "no forecast yet",
+  "shard-unavailable": "its shard is unavailable",
+};
+
+/** @param {number} value */
+export function number(value, maximumFractionDigits = 0) {
+  return value.toLocaleString("en", { maximumFractionDigits });
+}
+
+/** @param {number} meters */
+export function distance(meters) {
+  return meters < 1000 ? `${number(meters)} m` : `${number(meters / 1000, 1)} km`;
+}
+
+/** @param {number} ms */
+export function duration(ms) {
+  const seconds = Math.max(0, Math.floor(ms / 1000));
+  if (seconds < 120) return `${seconds} s`;
+  if (seconds < 7200) return `${Math.floor(seconds / 60)} min`;
+  return seconds < 172_800 ? `${Math.floor(seconds / 3600)} h` : `${Math.floor(seconds / 86_400)} days`;
+}
+
+/** @param {number | null} probability rounded down, so that a forecast never reads as certain */
+export function chance(probability) {
+  return probability === null ? "" : `${Math.min(99, Math.floor(probability * 100 + 1e-9))}%`;
+}
+
+/** @param {unknown} error */
+export function messageOf(error) {
+  return error instanceof Error ? error.message : String(error);
+}
+
+/**
+ * A sensor's last reading, its age, and why it is unchecked.
+ * @param {Candidate} sensor
+ * @param {Kind} kind
+ * @param {number} serverUnixMs now, on the cluster's clock
+ */
+export function evidence({ reading, reason, probability }, kind, serverUnixMs) {
+  const why = reason ? ` · ${REASONS[reason] ?? reason}` : "";
+  if (!reading) return (probability === null ? "No reading" : "Forecast only") + why;
+  const state = reading.value === 1 ? kind.unit : `not ${kind.unit}`;
+  const value = kind.family === "two-state" ? state : `${number(reading.value, 2)} ${kind.unit}`;
+  return `${value}, ${duration(serverUnixMs - Date.parse(reading.taken_at))} ago${why}`;
+}

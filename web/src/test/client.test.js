@@ -1,0 +1,106 @@
+/** @import { TestContext } from "node:test" */
+/** @import { IncomingMessage, ServerResponse } from "node:http" */
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { HarbingerClient } from "../main/client/index.js";
+import { QUERY, answer, dock } from "./answers.js";
+
+/** @typedef {(response: ServerResponse, request: IncomingMessage) => void} Behaviour */
+
+/** @type {(body: object, status?: number) => Behaviour} */
+const replies =
+  (body, status = 200) =>
+  (response) =>
+    response.writeHead(status).end(JSON.stringify(body));
+const good = replies(answer([dock(1, 9)]));
+const incomplete = replies(answer([], { complete: false }));
+const silent = () => {};
+
+/**
+ * Starts a server for each behaviour. `asked` lists the servers in the order in which requests reach them.
+ * @param {TestContext} context
+ * @param {Behaviour[]} behaviours
+ * @param {import("../main/client/types.js").Options} [options]
+ */
+async function cluster(context, behaviours, options = { patienceMs: 30_000, timeoutMs: 60_000 }) {
+  /** @type {number[]} */
+  const asked = [];
+  const urls = behaviours.map(async (behave, index) => {
+    const server = createServer((request, response) => {
+      asked.push(index);
+      behave(response, request);
+    });
+    context.after(() => server.close().closeAllConnections());
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+  });
+  return { client: new HarbingerClient(await Promise.all(urls), options), asked };
+}
+
+/** @type {Record<string, Behaviour>} */
+const FAULTS = {
+  "drops the connection": (response) => response.destroy(),
+  "sends half a reply": (response) => response.end('{"candidates": ['),
+  "sends something else": replies({}),
+  "answers 503": replies({ detail: "no leader" }, 503),
+  "answers 429": replies({ detail: "overloaded" }, 429),
+  "gives an incomplete answer": incomplete,
+};
+
+for (const [fault, behave] of Object.entries(FAULTS)) {
+  test(`moves on from a server that ${fault}, and stays away`, async (context) => {
+    const { client, asked } = await cluster(context, [behave, good]);
+    assert.equal((await client.search(QUERY)).candidates[0].label, "verified-match");
+    await client.search(QUERY);
+    assert.deepEqual(asked, [0, 1, 1]);
+  });
+}
+
+test("asks another server as well when one is silent", async (context) => {
+  const { client } = await cluster(context, [silent, good], { patienceMs: 20, timeoutMs: 60_000 });
+  assert.equal((await client.search(QUERY)).candidates.length, 1);
+});
+
+test("gives up at its time limit, or when aborted", async (context) => {
+  const { client } = await cluster(context, [silent], { timeoutMs: 50 });
+  await assert.rejects(client.search(QUERY), { name: "HarbingerError", status: 503 });
+  await assert.rejects(client.search(QUERY, { signal: AbortSignal.abort() }), { name: "AbortError" });
+});
+
+test("settles for an incomplete answer after one other opinion", async (context) => {
+  const { client, asked } = await cluster(context, [incomplete, incomplete, good]);
+  assert.equal((await client.search(QUERY)).complete, false);
+  assert.deepEqual(asked, [0, 1]);
+});
+
+test("reports a wrong request at once, by name", async (context) => {
+  const { client, asked } = await cluster(context, [replies({ detail: "too far", parameter: "lat" }, 400), good]);
+  await assert.rejects(client.search(QUERY), { status: 400, message: "too far", parameter: "lat" });
+  assert.deepEqual(asked, [0]);
+});
+
+test("counts time that a device slept against a verification", async (context) => {
+  /** @type {Behaviour} */
+  const answersAfterASleep = (response, request) => {
+    const wokenMs = Date.now() + 6000;
+    context.mock.method(Date, "now", () => wokenMs);
+    replies(answer([dock(1, 9, { verified_for_ms: 5000 })]))(response, request);
+  };
+  const { client } = await cluster(context, [answersAfterASleep]);
+  assert.equal((await client.search(QUERY)).candidates[0].label, "unchecked");
+});
+
+test("follows pages with its key", async (context) => {
+  /** @type {Behaviour} */
+  const pages = (response, request) => {
+    const last = request.url?.includes("cursor=a%2Bb");
+    const id = `${request.headers["x-api-key"]} ${last ? 2 : 1}`;
+    replies(answer([dock(1, 9, { id })], { next: last ? null : "/v1/search?cursor=a%2Bb" }))(response, request);
+  };
+  const { client } = await cluster(context, [pages], { apiKey: "key" });
+  const ids = [];
+  for await (const page of client.pages(QUERY)) ids.push(page.candidates[0].id);
+  assert.deepEqual(ids, ["key 1", "key 2"]);
+});
