@@ -78,7 +78,9 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     /** Gives up on the exchange. HTTP/1.1 can do that only by closing. */
     void cancel() {
         listener = null;
-        connected.channel().close();
+        if (connected.channel().isOpen()) { // One that could not even be created has no loop to close it on.
+            connected.channel().close();
+        }
     }
 
     @Override

@@ -53,7 +53,7 @@ public final class HarbingerClient implements AutoCloseable {
         group = new MultiThreadIoEventLoopGroup(
                 options.threads, new DefaultThreadFactory("harbinger-client", true), NioIoHandler.newFactory());
         for (int i = 0; i < options.threads; i++) {
-            lanes.add(new Lane(group.next(), options.servers, tls, options.patience.toNanos()));
+            lanes.add(new Lane(group.next(), options.servers, tls, options.patience.toNanos(), options.threads));
         }
         defaultSession = newSession();
     }

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lane {
     private static final int MAX_CALLS = 8192;
+
+    /** Over all lanes. Without a bound a slow server would be sent a storm of new connections, and grow slower still. */
+    private static final int CONNECTIONS_PER_SERVER = 4096;
+
     private static final long TICK_MILLIS = 10;
     private static final int CALLS_PER_HEDGE = 50;
     private static final int MAX_SAVED_HEDGES = 20;
@@ -38,14 +42,14 @@ final class Lane {
     private int hedgeCredit = MAX_SAVED_HEDGES * CALLS_PER_HEDGE;
     private boolean closed;
 
-    Lane(EventLoop loop, List<URI> servers, @Nullable SslContext tls, long patienceNanos) {
+    Lane(EventLoop loop, List<URI> servers, @Nullable SslContext tls, long patienceNanos, int lanes) {
         this.loop = loop;
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 3000);
         for (URI server : servers) {
-            links.add(new Link(server, bootstrap, server.getScheme().equals("https") ? tls : null, patienceNanos));
+            links.add(new Link(server, bootstrap, server.getScheme().equals("https") ? tls : null, patienceNanos, Math.ceilDiv(CONNECTIONS_PER_SERVER, lanes)));
         }
         nextLink = ThreadLocalRandom.current().nextInt(links.size());
         loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -87,14 +91,14 @@ final class Lane {
         calls.remove(call);
     }
 
-    /** The next server in turn that is not {@code excluded}: a preferred one if there is any. */
+    /** The next server in turn that is neither full nor {@code excluded}: a preferred one if there is any. */
     @Nullable
     Link pick(List<Link> excluded, long nowNanos) {
         Link fallback = null;
         for (int i = 0; i < links.size(); i++) {
             nextLink = (nextLink + 1) % links.size();
             Link link = links.get(nextLink);
-            if (excluded.contains(link)) {
+            if (excluded.contains(link) || link.isFull()) {
                 continue;
             }
             if (link.isPreferred(nowNanos)) {

@@ -26,12 +26,12 @@ final class Link implements Connection.Listener {
     private static final long PING_TIMEOUT_NANOS = 2_000_000_000;
     private static final long FIRST_SHUN_NANOS = 500_000_000;
     private static final long LONGEST_SHUN_NANOS = 8_000_000_000L;
-    private static final int MAX_IDLE_CONNECTIONS = 1024;
 
     private final URI server;
     private final Bootstrap bootstrap;
     private final @Nullable SslContext tls;
     private final long patienceNanos;
+    private final int mostConnections;
     private final Deque<Connection> idle = new ArrayDeque<>();
 
     private int underWay;
@@ -42,11 +42,12 @@ final class Link implements Connection.Listener {
     private long pingSentNanos = quietSinceNanos;
     private @Nullable Connection ping;
 
-    Link(URI server, Bootstrap bootstrap, @Nullable SslContext tls, long patienceNanos) {
+    Link(URI server, Bootstrap bootstrap, @Nullable SslContext tls, long patienceNanos, int mostConnections) {
         this.server = server;
         this.bootstrap = bootstrap;
         this.tls = tls;
         this.patienceNanos = patienceNanos;
+        this.mostConnections = mostConnections;
     }
 
     URI server() {
@@ -63,6 +64,10 @@ final class Link implements Connection.Listener {
 
     boolean isDown() {
         return down;
+    }
+
+    boolean isFull() {
+        return underWay >= mostConnections;
     }
 
     boolean isPreferred(long nowNanos) {
@@ -135,7 +140,7 @@ final class Link implements Connection.Listener {
 
     void keep(Connection connection) {
         idle.addLast(connection);
-        if (idle.size() > MAX_IDLE_CONNECTIONS) {
+        if (idle.size() > mostConnections) {
             idle.removeFirst().cancel();
         }
     }

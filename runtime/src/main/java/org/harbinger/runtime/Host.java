@@ -11,8 +11,18 @@ import java.util.random.RandomGenerator;
 public interface Host {
     Clock clock();
 
-    /** The process's event loops: at least one, and always the same. */
+    /** The event loops that own the process's state: at least one, and always the same. */
     List<Loop> loops();
+
+    /** The loops for queries, which a real server keeps apart so that neither kind of work waits for the other. */
+    default List<Loop> queryLoops() {
+        return loops();
+    }
+
+    /** The loop for tiny tasks that only send and receive frames. Most connections are on it, and nothing slow is. */
+    default Loop networkLoop() {
+        return loops().getFirst();
+    }
 
     /** Runs long or blocking work, in no set order. An exception that escapes a task halts the process. */
     Executor background();

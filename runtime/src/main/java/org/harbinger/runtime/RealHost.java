@@ -1,5 +1,11 @@
 package org.harbinger.runtime;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Objects;
+import java.util.stream.Stream;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -25,7 +31,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Host} of a real process: the system's clocks, Netty's event loops, TCP with mutual TLS, and a data folder.
- * All of its endpoints share its loops, and all of its threads are daemons.
+ * All of its threads are daemons.
+ *
+ * <p>A host with a disk has three sets of loops: for its state, for queries, and for its endpoints' connections. The
+ * kernel then shares the cores among them, and a long task in one set delays no other. One without a disk has one set.
  */
 public final class RealHost implements Host, Network, Closeable {
     /** The exit status of a process that halted itself. */
@@ -47,26 +56,40 @@ public final class RealHost implements Host, Network, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RealHost.class);
     private static final int RESOLVER_THREADS = 4;
     private static final long SHUTDOWN_SECONDS = 2;
+    private static final int CORES_PER_NETWORK_LOOP = 4;
+
+    private record Loops(EventLoopGroup group, List<Loop> loops) {}
 
     private final Credentials credentials;
     private final @Nullable FileDisk disk;
-    private final EventLoopGroup eventLoops;
+    private final Loops state;
+    private final Loops queries;
+    private final Loops network;
     private final EventLoopGroup acceptor = Transport.newEventLoops("accept", 1);
-    private final List<NettyLoop> loops = new ArrayList<>();
-    private final List<Loop> publicLoops;
+    private final Map<EventLoop, NettyLoop> wrappers = new HashMap<>();
     private final ExecutorService background;
     private final ExecutorService resolver = newPool("resolve", RESOLVER_THREADS);
     private final Set<TlsEndpoint> endpoints = ConcurrentHashMap.newKeySet();
     private final SecureRandom seeds = new SecureRandom();
-    private final AtomicInteger connections = new AtomicInteger();
 
     private RealHost(int threads, Credentials credentials, @Nullable FileDisk disk) {
         this.credentials = credentials;
         this.disk = disk;
-        this.eventLoops = Transport.newEventLoops("loop", threads);
+        this.state = startLoops("loop", threads);
+        this.queries = disk == null ? state : startLoops("query", threads);
+        this.network = disk == null ? state : startLoops("network", Math.ceilDiv(threads, CORES_PER_NETWORK_LOOP));
         this.background = newPool("background", Math.max(2, threads));
-        eventLoops.forEach(eventLoop -> loops.add(new NettyLoop((EventLoop) eventLoop, this::halt)));
-        this.publicLoops = List.copyOf(loops);
+    }
+
+    private Loops startLoops(String name, int threads) {
+        EventLoopGroup group = Transport.newEventLoops(name, threads);
+        List<Loop> loops = new ArrayList<>();
+        for (EventExecutor executor : group) {
+            NettyLoop loop = new NettyLoop((EventLoop) executor, this::halt);
+            wrappers.put(loop.eventLoop(), loop);
+            loops.add(loop);
+        }
+        return new Loops(group, List.copyOf(loops));
     }
 
     /** Starts {@code threads} loops. Fails with a message for the operator if the folder is in use or foreign. */
@@ -79,17 +102,14 @@ public final class RealHost implements Host, Network, Closeable {
         return new RealHost(threads, credentials, null);
     }
 
-    /** The event loops behind {@link #loops}, for other Netty servers to share. Their channels come from {@link Transport}. */
+    /** The event loops behind {@link #queryLoops}, for an HTTP server to share. Their channels come from {@link Transport}. */
     public EventLoopGroup eventLoops() {
-        return eventLoops;
+        return queries.group;
     }
 
-    /** The loop that wraps one of {@link #eventLoops}. */
+    /** The loop that wraps one of this host's event loops. */
     public NettyLoop loopOf(EventLoop eventLoop) {
-        return loops.stream()
-                .filter(loop -> loop.eventLoop().equals(eventLoop))
-                .findFirst()
-                .orElseThrow();
+        return Objects.requireNonNull(wrappers.get(eventLoop));
     }
 
     @Override
@@ -99,7 +119,17 @@ public final class RealHost implements Host, Network, Closeable {
 
     @Override
     public List<Loop> loops() {
-        return publicLoops;
+        return state.loops;
+    }
+
+    @Override
+    public List<Loop> queryLoops() {
+        return queries.loops;
+    }
+
+    @Override
+    public Loop networkLoop() {
+        return network.loops.getFirst();
     }
 
     @Override
@@ -152,7 +182,10 @@ public final class RealHost implements Host, Network, Closeable {
         endpoints.forEach(TlsEndpoint::close);
         resolver.shutdownNow();
         acceptor.shutdownGracefully(0, SHUTDOWN_SECONDS, TimeUnit.SECONDS);
-        eventLoops.shutdownGracefully(0, SHUTDOWN_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
+        Stream.of(queries, network, state)
+                .map(set -> set.group.shutdownGracefully(0, SHUTDOWN_SECONDS, TimeUnit.SECONDS))
+                .toList()
+                .forEach(Future::awaitUninterruptibly);
         background.close();
         if (disk != null) {
             disk.close();
@@ -167,7 +200,11 @@ public final class RealHost implements Host, Network, Closeable {
     }
 
     NettyLoop nextLoop() {
-        return loops.get(Math.floorMod(connections.getAndIncrement(), loops.size()));
+        return loopOf(network.group.next());
+    }
+
+    EventLoopGroup networkEventLoops() {
+        return network.group;
     }
 
     /** A thread apart from the loops, so that a loop can wait for a port to be bound. */

@@ -59,7 +59,7 @@ final class TlsEndpoint implements Endpoint {
             throw cannotListen(wanted, new IOException("the host name is unknown"));
         }
         ChannelFuture bound = new ServerBootstrap()
-                .group(host.acceptor(), host.eventLoops())
+                .group(host.acceptor(), host.networkEventLoops())
                 .channel(Transport.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(initializer(this::accept))

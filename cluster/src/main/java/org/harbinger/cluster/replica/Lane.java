@@ -23,11 +23,8 @@ import org.slf4j.LoggerFactory;
 /** The replicas that share one loop, and with it one timer, one outbox and one wait for the disk. */
 final class Lane {
     private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
-    private static final long TICK_NANOS = Duration.ofMillis(200).toNanos();
+    static final long TICK_NANOS = Duration.ofMillis(200).toNanos();
     private static final int MAX_WAITERS = 16_384;
-
-    /** The least time between two batches of read rounds. A busy loop trades this much latency for far fewer frames. */
-    private static final long ROUND_GAP_NANOS = Duration.ofMillis(1).toNanos();
 
     private record Waiter(long ticket, long order, Runnable task) {}
 
@@ -40,14 +37,10 @@ final class Lane {
     private final Map<Long, Replica> replicas = new LinkedHashMap<>();
     private final Queue<Waiter> waiters =
             new PriorityQueue<>(Comparator.comparingLong(Waiter::ticket).thenComparingLong(Waiter::order));
-    private final Queue<Reads> wantingRounds = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean roundsDue = new AtomicBoolean();
-
     private long tick;
     private long durableTicket;
     private long lastWaiter;
     private boolean awaitingDisk;
-    private long lastRoundsAtNanos;
     private int snapshots;
     private boolean closed;
 
@@ -57,8 +50,7 @@ final class Lane {
         this.loop = loop;
         this.directory = directory;
         this.random = server.host().newRandom();
-        this.outbox = new Outbox(loop, server.rpc());
-        this.lastRoundsAtNanos = server.nowNanos() - ROUND_GAP_NANOS;
+        this.outbox = new Outbox(loop, server.rpc(), Services.BATCH);
         // Servers that start together would otherwise time out together, and split every vote.
         loop.schedule(random.nextLong(TICK_NANOS), this::onTick);
     }
@@ -225,26 +217,5 @@ final class Lane {
         durableTicket = reached;
         awaitingDisk = false;
         awaitDisk();
-    }
-
-    /** Thread-safe. */
-    void wantRound(Reads reads) {
-        wantingRounds.add(reads);
-        if (!roundsDue.get() && roundsDue.compareAndSet(false, true)) {
-            loop.execute(this::beginRounds);
-        }
-    }
-
-    private void beginRounds() {
-        long waitNanos = lastRoundsAtNanos + ROUND_GAP_NANOS - server.nowNanos();
-        if (waitNanos > 0) {
-            loop.schedule(waitNanos, this::beginRounds);
-            return;
-        }
-        lastRoundsAtNanos = server.nowNanos();
-        roundsDue.set(false);
-        for (int left = wantingRounds.size(); left > 0; left--) {
-            wantingRounds.remove().beginRound();
-        }
     }
 }

@@ -57,6 +57,7 @@ public final class LocalReplicas implements Replicas {
                 config,
                 rpc,
                 new SharedLog(host, recovery, config.segmentBytes(), this::checkpoint),
+                new ReadRounds(host, rpc, directory),
                 files,
                 new SnapshotCopier(host, rpc, files, config.copyBytesPerSecond()),
                 // No replica exists before start has supplied these.
@@ -77,6 +78,10 @@ public final class LocalReplicas implements Replicas {
         }
         // Each loop runs its tasks in order, so whatever arrives from now on finds that loop's replicas loaded.
         rpc.register(Services.BATCH, this::onBatch);
+        rpc.register(Services.READS, (from, bytes) -> {
+            server.rounds().receive(from, Services.parse(Batch.parser(), bytes).getEnvelopesList());
+            return NO_REPLY;
+        });
         rpc.register(Services.LEADER, (_, bytes) -> {
             LeaderRequest request = Services.parse(LeaderRequest.parser(), bytes);
             return onLane(request.getGroup(), lane -> LeaderService.serve(lane.replica(request.getGroup()), request))

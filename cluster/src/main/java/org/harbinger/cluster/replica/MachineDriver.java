@@ -52,6 +52,7 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
         }
     }
 
+    /** Thread-safe. */
     ByteString readStamp() {
         return guarded(machine::readStamp);
     }
@@ -76,6 +77,7 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
     @Override
     public Object runOperation(long index, Object operation) {
         noteStepDown();
+        replica.reads.beforeApply();
         Entry entry = ((Command) operation).entry();
         ByteString result =
                 entry.hasCommand() ? guarded(() -> machine.apply(index, entry.getCommand())) : ByteString.EMPTY;

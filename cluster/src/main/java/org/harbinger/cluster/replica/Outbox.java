@@ -1,5 +1,7 @@
 package org.harbinger.cluster.replica;
 
+import java.util.List;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.harbinger.cluster.Rpc;
@@ -7,7 +9,8 @@ import org.harbinger.cluster.wire.Batch;
 import org.harbinger.cluster.wire.Envelope;
 import org.harbinger.runtime.Loop;
 
-/** Gathers what one loop's groups send during a turn of the loop into one frame for each server. */
+/** Gathers what one loop's groups send during a turn of the loop into one frame for each server. Nothing
+ * leaves during the task that adds it, which {@link Footing} relies on. */
 final class Outbox {
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -19,12 +22,15 @@ final class Outbox {
 
     private final Loop loop;
     private final Rpc rpc;
+    private final int service;
     private final Map<String, Pending> pending = new LinkedHashMap<>();
+    private final List<Map.Entry<String, Pending>> full = new ArrayList<>();
     private boolean flushDue;
 
-    Outbox(Loop loop, Rpc rpc) {
+    Outbox(Loop loop, Rpc rpc, int service) {
         this.loop = loop;
         this.rpc = rpc;
+        this.service = service;
     }
 
     void add(String server, Envelope envelope) {
@@ -33,8 +39,9 @@ final class Outbox {
         waiting.sizeBytes += envelope.getSerializedSize();
         if (waiting.sizeBytes >= MAX_BATCH_BYTES) {
             pending.remove(server);
-            send(server, waiting);
-        } else if (!flushDue) {
+            full.add(Map.entry(server, waiting));
+        }
+        if (!flushDue) {
             flushDue = true;
             loop.execute(this::flush);
         }
@@ -42,11 +49,13 @@ final class Outbox {
 
     private void flush() {
         flushDue = false;
+        full.forEach(batch -> send(batch.getKey(), batch.getValue()));
+        full.clear();
         pending.forEach(this::send);
         pending.clear();
     }
 
     private void send(String server, Pending waiting) {
-        rpc.send(server, Services.BATCH, waiting.batch.build().toByteString());
+        rpc.send(server, service, waiting.batch.build().toByteString());
     }
 }

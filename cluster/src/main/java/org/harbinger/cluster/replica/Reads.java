@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All callers since the last round share the next one. An answer also settles every earlier round, which is how a
  * lost message is made good.
+ *
+ * <p>It runs on the loop of {@link ReadRounds}, and knows its replica by its {@link Footing}. Only a round that has to wait
+ * for entries goes on to the replica's own loop.
  */
 final class Reads {
     private static final int TIMEOUT_TICKS = 4;
@@ -38,7 +41,7 @@ final class Reads {
     /** The callers that share one question. */
     private static final class Round {
         final CompletableFuture<ReadPoint> callers;
-        final long tick;
+        long tick;
         long number;
         int term;
         long commitIndex;
@@ -51,16 +54,21 @@ final class Reads {
     }
 
     private final Replica replica;
+    private final ReadRounds rounds;
     private final AtomicReference<@Nullable CompletableFuture<ReadPoint>> next = new AtomicReference<>();
     private final Deque<Round> unanswered = new ArrayDeque<>();
-    private final Deque<Round> unapplied = new ArrayDeque<>();
     private final ClusterException unavailable;
     private long lastNumber;
-    private volatile boolean possible;
+
+    // Written on the replica's loop.
+    private final Deque<Round> unapplied = new ArrayDeque<>();
+    private volatile Footing footing = Footing.NONE;
+    private volatile long appliedIndex;
     private volatile long failFastFromNanos;
 
     Reads(Replica replica) {
         this.replica = replica;
+        this.rounds = replica.server.rounds();
         // A random start keeps an answer to the previous process from matching a round of this one.
         this.lastNumber = replica.lane.random.nextLong();
         this.failFastFromNanos = replica.server.nowNanos();
@@ -70,7 +78,7 @@ final class Reads {
 
     /** Thread-safe. */
     CompletableFuture<ReadPoint> confirm() {
-        if (!possible && replica.server.nowNanos() - failFastFromNanos >= 0) {
+        if (isHopeless()) {
             return CompletableFuture.failedFuture(unavailable);
         }
         CompletableFuture<ReadPoint> shared = next.get();
@@ -82,8 +90,53 @@ final class Reads {
         if (shared != null) {
             return shared;
         }
-        replica.lane.wantRound(this);
+        rounds.want(this);
         return fresh;
+    }
+
+    private boolean isHopeless() {
+        return !footing.readable() && replica.server.nowNanos() - failFastFromNanos >= 0;
+    }
+
+    /** On the replica's loop, before an entry is applied. Queries see its effects before the step ends. */
+    void beforeApply() {
+        Footing last = footing;
+        if (last.commitIndex() != replica.core.state.commitIndex()) {
+            publish(Footing.of(replica, last.readable() && last.term() == replica.core.state.term()));
+        }
+    }
+
+    /** On the replica's loop, after each step. */
+    void advance(boolean readable) {
+        publish(Footing.of(replica, readable));
+        appliedIndex = replica.core.state.lastApplied();
+        while (!unapplied.isEmpty() && unapplied.getFirst().commitIndex <= appliedIndex) {
+            complete(unapplied.remove());
+        }
+    }
+
+    private void publish(Footing now) {
+        Footing last = footing;
+        if (now.readable() != last.readable()) {
+            failFastFromNanos = replica.server.nowNanos() + GRACE_NANOS;
+        }
+        footing = now;
+        if (now.readable() && (!last.readable() || last.term() != now.term())) {
+            rounds.loop.execute(this::ask);
+        }
+    }
+
+    /** On the replica's loop, at each of its ticks. */
+    void expireUnapplied() {
+        failThrough(unapplied, replica.lane.tick() - TIMEOUT_TICKS);
+    }
+
+    /** On the replica's loop. */
+    void close() {
+        failFastFromNanos = replica.server.nowNanos();
+        footing = Footing.NONE;
+        failThrough(unapplied, Long.MAX_VALUE);
+        rounds.loop.execute(() -> failThrough(unanswered, Long.MAX_VALUE));
     }
 
     /** Closes the shared future to new callers, and only then asks. */
@@ -92,103 +145,93 @@ final class Reads {
         if (callers == null) {
             return;
         }
-        if (replica.isClosed() || unanswered.size() + unapplied.size() >= MAX_ROUNDS) {
+        if (isHopeless() || unanswered.size() >= MAX_ROUNDS) {
             callers.completeExceptionally(unavailable);
         } else {
-            unanswered.add(new Round(callers, replica.lane.tick()));
+            unanswered.add(new Round(callers, rounds.tick()));
             ask();
         }
     }
 
-    /** Call after each step. */
-    void advance(boolean isPossible) {
-        if (possible != isPossible) {
-            failFastFromNanos = replica.server.nowNanos() + GRACE_NANOS;
-            possible = isPossible;
+    /** Returns whether a question is still open. */
+    boolean tick() {
+        failThrough(unanswered, isHopeless() ? Long.MAX_VALUE : rounds.tick() - TIMEOUT_TICKS);
+        if (!unanswered.isEmpty() && unanswered.getLast().tick < rounds.tick() - 1) {
+            unanswered.add(new Round(new CompletableFuture<>(), rounds.tick()));
             ask();
         }
-        completeApplied();
+        return !unanswered.isEmpty();
     }
 
-    void tick() {
-        boolean hopeless = !possible && replica.server.nowNanos() - failFastFromNanos >= 0;
-        failThrough(unanswered, hopeless ? Long.MAX_VALUE : replica.lane.tick() - TIMEOUT_TICKS);
-        failThrough(unapplied, replica.lane.tick() - TIMEOUT_TICKS);
-        if (!unanswered.isEmpty() && unanswered.getLast().tick < replica.lane.tick() - 1) {
-            unanswered.add(new Round(new CompletableFuture<>(), replica.lane.tick()));
-            ask();
-        }
-    }
-
-    void close() {
-        failFastFromNanos = replica.server.nowNanos();
-        possible = false;
-        failThrough(unanswered, Long.MAX_VALUE);
-        failThrough(unapplied, Long.MAX_VALUE);
-    }
-
-    void onAsk(Seat asker, Envelope in) {
-        RaftState state = replica.core.state;
-        if (in.getTerm() != state.term() || !replica.gate.isOpen()) {
+    void receive(Seat from, Envelope in) {
+        Footing now = footing;
+        if (in.getTerm() != now.term()) {
             return;
         }
-        ReadAnswer.Builder answer =
-                ReadAnswer.newBuilder().setRound(in.getReadAsk().getRound());
-        if (in.getReadAsk().getFromLeader()) {
-            replica.send(asker, replica.envelope().setReadAnswer(answer));
-        } else if (replica.isLeading() && state.isVotingMember(asker)) {
-            answer.setCommitIndex(state.commitIndex()).setStamp(replica.driver.readStamp());
-            replica.send(asker, replica.envelope().setReadAnswer(answer));
+        if (in.hasReadAsk()) {
+            onAsk(from, in.getReadAsk(), now);
+        } else {
+            onAnswer(from, in.getReadAnswer(), now);
         }
     }
 
-    void onAnswer(Seat answerer, Envelope in) {
-        ReadAnswer answer = in.getReadAnswer();
-        Round answered = null;
+    private void onAsk(Seat asker, ReadAsk ask, Footing now) {
+        if (!now.gateOpen() || !(ask.getFromLeader() || now.leadsWith(asker))) {
+            return;
+        }
+        ReadAnswer.Builder answer = ReadAnswer.newBuilder().setRound(ask.getRound());
+        if (!ask.getFromLeader()) {
+            answer.setCommitIndex(now.commitIndex()).setStamp(replica.driver.readStamp());
+        }
+        // A stamp from another term must not go out in this one's name.
+        if (footing.term() == now.term()) {
+            send(asker, now, Envelope.newBuilder().setReadAnswer(answer));
+        }
+    }
+
+    private void onAnswer(Seat answerer, ReadAnswer answer, Footing now) {
         for (Round round : unanswered) {
-            if (round.number == answer.getRound() && round.term == in.getTerm()) {
-                answered = round;
-                break;
+            if (round.number != answer.getRound() || round.term != now.term()) {
+                continue;
             }
-        }
-        if (answered == null || in.getTerm() != replica.core.state.term()) {
+            if (answer.getCommitIndex() > 0) {
+                round.commitIndex = answer.getCommitIndex();
+                round.point = new ReadPoint(round.point.askedAtNanos(), answer.getStamp());
+                settleThrough(round);
+            } else if (now.leadsWith(answerer)) {
+                settleThrough(round);
+            }
             return;
-        }
-        if (answer.getCommitIndex() > 0) {
-            answered.commitIndex = answer.getCommitIndex();
-            answered.point = new ReadPoint(answered.point.askedAtNanos(), answer.getStamp());
-            settleThrough(answered);
-            // Saves waiting for the leader's next append to say the same.
-            replica.core.learnCommitted(answer.getCommitIndex());
-        } else if (replica.isLeading() && replica.core.state.isVotingMember(answerer)) {
-            settleThrough(answered);
         }
     }
 
     /** Asks for the latest round, and so for all. */
     private void ask() {
         Round round = unanswered.peekLast();
-        RaftState state = replica.core.state;
-        if (round == null || !possible || state.leader() == null) {
+        Footing now = footing;
+        if (round == null || !now.readable() || now.leader() == null) {
             return;
         }
-        boolean leading = replica.isLeading();
         round.number = ++lastNumber;
-        round.term = state.term();
-        round.commitIndex = state.commitIndex();
-        round.point = new ReadPoint(replica.server.nowNanos(), leading ? replica.driver.readStamp() : ByteString.EMPTY);
-        if (leading && state.remoteVotingMembers().isEmpty()) {
+        round.term = now.term();
+        round.commitIndex = now.commitIndex();
+        round.point =
+                new ReadPoint(replica.server.nowNanos(), now.leading() ? replica.driver.readStamp() : ByteString.EMPTY);
+        if (now.leading() && now.otherVoters().isEmpty()) {
             settleThrough(round);
-            completeApplied();
             return;
         }
         ReadAsk ask = ReadAsk.newBuilder()
                 .setRound(round.number)
-                .setFromLeader(leading)
+                .setFromLeader(now.leading())
                 .build();
-        for (RaftEndpoint other : leading ? state.remoteVotingMembers() : List.of(state.leader())) {
-            replica.send((Seat) other, replica.envelope().setReadAsk(ask));
+        for (RaftEndpoint other : now.leading() ? now.otherVoters() : List.of(now.leader())) {
+            send((Seat) other, now, Envelope.newBuilder().setReadAsk(ask));
         }
+    }
+
+    private void send(Seat to, Footing now, Envelope.Builder body) {
+        rounds.send(to.server(), replica.address(to, body.setTerm(now.term())));
     }
 
     private void settleThrough(Round answered) {
@@ -197,20 +240,42 @@ final class Reads {
             round = unanswered.remove();
             round.commitIndex = answered.commitIndex;
             round.point = answered.point;
-            unapplied.add(round);
+            round.term = answered.term;
+            settle(round);
         } while (!round.equals(answered));
     }
 
-    private void completeApplied() {
-        while (!unapplied.isEmpty() && unapplied.getFirst().commitIndex <= replica.core.state.lastApplied()) {
-            Round round = unapplied.remove();
-            round.callers.complete(round.point);
+    private void settle(Round round) {
+        if (round.commitIndex <= appliedIndex) {
+            complete(round);
+        } else {
+            replica.loop().execute(() -> awaitEntries(round));
         }
     }
 
-    private void failThrough(Deque<Round> rounds, long lastTick) {
-        while (!rounds.isEmpty() && rounds.getFirst().tick <= lastTick) {
-            rounds.remove().callers.completeExceptionally(unavailable);
+    /** On the replica's loop. */
+    private void awaitEntries(Round round) {
+        if (replica.isClosed() || unapplied.size() >= MAX_ROUNDS) {
+            round.callers.completeExceptionally(unavailable);
+            return;
+        }
+        round.tick = replica.lane.tick();
+        unapplied.add(round);
+        replica.step(() -> {
+            // Saves waiting for the leader's next append to say the same.
+            if (round.term == replica.core.state.term()) {
+                replica.core.learnCommitted(round.commitIndex);
+            }
+        });
+    }
+
+    private static void complete(Round round) {
+        round.callers.complete(round.point);
+    }
+
+    private void failThrough(Deque<Round> open, long lastTick) {
+        while (!open.isEmpty() && open.getFirst().tick <= lastTick) {
+            open.remove().callers.completeExceptionally(unavailable);
         }
     }
 }

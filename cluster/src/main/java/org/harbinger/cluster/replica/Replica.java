@@ -132,7 +132,7 @@ final class Replica implements Group, Transport {
         heartbeat();
         gate.tick();
         compaction.tick();
-        reads.tick();
+        reads.expireUnapplied();
         publishStatus();
     }
 
@@ -166,12 +166,10 @@ final class Replica implements Group, Transport {
             case ACCEPTED -> followers.onAccepted(from, in);
             case REJECTED -> followers.onRejected(from, in);
             case ALIVE -> followers.onAlive(from, in);
-            case READ_ASK -> reads.onAsk(from, in);
-            case READ_ANSWER -> reads.onAnswer(from, in);
             case CANDIDACY -> elections.onCandidacy(from, in);
             case BALLOT -> elections.onBallot(from, in);
             case TAKE_OVER -> elections.onSupport(Messages.takeOver(from, in));
-            case SURVEY, STANDING, MISSING, INSTALL, BODY_NOT_SET -> {}
+            case SURVEY, STANDING, MISSING, INSTALL, READ_ASK, READ_ANSWER, BODY_NOT_SET -> {}
         }
     }
 
@@ -205,8 +203,12 @@ final class Replica implements Group, Transport {
     }
 
     void send(Seat to, Envelope.Builder envelope) {
-        envelope.setGroup(id()).setGeneration(generation()).setFromId(seat.id()).setToId(to.id());
-        lane.send(to.server(), envelope.build());
+        lane.send(to.server(), address(to, envelope));
+    }
+
+    /** Thread-safe. */
+    Envelope address(Seat to, Envelope.Builder envelope) {
+        return envelope.setGroup(id()).setGeneration(generation()).setFromId(seat.id()).setToId(to.id()).build();
     }
 
     /** Behind a disk that has stopped, the message may be dropped, as the network might drop it. */

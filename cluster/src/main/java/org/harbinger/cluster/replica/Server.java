@@ -14,6 +14,7 @@ record Server(
         ClusterConfig config,
         Rpc rpc,
         SharedLog log,
+        ReadRounds rounds,
         SnapshotFiles files,
         SnapshotCopier copier,
         StateMachine.Factory machines,

@@ -13,6 +13,7 @@ final class Services {
     static final int CREATE = 3;
     static final int RECOVER = 4;
     static final int CHUNK = 5;
+    static final int READS = 6;
 
     private Services() {}
 

@@ -1,5 +1,7 @@
 package org.harbinger.cluster.rpc;
 
+import java.util.List;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -41,6 +43,7 @@ public final class NetworkRpc implements Rpc {
     private record Call(String server, CompletableFuture<ByteString> reply) {}
 
     private final Host host;
+    private final List<Loop> allLoops;
     private final String self;
     private final long cluster;
     private final ServerIdentity identity;
@@ -55,6 +58,7 @@ public final class NetworkRpc implements Rpc {
     /** Starts listening. */
     public NetworkRpc(Host host, ClusterConfig config, ServerIdentity identity) {
         this.host = host;
+        this.allLoops = Stream.concat(host.queryLoops().stream(), host.loops().stream()).distinct().toList();
         this.self = config.server();
         this.cluster =
                 UUID.nameUUIDFromBytes(config.clusterId().getBytes(UTF_8)).getLeastSignificantBits();
@@ -157,7 +161,7 @@ public final class NetworkRpc implements Rpc {
 
     /** The caller's own loop if it is on one, since a timer there wakes no other thread. */
     private Loop nearestLoop() {
-        for (Loop loop : host.loops()) {
+        for (Loop loop : allLoops) {
             if (loop.inLoop()) {
                 return loop;
             }

@@ -1,5 +1,6 @@
 package org.harbinger.index.probe;
 
+import org.harbinger.core.search.Vouch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Prober implements Reads {
     private static final long PLAN_PERIOD_NANOS = 200_000_000;
+    private static final long BEAT_NANOS = 10_000_000;
     private static final long SETTLE_PERIOD_MILLIS = 1_000;
     /** How long our own probe may take to be answered. */
     private static final long OUTCOME_PATIENCE_MILLIS = 10_000;
@@ -114,11 +116,17 @@ public final class Prober implements Reads {
         port.leave(reign.id());
     }
 
-    public boolean isReigning() {
-        return reign.isOpen() && state.time().getReign() == reign.id();
+    /** Call as each entry of contacts is applied. */
+    public void applied() {
+        reign.follow(state.time());
     }
 
-    /** Shard time; 0 unless {@link #isReigning}. */
+    /** Shard time now, or null until the log shows this prober's reign. Any thread. */
+    public @Nullable Vouch vouch() {
+        return reign.vouch();
+    }
+
+    /** Shard time; 0 until the log shows this prober's reign. */
     public long tickMillis() {
         return reign.tickMillis();
     }
@@ -304,11 +312,11 @@ public final class Prober implements Reads {
         queueFlush();
     }
 
-    /** Everything decided in one turn of the loop shares an entry. */
+    /** All of a server's shards propose on the same beat, so their entries share frames and fsyncs. */
     private void queueFlush() {
         if (!flushQueued) {
             flushQueued = true;
-            group.loop().execute(this::flush);
+            group.loop().schedule(BEAT_NANOS - Math.floorMod(clock.monotonicNanos(), BEAT_NANOS), this::flush);
         }
     }
 

@@ -1,5 +1,7 @@
 package org.harbinger.index.probe;
 
+import org.jspecify.annotations.Nullable;
+import org.harbinger.core.search.Vouch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.Group;
@@ -18,13 +20,18 @@ import org.harbinger.runtime.Clock;
  * entry names its reign, so one whose tick was read under an earlier reign changes nothing.
  */
 final class Reign {
+    /** Where this reign's clock began, and the first tick that belongs to it. */
+    private record Start(long tickMillis, long nanos, long reignStartMillis) {
+        long tickMillisAt(long nowNanos) {
+            return tickMillis + (nowNanos - nanos) / 1_000_000;
+        }
+    }
+
     private final long id;
     private final Group group;
     private final Clock clock;
     private boolean opening;
-    private boolean open;
-    private long startTickMillis;
-    private long startNanos;
+    private volatile @Nullable Start start;
 
     Reign(long id, Group group, Clock clock) {
         this.id = id;
@@ -39,7 +46,7 @@ final class Reign {
     /** Starts the clock once the log shows this reign, and proposes the entry that opens it until then. */
     boolean establish(ShardTime time, Runnable onProgress) {
         if (time.getReign() != id) {
-            open = false;
+            start = null;
             if (!opening) {
                 opening = true;
                 propose(Contacts.newBuilder().setOpensReign(true)).whenComplete((_, failure) -> {
@@ -49,20 +56,30 @@ final class Reign {
                     }
                 });
             }
-        } else if (!open) {
-            open = true;
-            startTickMillis = time.getTickMs();
-            startNanos = clock.monotonicNanos();
+        } else if (start == null) {
+            start = new Start(time.getTickMs(), clock.monotonicNanos(), time.getReignStartMs());
         }
-        return open;
+        return start != null;
     }
 
-    boolean isOpen() {
-        return open;
+    /** Stops the clock if the log now shows another reign. */
+    void follow(ShardTime time) {
+        if (time.getReign() != id) {
+            start = null;
+        }
     }
 
     long tickMillis() {
-        return open ? startTickMillis + (clock.monotonicNanos() - startNanos) / 1_000_000 : 0;
+        Start from = start;
+        return from == null ? 0 : from.tickMillisAt(clock.monotonicNanos());
+    }
+
+    /** Shard time now, or null unless this reign is open. Any thread. */
+    @Nullable
+    Vouch vouch() {
+        Start from = start;
+        long nowNanos = clock.monotonicNanos();
+        return from == null ? null : new Vouch(from.tickMillisAt(nowNanos), from.reignStartMillis, nowNanos);
     }
 
     /** Commits an entry with a tick read now, and gives the number of each of its charges. */

@@ -55,7 +55,7 @@ public final class Coordinator {
         this.fetcher = new PartFetcher(rpc, local, topology, clock);
         this.counts = new Shared<>(clock, COUNT_LIFE_NANOS, MOST_SHARED_COUNTS);
         this.backlogs =
-                host.loops().stream().map(loop -> new Backlog(loop, clock)).toList();
+                host.queryLoops().stream().map(loop -> new Backlog(loop, clock)).toList();
         rpc.register(PART_SERVICE, (_, request) -> serve(request));
     }
 

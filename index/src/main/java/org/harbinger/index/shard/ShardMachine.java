@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.index.shard.wire.Contacts;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -60,7 +61,8 @@ public final class ShardMachine implements StateMachine {
     private volatile @Nullable Contents contents;
     private volatile ShardInfo info = ShardInfo.getDefaultInstance();
     private @Nullable ShardState state;
-    private @Nullable Prober prober;
+    private volatile @Nullable Prober prober;
+    private volatile long lastTickMillis;
     private boolean leading;
 
     ShardMachine(Group group, Shards shards) {
@@ -184,7 +186,7 @@ public final class ShardMachine implements StateMachine {
     private void applyTo(ShardState current, Command command, Applied.Builder result) {
         Registrar registrar = new Registrar(current, clock.monotonicNanos());
         switch (command.getCommandCase()) {
-            case CONTACTS -> result.addAllSeqs(Accounts.apply(current, command.getContacts(), this::closed));
+            case CONTACTS -> result.addAllSeqs(account(current, command.getContacts()));
             case PLACE -> result.addAllRows(registrar.place(command.getPlace()));
             case FREEZE -> result.addAllRows(registrar.freeze(command.getFreeze()));
             case DEPART -> result.addAllRows(registrar.depart(command.getDepart()));
@@ -203,6 +205,15 @@ public final class ShardMachine implements StateMachine {
             case ADOPT -> {}
             case COMMAND_NOT_SET -> throw new IllegalStateException("the log holds a command from a later version");
         }
+    }
+
+    private List<Long> account(ShardState current, Contacts contacts) {
+        List<Long> seqs = Accounts.apply(current, contacts, this::closed);
+        lastTickMillis = current.time.getTickMs();
+        if (prober != null) {
+            prober.applied();
+        }
+        return seqs;
     }
 
     private void closed(Close close, OpenCharge charge) {
@@ -265,6 +276,7 @@ public final class ShardMachine implements StateMachine {
         state = next;
         contents = next.contents;
         info = next.info();
+        lastTickMillis = next.time.getTickMs();
         if (prober != null) {
             prober.adopt(next);
         } else if (leading) {
@@ -322,11 +334,11 @@ public final class ShardMachine implements StateMachine {
 
     @Override
     public ByteString readStamp() {
-        boolean reigning = prober != null && prober.isReigning();
-        ShardTime time = state == null ? ShardTime.getDefaultInstance() : state.time;
+        Prober current = prober;
+        Vouch vouch = current == null ? null : current.vouch();
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(prober != null && reigning ? prober.tickMillis() : time.getTickMs())
-                .putLong(reigning ? time.getReignStartMs() : Long.MAX_VALUE)
+                .putLong(vouch == null ? lastTickMillis : vouch.tickMillis())
+                .putLong(vouch == null ? Long.MAX_VALUE : vouch.reignStartMillis())
                 .array());
     }
 

@@ -83,6 +83,16 @@ public final class FaultyHost implements Host, Clock, Network {
     }
 
     @Override
+    public List<Loop> queryLoops() {
+        return real.queryLoops();
+    }
+
+    @Override
+    public Loop networkLoop() {
+        return real.networkLoop();
+    }
+
+    @Override
     public Executor background() {
         return real.background();
     }

@@ -79,7 +79,7 @@ public final class HttpFront implements AutoCloseable {
         this.router = new Router(routes);
         this.guard = guard;
         this.observer = observer;
-        host.loops().forEach(loop -> lanes.put(loop, new Lane(loop)));
+        host.queryLoops().forEach(loop -> lanes.put(loop, new Lane(loop)));
     }
 
     /** Starts to serve, over TLS unless {@code tls} is null, and returns the port. */

@@ -1,0 +1,100 @@
+package org.harbinger.cluster.replica;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.wire.Envelope;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
+
+/**
+ * Runs the {@link Reads} of all a server's groups on the loop that has its connections. So the questions of all groups
+ * share one frame for each peer, and neither they nor their answers wait for a loop that is applying or planning.
+ */
+final class ReadRounds {
+    /** The least time between two batches of rounds. A busy server trades this much latency for far fewer frames. */
+    private static final long GAP_NANOS = Duration.ofMillis(1).toNanos();
+
+    final Loop loop;
+    private final Clock clock;
+    private final Outbox outbox;
+    private final Map<Long, Replica> directory;
+    private final Queue<Reads> wanting = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean due = new AtomicBoolean();
+
+    /** Those that may have a question open. They are ticked until they have none. */
+    private final Set<Reads> asking = new LinkedHashSet<>();
+
+    private long tick;
+    private long lastBatchNanos;
+
+    ReadRounds(Host host, Rpc rpc, Map<Long, Replica> directory) {
+        this.loop = host.networkLoop();
+        this.clock = host.clock();
+        this.outbox = new Outbox(loop, rpc, Services.READS);
+        this.directory = directory;
+        this.lastBatchNanos = clock.monotonicNanos() - GAP_NANOS;
+    }
+
+    /** How many ticks have run while questions were open. This falls behind the clock while the loop is stalled. */
+    long tick() {
+        return tick;
+    }
+
+    /** Thread-safe. */
+    void want(Reads reads) {
+        wanting.add(reads);
+        if (!due.get() && due.compareAndSet(false, true)) {
+            loop.execute(this::beginRounds);
+        }
+    }
+
+    /** Thread-safe. Each message is lost unless it is for the very replica that this server has. */
+    void receive(String fromServer, List<Envelope> envelopes) {
+        loop.execute(() -> {
+            for (Envelope in : envelopes) {
+                Replica replica = directory.get(in.getGroup());
+                if (replica != null && in.getToId() == replica.seat.id() && in.getGeneration() == replica.generation()) {
+                    replica.reads.receive(new Seat(fromServer, in.getFromId()), in);
+                }
+            }
+        });
+    }
+
+    void send(String toServer, Envelope envelope) {
+        outbox.add(toServer, envelope);
+    }
+
+    private void beginRounds() {
+        long waitNanos = lastBatchNanos + GAP_NANOS - clock.monotonicNanos();
+        if (waitNanos > 0) {
+            loop.schedule(waitNanos, this::beginRounds);
+            return;
+        }
+        lastBatchNanos = clock.monotonicNanos();
+        due.set(false);
+        for (int left = wanting.size(); left > 0; left--) {
+            Reads reads = wanting.remove();
+            if (asking.isEmpty()) {
+                loop.schedule(Lane.TICK_NANOS, this::onTick);
+            }
+            asking.add(reads);
+            reads.beginRound();
+        }
+    }
+
+    private void onTick() {
+        tick++;
+        asking.removeIf(reads -> !reads.tick());
+        if (!asking.isEmpty()) {
+            loop.schedule(Lane.TICK_NANOS, this::onTick);
+        }
+    }
+}
