@@ -60,6 +60,11 @@ public final class Bytes {
         LONGS.set(array, skip(Long.BYTES), value);
     }
 
+    /** Puts the low {@code count} bytes of a word, and needs room for all eight. */
+    void putFirst(long word, int count) {
+        LONGS.set(array, skip(count), word);
+    }
+
     void putFloat(float value) {
         putInt(Float.floatToRawIntBits(value));
     }

@@ -21,20 +21,20 @@ final class JsonSyntax implements AnswerSyntax {
     private static final byte[] OPEN_COLLECTION = ascii("{\"type\":\"FeatureCollection\",\"rejected\":[");
     private static final byte[] CANDIDATES = ascii("],\"candidates\":[");
     private static final byte[] FEATURES = ascii("],\"features\":[");
-    private static final byte[] FEATURE = ascii("{\"type\":\"Feature\",\"id\":");
+    private static final Literal FEATURE = Literal.of("{\"type\":\"Feature\",\"id\":");
     private static final byte[] GEOMETRY = ascii(",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
-    private static final byte[] PROPERTIES = ascii("]},\"properties\":");
-    private static final byte[] ID = ascii("{\"id\":");
-    private static final byte[][] LABELS = members("label", Label.values());
-    private static final byte[][] REASONS = members("reason", Reason.values());
-    private static final byte[] VERIFIED_FOR = ascii(",\"verified_for_ms\":");
-    private static final byte[] PROBABILITY = ascii(",\"probability\":");
-    private static final byte[] LAT = ascii(",\"lat\":");
-    private static final byte[] LON = ascii(",\"lon\":");
-    private static final byte[] DISTANCE = ascii(",\"distance_m\":");
-    private static final byte[] VALUE = ascii(",\"reading\":{\"value\":");
-    private static final byte[] SEQ = ascii(",\"seq\":");
-    private static final byte[] TAKEN_AT = ascii(",\"taken_at\":");
+    private static final Literal PROPERTIES = Literal.of("]},\"properties\":");
+    private static final Literal ID = Literal.of("{\"id\":");
+    private static final Literal[] LABELS = members("label", Label.values());
+    private static final Literal[] REASONS = members("reason", Reason.values());
+    private static final Literal VERIFIED_FOR = Literal.of(",\"verified_for_ms\":");
+    private static final Literal PROBABILITY = Literal.of(",\"probability\":");
+    private static final Literal LAT = Literal.of(",\"lat\":");
+    private static final Literal LON = Literal.of(",\"lon\":");
+    private static final Literal DISTANCE = Literal.of(",\"distance_m\":");
+    private static final Literal VALUE = Literal.of(",\"reading\":{\"value\":");
+    private static final Literal SEQ = Literal.of(",\"seq\":");
+    private static final Literal TAKEN_AT = Literal.of(",\"taken_at\":");
 
     private final boolean geo;
     private final Query query;
@@ -44,10 +44,10 @@ final class JsonSyntax implements AnswerSyntax {
         this.query = query;
     }
 
-    private static byte[][] members(String name, Enum<?>[] values) {
+    private static Literal[] members(String name, Enum<?>[] values) {
         return Arrays.stream(values)
-                .map(value -> ascii(",\"" + name + "\":\"" + WireNames.of(value) + "\""))
-                .toArray(byte[][]::new);
+                .map(value -> Literal.of(",\"" + name + "\":\"" + WireNames.of(value) + "\""))
+                .toArray(Literal[]::new);
     }
 
     @Override
@@ -59,7 +59,7 @@ final class JsonSyntax implements AnswerSyntax {
     @Override
     public void rejected(Bytes out, Rows rows, int row, boolean first) {
         startRow(out, first);
-        out.put(ID);
+        ID.writeTo(out);
         JsonText.string(out, rows.idUtf8(row));
         probability(out, rows.probability(row));
         out.putByte('}');
@@ -75,13 +75,13 @@ final class JsonSyntax implements AnswerSyntax {
     public void candidate(Bytes out, Rows rows, int row, long verifiedForMillis, boolean first) {
         startRow(out, first);
         if (geo) {
-            out.put(FEATURE);
+            FEATURE.writeTo(out);
             JsonText.string(out, rows.idUtf8(row));
             out.put(GEOMETRY);
             degrees(out, rows.lon(row));
             out.putByte(',');
             degrees(out, rows.lat(row));
-            out.put(PROPERTIES);
+            PROPERTIES.writeTo(out);
         }
         properties(out, rows, row, verifiedForMillis);
         if (geo) {
@@ -91,32 +91,32 @@ final class JsonSyntax implements AnswerSyntax {
 
     private void properties(Bytes out, Rows rows, int row, long verifiedForMillis) {
         Label label = rows.label(row);
-        out.put(ID);
+        ID.writeTo(out);
         JsonText.string(out, rows.idUtf8(row));
-        out.put(LABELS[label.ordinal()]);
+        LABELS[label.ordinal()].writeTo(out);
         if (label == Label.UNCHECKED) {
-            out.put(REASONS[rows.reason(row).ordinal()]);
+            REASONS[rows.reason(row).ordinal()].writeTo(out);
         } else if (label == Label.VERIFIED_MATCH) {
-            out.put(VERIFIED_FOR);
+            VERIFIED_FOR.writeTo(out);
             JsonText.integer(out, verifiedForMillis);
         }
         probability(out, rows.probability(row));
         if (!geo) {
-            out.put(LAT);
+            LAT.writeTo(out);
             degrees(out, rows.lat(row));
-            out.put(LON);
+            LON.writeTo(out);
             degrees(out, rows.lon(row));
         }
         if (!Double.isNaN(rows.distanceMeters(row))) {
-            out.put(DISTANCE);
-            JsonText.decimal(out, (long) (rows.distanceMeters(row) * 100), 2);
+            DISTANCE.writeTo(out);
+            JsonText.decimal(out, (long) (rows.distanceMeters(row) * 100), 100);
         }
         if (rows.hasReading(row)) {
-            out.put(VALUE);
+            VALUE.writeTo(out);
             JsonText.exact(out, rows.value(row));
-            out.put(SEQ);
+            SEQ.writeTo(out);
             JsonText.integer(out, rows.seq(row));
-            out.put(TAKEN_AT);
+            TAKEN_AT.writeTo(out);
             JsonText.time(out, rows.takenAtMillis(row));
             out.putByte('}');
         }
@@ -131,7 +131,7 @@ final class JsonSyntax implements AnswerSyntax {
     }
 
     private static void degrees(Bytes out, double degrees) {
-        JsonText.decimal(out, (long) Math.rint(degrees * 1e9), 9);
+        JsonText.decimal(out, (long) Math.rint(degrees * 1e9), 1_000_000_000);
     }
 
     /**
@@ -139,11 +139,11 @@ final class JsonSyntax implements AnswerSyntax {
      * The small addition undoes the float's own error: 0.9f is a little under 0.9.
      */
     private static void probability(Bytes out, float probability) {
-        out.put(PROBABILITY);
+        PROBABILITY.writeTo(out);
         if (Float.isNaN(probability)) {
             out.put(JsonText.NULL);
         } else {
-            JsonText.decimal(out, (long) (probability * 1e4 + 3e-4), 4);
+            JsonText.decimal(out, (long) (probability * 1e4 + 3e-4), 10_000);
         }
     }
 
@@ -165,7 +165,7 @@ final class JsonSyntax implements AnswerSyntax {
         text.append("],\"next\":" + next(answer) + ",\"expected_matches\":");
         out.reserve(text.length() + 128);
         out.put(ascii(text.toString()));
-        JsonText.decimal(out, Math.round(answer.expectedMatches() * 1e3), 3);
+        JsonText.decimal(out, Math.round(answer.expectedMatches() * 1e3), 1000);
         out.put(ascii(",\"sent_at\":"));
         JsonText.time(out, answer.sentAtMillis());
         out.putByte('}');

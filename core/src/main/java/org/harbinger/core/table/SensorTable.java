@@ -58,20 +58,32 @@ public final class SensorTable {
     private record Columns(
             long[] hot,
             byte[][] id,
-            long[] version,
-            long[] lastSeq,
-            int[] placedChange,
-            int[] capacity,
-            int[] gateway) {
+            NarrowColumn version,
+            NarrowColumn lastSeq,
+            NarrowColumn placedChange,
+            NarrowColumn capacity,
+            NarrowColumn gateway) {
+        Columns(int slots) {
+            this(
+                    new long[slots * STRIDE],
+                    new byte[slots][],
+                    new NarrowColumn(slots),
+                    new NarrowColumn(slots),
+                    new NarrowColumn(slots),
+                    new NarrowColumn(slots),
+                    new NarrowColumn(slots));
+        }
+
+        /** A copy with room for this many slots. */
         Columns resized(int slots) {
             return new Columns(
                     Arrays.copyOf(hot, slots * STRIDE),
                     Arrays.copyOf(id, slots),
-                    Arrays.copyOf(version, slots),
-                    Arrays.copyOf(lastSeq, slots),
-                    Arrays.copyOf(placedChange, slots),
-                    Arrays.copyOf(capacity, slots),
-                    Arrays.copyOf(gateway, slots));
+                    version.copy(),
+                    lastSeq.copy(),
+                    placedChange.copy(),
+                    capacity.copy(),
+                    gateway.copy());
         }
     }
 
@@ -92,8 +104,7 @@ public final class SensorTable {
     private int slots;
 
     public SensorTable(int expectedSensors) {
-        columns = new Columns(new long[0], new byte[0][], new long[0], new long[0], new int[0], new int[0], new int[0])
-                .resized(expectedSensors);
+        columns = new Columns(expectedSensors);
     }
 
     /** A copy that later writes to this table do not change, and that cannot find a slot by id. */
@@ -124,12 +135,13 @@ public final class SensorTable {
     /** Adds a sensor that was placed by an earlier change, in a table being restored. */
     public int add(Sensor sensor, long version, int placedChange) {
         if (slots == columns.id.length) {
-            columns = columns.resized(slots + Math.max(64, slots / 4));
+            columns = columns.resized(slots + Math.max(64, slots / 8));
         }
         int slot = slots++;
         Columns c = columns;
         c.id[slot] = sensor.id().getBytes(StandardCharsets.UTF_8);
-        c.placedChange[slot] = placedChange;
+        c.placedChange.set(slot, placedChange);
+        c.lastSeq.set(slot, 0);
         c.hot[slot * STRIDE + LAT] = Double.doubleToRawLongBits(sensor.lat());
         c.hot[slot * STRIDE + LON] = Double.doubleToRawLongBits(sensor.lon());
         c.hot[slot * STRIDE + VALUE] = Double.doubleToRawLongBits(Double.NaN);
@@ -141,12 +153,12 @@ public final class SensorTable {
     /** Changes everything that was registered but the id and the place. */
     public void update(int slot, Sensor sensor, long version) {
         Columns c = columns;
-        c.version[slot] = version;
-        c.capacity[slot] = sensor.capacity();
-        c.gateway[slot] = gatewayNumbers.computeIfAbsent(sensor.gateway(), id -> {
+        c.version.set(slot, version);
+        c.capacity.set(slot, sensor.capacity());
+        c.gateway.set(slot, gatewayNumbers.computeIfAbsent(sensor.gateway(), id -> {
             gatewayIds.add(id);
             return gatewayIds.size() - 1;
-        });
+        }));
         if (!sensor.name().isEmpty() || !names.isEmpty()) {
             names.compute(slot, (_, _) -> sensor.name().isEmpty() ? null : sensor.name());
         }
@@ -209,7 +221,7 @@ public final class SensorTable {
     }
 
     public void setLastSeq(int slot, long seq) {
-        columns.lastSeq[slot] = seq;
+        columns.lastSeq.set(slot, seq);
     }
 
     private void setBits(int slot, int mask, int bits) {
@@ -226,7 +238,7 @@ public final class SensorTable {
             int at = slot * STRIDE;
             double meters =
                     shape.measure(Double.longBitsToDouble(c.hot[at + LAT]), Double.longBitsToDouble(c.hot[at + LON]));
-            if (meters < 0 || (past && c.placedChange[slot] > change)) {
+            if (meters < 0 || (past && c.placedChange.get(slot) > change)) {
                 return;
             }
             if (((long) CELL.getAcquire(c.hot, at + STATE) & REMOVED) == 0 || removedChange(slot) > change) {
@@ -305,7 +317,7 @@ public final class SensorTable {
 
     /** A small number for the slot's gateway, dense from 0 within this table. */
     public int gateway(int slot) {
-        return columns.gateway[slot];
+        return (int) columns.gateway.get(slot);
     }
 
     public boolean isLive(int slot) {
@@ -340,7 +352,7 @@ public final class SensorTable {
 
     /** 0 if unknown. */
     public int capacity(int slot) {
-        return columns.capacity[slot];
+        return (int) columns.capacity.get(slot);
     }
 
     public int readsPerHour(int slot) {
@@ -348,11 +360,11 @@ public final class SensorTable {
     }
 
     public long version(int slot) {
-        return columns.version[slot];
+        return columns.version.get(slot);
     }
 
     public int placedChange(int slot) {
-        return columns.placedChange[slot];
+        return (int) columns.placedChange.get(slot);
     }
 
     /** 0 for a live slot. */
@@ -380,7 +392,7 @@ public final class SensorTable {
 
     /** The number of the last charge. */
     public long lastSeq(int slot) {
-        return columns.lastSeq[slot];
+        return columns.lastSeq.get(slot);
     }
 
     /** Its ledger: the shard time at which its bucket is full again. */

@@ -1,5 +1,6 @@
 package org.harbinger.index.directory;
 
+import org.harbinger.core.table.NarrowColumn;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,16 +20,16 @@ import org.harbinger.index.shard.wire.Carried;
  * never expires. Intents and tombstones, which few rows have, are kept aside.
  */
 final class DirectoryTable {
-    private static final char NO_HOME = 0;
+    private static final int NO_HOME = 0;
 
     private final IdSet ids = new IdSet();
     private final List<String> kindNames = new ArrayList<>();
     private final Map<Integer, Intent> intents = new TreeMap<>();
     private final Map<Integer, Carried> tombstones = new HashMap<>();
-    private int[] epochs = new int[0];
+    private final NarrowColumn epochs = new NarrowColumn(0);
     private long[] cells = new long[0];
     /** A position in {@link #kindNames} plus one, or {@link #NO_HOME}. */
-    private char[] kinds = new char[0];
+    private final NarrowColumn kinds = new NarrowColumn(0);
 
     /** The columns, either live or copied. */
     record View(
@@ -36,18 +37,18 @@ final class DirectoryTable {
             List<String> kindNames,
             Map<Integer, Intent> intents,
             Map<Integer, Carried> tombstones,
-            int[] epochs,
+            NarrowColumn epochs,
             long[] cells,
-            char[] kinds) {
+            NarrowColumn kinds) {
         int size() {
             return ids.size();
         }
 
         Row row(int number) {
-            Row.Builder row = Row.newBuilder().setIdBytes(ids.id(number)).setEpoch(epochs[number]);
-            if (kinds[number] != NO_HOME) {
+            Row.Builder row = Row.newBuilder().setIdBytes(ids.id(number)).setEpoch((int) epochs.get(number));
+            if (kinds.get(number) != NO_HOME) {
                 row.setHome(Home.newBuilder()
-                        .setKind(kindNames.get(kinds[number] - 1))
+                        .setKind(kindNames.get((int) kinds.get(number) - 1))
                         .setCell(cells[number]));
             }
             Intent intent = intents.get(number);
@@ -71,9 +72,9 @@ final class DirectoryTable {
                 List.copyOf(kindNames),
                 new HashMap<>(intents),
                 new HashMap<>(tombstones),
-                epochs.clone(),
+                epochs.copy(),
                 cells.clone(),
-                kinds.clone());
+                kinds.copy());
     }
 
     /** The row of {@code id}; one with epoch 0 and no home if the id is new. */
@@ -89,9 +90,9 @@ final class DirectoryTable {
             number = ids.add(id);
             makeRoom();
         }
-        epochs[number] = row.getEpoch();
+        epochs.set(number, row.getEpoch());
         cells[number] = row.getHome().getCell();
-        kinds[number] = row.hasHome() ? kindCode(row.getHome().getKind()) : NO_HOME;
+        kinds.set(number, row.hasHome() ? kindCode(row.getHome().getKind()) : NO_HOME);
         if (row.hasIntent()) {
             intents.put(number, row.getIntent());
         } else {
@@ -110,18 +111,15 @@ final class DirectoryTable {
     }
 
     private void makeRoom() {
-        if (ids.size() > epochs.length) {
-            int length = IdSet.grown(ids.size());
-            epochs = Arrays.copyOf(epochs, length);
-            cells = Arrays.copyOf(cells, length);
-            kinds = Arrays.copyOf(kinds, length);
+        if (ids.size() > cells.length) {
+            cells = Arrays.copyOf(cells, IdSet.grown(ids.size()));
         }
     }
 
-    private char kindCode(String kind) {
+    private int kindCode(String kind) {
         if (!kindNames.contains(kind)) {
             kindNames.add(kind);
         }
-        return (char) (kindNames.indexOf(kind) + 1);
+        return kindNames.indexOf(kind) + 1;
     }
 }

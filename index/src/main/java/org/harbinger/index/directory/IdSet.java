@@ -70,9 +70,9 @@ final class IdSet {
         return size - 1;
     }
 
-    /** A length for a column that must hold {@code needed} values. A quarter more keeps the slack small. */
+    /** A length for a column that must hold {@code needed} values. A sixteenth more keeps the slack small. */
     static int grown(int needed) {
-        return Math.addExact(needed, needed / 4);
+        return Math.addExact(needed, Math.max(16, needed / 16));
     }
 
     private void index(int number) {

@@ -183,7 +183,7 @@ final class Registrar {
         if (slot == SensorTable.NO_SLOT) {
             return state.isWritable(upload.getCell()) ? NOT_FOUND : WRONG_SHARD;
         }
-        if (!state.owns(slot) || upload.getVersion() != state.modelVersions.getInt(slot) + 1) {
+        if (!state.owns(slot) || upload.getVersion() != state.modelVersions.get(slot) + 1) {
             return WRONG_SHARD;
         }
         byte[] model = upload.getModel().toByteArray();

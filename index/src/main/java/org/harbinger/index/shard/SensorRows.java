@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.core.table.NarrowColumn;
 import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ record SensorRows(
         String kind,
         long tickMillis,
         SensorTable table,
-        IntArrayList modelVersions,
+        NarrowColumn modelVersions,
         Map<String, OpenCharge> openCharges,
         Map<String, ShardState.Unanchored> unanchored,
         IntFunction<byte[]> models) {
@@ -44,7 +45,7 @@ record SensorRows(
                 .setDebtMs(waiting != null ? waiting.debtMillis() : Math.max(0, table.fullAtMillis(slot) - tickMillis))
                 .setLastSeq(table.lastSeq(slot))
                 .setKind(kind)
-                .setModelVersion(modelVersions.getInt(slot))
+                .setModelVersion((int) modelVersions.get(slot))
                 .setMisses(table.misses(slot));
         OpenCharge open = openCharges.get(id);
         if (open != null) {

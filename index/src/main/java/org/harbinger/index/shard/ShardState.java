@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.core.table.NarrowColumn;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -41,7 +42,7 @@ public final class ShardState {
     final Contents contents;
     final SensorTable table;
     final KindSpec kindSpec;
-    final IntArrayList modelVersions;
+    final NarrowColumn modelVersions;
     final Map<String, OpenCharge> openCharges = new LinkedHashMap<>();
     final Map<String, Unanchored> unanchored = new LinkedHashMap<>();
     /** For each id that has departed, the highest version that may not be placed here again. */
@@ -62,7 +63,7 @@ public final class ShardState {
                 kindSpec.getMin(),
                 kindSpec.getMax());
         table = new SensorTable(header.getRows());
-        modelVersions = new IntArrayList(header.getRows());
+        modelVersions = new NarrowColumn(header.getRows());
         Forecaster forecaster = new Forecaster(kind, table);
         ShardInfo info = header.getInfo();
         contents = new Contents(
@@ -131,7 +132,7 @@ public final class ShardState {
         int slot = table.add(sensorOf(row), row.getVersion(), placedChange);
         Carried carried = row.getCarried();
         boolean sameKind = carried.getKind().equals(kindSpec.getName());
-        modelVersions.add(sameKind ? carried.getModelVersion() : 0);
+        modelVersions.set(slot, sameKind ? carried.getModelVersion() : 0);
         table.setLastSeq(slot, Math.max(carried.getLastSeq(), time.getSeqFloor()));
         if (carried.hasOpenCharge()) {
             openCharges.put(row.getId(), carried.getOpenCharge());
@@ -198,7 +199,7 @@ public final class ShardState {
                 kindSpec.getName(),
                 time.getTickMs(),
                 table.frozenCopy(),
-                modelVersions.clone(),
+                modelVersions.copy(),
                 new HashMap<>(openCharges),
                 new HashMap<>(unanchored),
                 contents.forecaster().captureModels());
