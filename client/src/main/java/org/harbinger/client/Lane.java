@@ -49,7 +49,12 @@ final class Lane {
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 3000);
         for (URI server : servers) {
-            links.add(new Link(server, bootstrap, server.getScheme().equals("https") ? tls : null, patienceNanos, Math.ceilDiv(CONNECTIONS_PER_SERVER, lanes)));
+            links.add(new Link(
+                    server,
+                    bootstrap,
+                    server.getScheme().equals("https") ? tls : null,
+                    patienceNanos,
+                    Math.ceilDiv(CONNECTIONS_PER_SERVER, lanes)));
         }
         nextLink = ThreadLocalRandom.current().nextInt(links.size());
         loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);

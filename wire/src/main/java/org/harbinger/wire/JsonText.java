@@ -118,9 +118,9 @@ final class JsonText {
      */
     private static long eightDigits(int value) {
         long halves = value / 10_000 | (long) (value % 10_000) << 32;
-        long hundreds = (halves * 10_486 >>> 20) & 0x7F_0000_007FL;
+        long hundreds = ((halves * 10_486) >>> 20) & 0x7F_0000_007FL;
         long quarters = hundreds | (halves - hundreds * 100) << 16;
-        long tens = (quarters * 103 >>> 10) & 0x000F_000F_000F_000FL;
+        long tens = ((quarters * 103) >>> 10) & 0x000F_000F_000F_000FL;
         return tens | (quarters - tens * 10) << 8;
     }
 
@@ -145,7 +145,8 @@ final class JsonText {
         }
         int ofDay = (int) (millis - day.startMillis);
         day.text.writeTo(out);
-        out.putLong(eightDigits(ofDay / 3_600_000 * 1_000_000 + ofDay / 60_000 % 60 * 1000 + ofDay / 1000 % 60) | CLOCK);
+        out.putLong(
+                eightDigits(ofDay / 3_600_000 * 1_000_000 + ofDay / 60_000 % 60 * 1000 + ofDay / 1000 % 60) | CLOCK);
         out.putFirst(eightDigits(ofDay % 1000 * 10_000) | MILLIS, 6);
     }
 }

@@ -8,7 +8,8 @@ record Literal(long first, long second, long third, long fourth, int length) {
     static final int MOST_BYTES = 4 * Long.BYTES;
 
     static Literal of(String ascii) {
-        ByteBuffer words = ByteBuffer.allocate(MOST_BYTES).order(ByteOrder.LITTLE_ENDIAN).put(0, JsonText.ascii(ascii));
+        ByteBuffer words =
+                ByteBuffer.allocate(MOST_BYTES).order(ByteOrder.LITTLE_ENDIAN).put(0, JsonText.ascii(ascii));
         return new Literal(words.getLong(), words.getLong(), words.getLong(), words.getLong(), ascii.length());
     }
 

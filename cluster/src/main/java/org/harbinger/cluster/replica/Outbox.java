@@ -1,8 +1,8 @@
 package org.harbinger.cluster.replica;
 
-import java.util.List;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.wire.Batch;

@@ -61,7 +61,9 @@ final class ReadRounds {
         loop.execute(() -> {
             for (Envelope in : envelopes) {
                 Replica replica = directory.get(in.getGroup());
-                if (replica != null && in.getToId() == replica.seat.id() && in.getGeneration() == replica.generation()) {
+                if (replica != null
+                        && in.getToId() == replica.seat.id()
+                        && in.getGeneration() == replica.generation()) {
                     replica.reads.receive(new Seat(fromServer, in.getFromId()), in);
                 }
             }

@@ -2,7 +2,6 @@ package org.harbinger.cluster.replica;
 
 import com.google.protobuf.ByteString;
 import io.microraft.RaftEndpoint;
-import io.microraft.impl.state.RaftState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -208,7 +208,11 @@ final class Replica implements Group, Transport {
 
     /** Thread-safe. */
     Envelope address(Seat to, Envelope.Builder envelope) {
-        return envelope.setGroup(id()).setGeneration(generation()).setFromId(seat.id()).setToId(to.id()).build();
+        return envelope.setGroup(id())
+                .setGeneration(generation())
+                .setFromId(seat.id())
+                .setToId(to.id())
+                .build();
     }
 
     /** Behind a disk that has stopped, the message may be dropped, as the network might drop it. */

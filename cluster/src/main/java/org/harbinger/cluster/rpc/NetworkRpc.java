@@ -1,7 +1,5 @@
 package org.harbinger.cluster.rpc;
 
-import java.util.List;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +7,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.ClusterException.Reason;
@@ -58,7 +58,9 @@ public final class NetworkRpc implements Rpc {
     /** Starts listening. */
     public NetworkRpc(Host host, ClusterConfig config, ServerIdentity identity) {
         this.host = host;
-        this.allLoops = Stream.concat(host.queryLoops().stream(), host.loops().stream()).distinct().toList();
+        this.allLoops = Stream.concat(host.queryLoops().stream(), host.loops().stream())
+                .distinct()
+                .toList();
         this.self = config.server();
         this.cluster =
                 UUID.nameUUIDFromBytes(config.clusterId().getBytes(UTF_8)).getLeastSignificantBits();

@@ -1,6 +1,5 @@
 package org.harbinger.index.directory;
 
-import org.harbinger.core.table.NarrowColumn;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;

@@ -1,6 +1,5 @@
 package org.harbinger.index.probe;
 
-import org.harbinger.core.search.Vouch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +16,7 @@ import org.harbinger.api.Reason;
 import org.harbinger.cluster.Group;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.Reads;
+import org.harbinger.core.search.Vouch;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.search.wire.AskReads;

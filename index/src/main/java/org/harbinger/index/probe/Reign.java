@@ -1,16 +1,16 @@
 package org.harbinger.index.probe;
 
-import org.jspecify.annotations.Nullable;
-import org.harbinger.core.search.Vouch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.Group;
+import org.harbinger.core.search.Vouch;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.ShardTime;
 import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One spell of leadership: its shard time, and its entries in the log.

@@ -28,7 +28,8 @@ final class PageOrder {
                         || keys[i] > after.getKey()
                         || (keys[i] == after.getKey() && Arrays.compareUnsigned(ids.apply(i), afterId) > 0))
                 .toArray();
-        IntArrays.quickSort(
+        // Sensors are found nearly in cell order, which a merge sort only has to confirm.
+        IntArrays.mergeSort(
                 later,
                 (a, b) -> keys[a] != keys[b]
                         ? Long.compare(keys[a], keys[b])

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
@@ -28,6 +29,10 @@ final class PartMaker {
 
     private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
     private static final ThreadLocal<Wants> WANTS = ThreadLocal.withInitial(Wants::new);
+
+    private record Totals(Counts counts, double expectedMatches) {
+        static final Totals NONE = new Totals(Counts.NONE, 0);
+    }
 
     private final PartRequest request;
     private final Query query;
@@ -68,13 +73,15 @@ final class PartMaker {
         AskReads wants = vouch == null ? AskReads.getDefaultInstance() : plan(nowMillis);
         // A part that wants reads will be asked for again. Only a ranking uses its rows meanwhile.
         boolean needsRows = wants.getReadsCount() == 0 || query.mode() == Mode.TOP;
+        Totals unlisted = needsRows && request.rowLimit() == 0 ? takeOutStale() : Totals.NONE;
         Rows rows = needsRows ? contents.search().label(query, scope, vouch) : new Rows(0);
         Counts counts = rows.counts();
-        double expectedMatches = expectedMatches(rows);
+        double expectedMatches = unlisted.expectedMatches + expectedMatches(rows);
         if (request.rowLimit() == 0) {
             counts = new Answer(counts, 0, rows, true, List.of(), null, 0)
                     .demoteExpired(query, clock.monotonicNanos() + TOTALS_LIFE_NANOS)
-                    .counts();
+                    .counts()
+                    .plus(unlisted.counts);
             rows = new Rows(0);
         } else if (rows.size() > request.rowLimit()) {
             Page page = Page.first(rows, request.rowLimit());
@@ -96,6 +103,27 @@ final class PartMaker {
                 toCell < request.toCell() ? contents.successors() : List.of(),
                 wants,
                 leader);
+    }
+
+    /** Counts the sensors that cannot be verified, and so need no row, and leaves the rest in the scope. */
+    private Totals takeOutStale() {
+        Vouch time = vouch;
+        if (time == null) {
+            return Totals.NONE;
+        }
+        int[] slots = scope.slots();
+        float[] probabilities = scope.probabilities();
+        int[] byLabel = new int[Label.values().length];
+        double[] expected = {0};
+        scope.retain(i -> {
+            if (time.covers(table.sentTickMillis(slots[i]))) {
+                return true;
+            }
+            byLabel[query.labelFor(probabilities[i]).ordinal()]++;
+            expected[0] += probabilities[i] > 0 ? probabilities[i] : 0;
+            return false;
+        });
+        return new Totals(new Counts(byLabel[0], byLabel[1], byLabel[2], byLabel[3]), expected[0]);
     }
 
     /** Fills the scope, and returns how many sensors a later page left out of it. */

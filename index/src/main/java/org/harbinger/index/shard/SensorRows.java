@@ -1,12 +1,11 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.core.table.NarrowColumn;
 import com.google.protobuf.UnsafeByteOperations;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;

@@ -1,6 +1,5 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.index.shard.wire.Contacts;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -25,6 +24,7 @@ import org.harbinger.index.search.wire.DemandNews;
 import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.KindSpec;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Registration;
@@ -32,7 +32,6 @@ import org.harbinger.index.shard.wire.RowResult;
 import org.harbinger.index.shard.wire.RowStatus;
 import org.harbinger.index.shard.wire.SensorDetail;
 import org.harbinger.index.shard.wire.ShardInfo;
-import org.harbinger.index.shard.wire.ShardTime;
 import org.harbinger.index.shard.wire.Successor;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Clock;

@@ -1,7 +1,5 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.core.table.NarrowColumn;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +11,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.core.search.ShardSearch;
+import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.KindSpec;

@@ -3,6 +3,7 @@ package org.harbinger.lab.trial;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 
 /**
@@ -27,6 +28,10 @@ public record Layout(
     /** JVM flags that halve the CPU time of a start, and give up peak speed for it. */
     public static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
 
+    /** What {@code bin/harbinger} gives an index server whose operator names no collector. */
+    public static final List<String> SERVER_FLAGS =
+            List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages", "-XX:+UseCompactObjectHeaders");
+
     public Layout {
         Refusal.require(servers >= 1 && servers <= 1000, "--servers", "must be from 1 to 1000");
         Refusal.require(pins.isEmpty() || pins.size() == servers, "--pin", "needs one range of cores for each server");
@@ -35,6 +40,14 @@ public record Layout(
 
     public Path credentials() {
         return folder.resolve("credentials");
+    }
+
+    List<String> serverFlags() {
+        boolean namesCollector = serverJvmOptions.stream().anyMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"));
+        return namesCollector
+                ? serverJvmOptions
+                : Stream.concat(SERVER_FLAGS.stream(), serverJvmOptions.stream())
+                        .toList();
     }
 
     Path log(String name) {

@@ -271,9 +271,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
             transfer = new Transfer(context, lane, reply.content(), () -> {
                 front.observer().served(route, reply.status().code(), System.nanoTime() - arrivedNanos);
                 fullySent = true;
+                forgetTransferUnlessItMayExpire();
                 endIfDone();
             });
             transfer.start(reply.status(), reply.headers(), isHttp11());
+        }
+
+        /** An idle connection would otherwise keep its last answer on the heap. */
+        private void forgetTransferUnlessItMayExpire() {
+            if (transfer != null && !transfer.mayExpire()) {
+                transfer = null;
+            }
         }
 
         private void endIfDone() {

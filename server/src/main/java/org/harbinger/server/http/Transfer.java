@@ -109,10 +109,15 @@ final class Transfer {
         return blockedNanos > SLOW_NANOS;
     }
 
+    boolean mayExpire() {
+        return expiry != null;
+    }
+
     /** Calls off the cut: the reader is known to have the whole reply, or soon will. */
     void readerCaughtUp() {
         if (expiry != null) {
             expiry.cancel();
+            expiry = null;
         }
     }
 
