@@ -136,5 +136,6 @@ describe("the map page", { timeout: 300_000 }, () => {
     await sees("#warning", "Incomplete answer");
     await page.getByRole("button", { name: "Cluster" }).click();
     await sees("#health", "Impaired");
+    await sees("#saved", "Not known");
   });
 });

@@ -75,7 +75,7 @@ function showHealth(health, title, detail) {
 
 /** @param {Overview["servers"][number]} server */
 function serverRow(server) {
-  const figures = `${server.state} · running ${duration(server.up_ms)} · ${number(contactsOf(server))} contacts`;
+  const figures = `${server.state} · ${duration(server.up_ms)} · ${number(contactsOf(server))} contacts`;
   const state = server.up_ms > 0 ? figures : `✕ ${server.state === "down" ? "down" : "not answering"}`;
   return element("li", {}, element("b", {}, server.name), element("span", {}, state));
 }
@@ -84,7 +84,13 @@ function serverRow(server) {
  * @param {Overview} overview
  * @param {number} rate contacts a second
  */
-function showSaving({ sensors, poll_s }, rate) {
+function showSaving({ health, sensors, servers, poll_s }, rate) {
+  if (health === "impaired" || servers.some(({ up_ms }) => up_ms === 0)) {
+    setText("saved", "Not known");
+    setText("saved-detail", "Part of the cluster is not answering, so a low count would be no saving.");
+    byId("comparison").replaceChildren();
+    return;
+  }
   const pollingRate = sensors / poll_s;
   const saved = 100 * (1 - rate / pollingRate);
   const verdict = `${number(Math.floor(Math.abs(saved)))}% ${saved < 0 ? "more" : "fewer"} contacts`;

@@ -4,7 +4,7 @@ import { element } from "./dom.js";
 const TURN = 2 * Math.PI;
 
 /**
- * Each label has a shape as well as a colour: a ticked diamond, a disc, or a ring filled as far as the probability.
+ * Each label has a shape as well as a colour: a ticked diamond, a disc, or a ring round a pie of the probability.
  * @param {CanvasRenderingContext2D} pen
  * @param {Pick<Candidate, "label" | "probability">} sensor
  * @param {{x: number, y: number}} at
@@ -21,7 +21,7 @@ export function drawSymbol(pen, { label, probability }, { x, y }, radius) {
     paint(pen, sector(1), "#2456c8", "#fff");
   } else {
     paint(pen, sector(1), "#fff", "#9a4a06");
-    paint(pen, sector(probability ?? 0), "#e08a1e", "transparent");
+    paint(pen, sector(probability ?? 0, 0.6), "#d97706", "transparent");
   }
   pen.restore();
 }
@@ -34,11 +34,11 @@ export function symbol(sensor) {
   return canvas;
 }
 
-/** @param {number} share of a unit disc, clockwise from the top */
-function sector(share) {
+/** @param {number} share of a disc, clockwise from the top */
+function sector(share, radius = 1) {
   const path = new Path2D();
   if (share < 1) path.moveTo(0, 0);
-  path.arc(0, 0, share < 1 ? 0.89 : 1, -TURN / 4, (share - 0.25) * TURN);
+  path.arc(0, 0, radius, -TURN / 4, (share - 0.25) * TURN);
   return path;
 }
 

@@ -4,7 +4,7 @@ export const LABELS = { "verified-match": "Verified", "predicted-match": "Predic
 
 /** @type {Record<string, string>} */
 const REASONS = {
-  budget: "its hourly budget is spent",
+  budget: "no budget to spare",
   "gateway-busy": "its gateway is busy",
   "no-reply": "it did not reply",
   "not-waited": "no fresh reading in time",
