@@ -7,11 +7,11 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 
 /**
- * A sensor's habits: how fast it moves up and down, overall and in each hour of the day.
+ * A sensor's habits: how fast it moves up and down, overall and in each two-hour period of the day.
  *
  * <p>A rate is movement over exposure, in steps of ten minutes. For two states that is the hazard of leaving a state.
  * Other values wander, so their exposure grows with the root of the time. A sensor at the end of its kind's range is
- * not exposed in that direction: an empty dock says nothing about the demand for bikes. Hours are those of UTC, since a
+ * not exposed in that direction: an empty dock says nothing about the demand for bikes. Periods are those of UTC, since a
  * habit needs no time zone.
  */
 final class Profile {
@@ -24,23 +24,24 @@ final class Profile {
     /** The most history that a fit needs. */
     static final long FIT_MILLIS = 28 * DAY_MILLIS;
 
-    private static final int HOURS = 24;
-    static final int BYTES = 2 * HOURS + 5 * Float.BYTES;
+    private static final int PERIODS = 12;
+    private static final int PERIOD_MILLIS = (int) (DAY_MILLIS / PERIODS);
+    static final int BYTES = 2 * PERIODS + 5 * Float.BYTES;
 
-    /** Two readings further apart than this cannot be pinned on an hour. */
+    /** Two readings further apart than this cannot be pinned on a period. */
     private static final long LONGEST_PAIR_MILLIS = 2 * HOUR_MILLIS;
     /** Evidence is capped at two weeks of steps, so that habits can change. */
     private static final float MOST_EXPOSURE = 14 * 144;
-    /** Each hour starts with this many steps at the overall rate. */
-    private static final float HOUR_PRIOR = 8;
+    /** Each period starts with this many steps at the overall rate. */
+    private static final float PERIOD_PRIOR = 8;
 
     private static final float LEVELS_PER_LOG = 24;
 
     private final Kind kind;
     private final float[] rate = new float[2];
     private final float[] exposure = new float[2];
-    /** The logarithm of each hour's rate over the overall rate: the hours up, then the hours down. */
-    private final byte[] hourly = new byte[2 * HOURS];
+    /** The logarithm of each period's rate over the overall rate: first up, then down. */
+    private final byte[] byPeriod = new byte[2 * PERIODS];
 
     private float highest;
 
@@ -59,21 +60,21 @@ final class Profile {
     /** Fits to the part of a history from {@code fromMillis} to {@code toMillis}, and all from {@code resumeMillis}. */
     void fit(History history, long fromMillis, long toMillis, long resumeMillis) {
         clear();
-        float[] moved = new float[2 * HOURS];
-        float[] exposed = new float[2 * HOURS];
+        float[] moved = new float[2 * PERIODS];
+        float[] exposed = new float[2 * PERIODS];
         tally(history, fromMillis, toMillis, moved, exposed);
         tally(history, resumeMillis, Math.min(history.endMillis() + 1, toMillis + FIT_MILLIS), moved, exposed);
         for (int direction = UP; direction <= DOWN; direction++) {
             float allMoved = 0;
             float allExposed = 0;
-            for (int at = direction * HOURS; at < (direction + 1) * HOURS; at++) {
+            for (int at = direction * PERIODS; at < (direction + 1) * PERIODS; at++) {
                 allMoved += moved[at];
                 allExposed += exposed[at];
             }
             rate[direction] = allExposed > 0 ? allMoved / allExposed : 0;
             exposure[direction] = Math.min(allExposed, MOST_EXPOSURE);
-            for (int at = direction * HOURS; allMoved > 0 && at < (direction + 1) * HOURS; at++) {
-                setRatio(at, (moved[at] / rate[direction] + HOUR_PRIOR) / (exposed[at] + HOUR_PRIOR), 0.5f);
+            for (int at = direction * PERIODS; allMoved > 0 && at < (direction + 1) * PERIODS; at++) {
+                setRatio(at, (moved[at] / rate[direction] + PERIOD_PRIOR) / (exposed[at] + PERIOD_PRIOR), 0.5f);
             }
         }
     }
@@ -89,7 +90,7 @@ final class Profile {
                 float steps = exposureOf(after - before, 0);
                 for (int direction = UP; direction <= DOWN; direction++) {
                     if (canMove(direction, from)) {
-                        int at = direction * HOURS + hourOf((before + after) / 2);
+                        int at = direction * PERIODS + periodOf((before + after) / 2);
                         moved[at] += movement(direction, from, cursor.value());
                         exposed[at] += steps;
                     }
@@ -113,17 +114,17 @@ final class Profile {
         }
         long middleMillis = timeMillis - gapMillis / 2;
         float steps = exposure(gapMillis, middleMillis);
-        // An hour has a byte, and most changes are less than one level. Rounding by a hash keeps their mean.
+        // A period has a byte, and most changes are less than one level. Rounding by a hash keeps their mean.
         float rounding = (HashCommon.murmurHash3(timeMillis) >>> 40) / (float) (1 << 24);
         for (int direction = UP; direction <= DOWN; direction++) {
             if (canMove(direction, from)) {
                 float moved = movement(direction, from, to);
-                int at = direction * HOURS + hourOf(middleMillis);
+                int at = direction * PERIODS + periodOf(middleMillis);
                 exposure[direction] = Math.min(exposure[direction] + steps, MOST_EXPOSURE);
                 rate[direction] += (moved - rate[direction] * steps) / exposure[direction];
                 if (rate[direction] > Float.MIN_NORMAL) {
-                    float known = HOUR_PRIOR + exposure[direction] / HOURS;
-                    float ratio = Maths.exp(hourly[at] / LEVELS_PER_LOG);
+                    float known = PERIOD_PRIOR + exposure[direction] / PERIODS;
+                    float ratio = Maths.exp(byPeriod[at] / LEVELS_PER_LOG);
                     setRatio(at, (ratio * known + moved / rate[direction]) / (known + steps), rounding);
                 }
             }
@@ -131,7 +132,7 @@ final class Profile {
     }
 
     private void setRatio(int at, float ratio, float rounding) {
-        hourly[at] = (byte) Math.floor(Maths.limit(Maths.log(ratio) * LEVELS_PER_LOG, 126) + rounding);
+        byPeriod[at] = (byte) Math.floor(Maths.limit(Maths.log(ratio) * LEVELS_PER_LOG, 126) + rounding);
     }
 
     /** The exposure between two readings. A two-state sensor that changes fast can hide changes from them. */
@@ -156,8 +157,8 @@ final class Profile {
         return Maths.narrow(Math.max(0, direction == UP ? to - from : from - to));
     }
 
-    private static int hourOf(long timeMillis) {
-        return Math.floorMod(Math.floorDiv(timeMillis, HOUR_MILLIS), HOURS);
+    private static int periodOf(long timeMillis) {
+        return Math.floorMod(Math.floorDiv(timeMillis, PERIOD_MILLIS), PERIODS);
     }
 
     /** The overall rate. For two states it is never zero: until seen, a stay is taken to last about an hour. */
@@ -168,13 +169,13 @@ final class Profile {
         return (rate[direction] * exposure[direction] + 0.5f) / (exposure[direction] + 3);
     }
 
-    /** The logarithm of the rate at a time of day over the overall rate, blending the two nearest hours. */
+    /** The logarithm of the rate at a time of day over the overall rate, blending the two nearest periods. */
     float logRatioAt(int direction, long timeMillis) {
-        int sinceMidnight = (int) Math.floorMod(timeMillis - HOUR_MILLIS / 2, DAY_MILLIS);
-        int hour = sinceMidnight / (int) HOUR_MILLIS;
-        float share = (float) (sinceMidnight - hour * HOUR_MILLIS) / HOUR_MILLIS;
-        int earlier = hourly[direction * HOURS + hour];
-        int later = hourly[direction * HOURS + (hour + 1) % HOURS];
+        int sinceMidnight = (int) Math.floorMod(timeMillis - PERIOD_MILLIS / 2, DAY_MILLIS);
+        int period = sinceMidnight / PERIOD_MILLIS;
+        float share = (float) (sinceMidnight - period * PERIOD_MILLIS) / PERIOD_MILLIS;
+        int earlier = byPeriod[direction * PERIODS + period];
+        int later = byPeriod[direction * PERIODS + (period + 1) % PERIODS];
         return (earlier + share * (later - earlier)) / LEVELS_PER_LOG;
     }
 
@@ -195,13 +196,13 @@ final class Profile {
     void clear() {
         Arrays.fill(rate, 0);
         Arrays.fill(exposure, 0);
-        Arrays.fill(hourly, (byte) 0);
+        Arrays.fill(byPeriod, (byte) 0);
         highest = 0;
     }
 
     void write(ByteBuffer out) {
         out.putFloat(rate[UP]).putFloat(rate[DOWN]).putFloat(exposure[UP]).putFloat(exposure[DOWN]);
-        out.putFloat(highest).put(hourly);
+        out.putFloat(highest).put(byPeriod);
     }
 
     void read(ByteBuffer in) {
@@ -210,7 +211,7 @@ final class Profile {
         exposure[UP] = in.getFloat();
         exposure[DOWN] = in.getFloat();
         highest = in.getFloat();
-        in.get(hourly);
+        in.get(byPeriod);
     }
 
     boolean isSound() {
