@@ -58,12 +58,16 @@ class LearningTest {
         double expected = 0;
         double sureAndWrong = 0;
         int rounds = 24;
+        // One edge of a slow value is crossed too seldom to measure an error by.
+        int[] edges = town.kind.family() == Family.TWO_STATE ? new int[] {1} : new int[] {9, 11, 13, 15, 17, 19, 21};
         for (int round = 0; round < rounds; round++) {
             town.run(5 * MINUTE, 4);
-            Town.Marks marks = town.mark(town.usualRange());
-            wrong += marks.wrong() / rounds;
-            expected += marks.expectedWrong() / rounds;
-            sureAndWrong += marks.sureAndWrong() / rounds;
+            for (int edge : edges) {
+                Town.Marks marks = town.mark(Range.atLeast(edge));
+                wrong += marks.wrong() / rounds / edges.length;
+                expected += marks.expectedWrong() / rounds / edges.length;
+                sureAndWrong += marks.sureAndWrong() / rounds / edges.length;
+            }
         }
         assertThat(expected).isCloseTo(wrong, withinPercentage(35));
         assertThat(sureAndWrong).isLessThan(0.02);
