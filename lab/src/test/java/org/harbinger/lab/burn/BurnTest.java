@@ -9,9 +9,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BurnTest {
+    /** The first seed to fail for each cause in journal/simulation.md. */
     @ParameterizedTest
-    @ValueSource(longs = {2, 3})
-    void theQuickSeedsPass(long seed) {
+    @ValueSource(longs = {3, 6, 50, 161})
+    void seedsThatOnceFailedPass(long seed) {
         assertThat(Burn.run(seed, _ -> {}).failures()).isEmpty();
     }
 
@@ -20,8 +21,8 @@ class BurnTest {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();
 
-        Burn.Result first = Burn.run(1, firstTrace::add);
-        Burn.Result second = Burn.run(1, secondTrace::add);
+        Burn.Result first = Burn.run(35, firstTrace::add);
+        Burn.Result second = Burn.run(35, secondTrace::add);
 
         assertThat(first.failures()).isEmpty();
         assertThat(first.faults()).isGreaterThan(20);

@@ -13,7 +13,7 @@ import org.harbinger.lab.replay.Rig;
 import org.harbinger.lab.replay.SimServer;
 import org.harbinger.sim.SimDisk;
 
-/** Short scripted runs on three servers, each aimed at one weak spot. Each gives the violations of every promise. */
+/** Short scripted runs, each aimed at one weak spot. Each gives the violations of every promise. */
 public enum Drill implements Supplier<Map<String, Long>> {
     /** No faults: queries press on readings as they age, and on the edges between shards. */
     CALM(Duration.ofMinutes(1), new Event.Surge(0, 20, 60_000)),
@@ -29,6 +29,27 @@ public enum Drill implements Supplier<Map<String, Long>> {
             letPass(rig, 10);
             rig.simulation().network().isolate(rig.servers().getFirst().machine());
             letPass(rig, 270);
+            rig.simulation().network().heal();
+        }
+    },
+
+    /** Sensors change shards, unknown to replicas that are cut off from their groups but not from other shards. */
+    MOVES_BEHIND_CUTS(Duration.ofMinutes(1), new Event.Surge(0, 40, 60_000), new Event.Move(5_000, 200, 20_000)) {
+        @Override
+        int servers() {
+            return 6;
+        }
+
+        @Override
+        void perform(Rig rig) {
+            letPass(rig, 1);
+            for (SimServer other : rig.servers().subList(1, 4)) {
+                rig.simulation()
+                        .network()
+                        .cut(other.machine(), rig.servers().getFirst().machine());
+                rig.simulation().network().cut(rig.servers().getFirst().machine(), other.machine());
+            }
+            letPass(rig, 50);
             rig.simulation().network().heal();
         }
     },
@@ -84,7 +105,7 @@ public enum Drill implements Supplier<Map<String, Long>> {
 
     @Override
     public Map<String, Long> get() {
-        Replay replay = Town.replay(Town.scenario(1, duration.toMillis()).withEvents(events), 3, TAIL_BYTES);
+        Replay replay = Town.replay(Town.scenario(1, duration.toMillis()).withEvents(events), servers(), TAIL_BYTES);
         replay.setUp();
         CompletableFuture<List<Write>> writes = replay.play(null);
         perform(replay.rig());
@@ -94,6 +115,10 @@ public enum Drill implements Supplier<Map<String, Long>> {
                 .byName()
                 .forEach((promise, verdict) -> violations.put(promise, verdict.violations()));
         return violations;
+    }
+
+    int servers() {
+        return 3;
     }
 
     /** Injects the drill's faults, letting time pass between them. */
