@@ -1,0 +1,59 @@
+# The map, placement and recovery
+
+## The map is a table with one command
+
+Each operation could have been a command with its own checks in the state machine, and each would have needed its own guard
+against a late duplicate. Instead the only command is a compare-and-set of several entries, and the checks run on the server
+that took the request. Entries carry the version that last changed them, so a cache asks for "everything since v".
+
+Caches follow by one long poll at the map's leader, and send it one heartbeat a second that describes only their own replicas. We
+chose that over a reply to each heartbeat, because a write waits for the map after every split, and a revoked key should not linger.
+
+## One controller, with no memory
+
+The first plan had each group's leader drive its own splits and moves. Leaders that choose at the same moment would all pick the
+same emptiest server, and a limit on the rate of rebuilding needs one place to count. So the map's leader does it all: a pure
+`Balancer` writes where groups should be, and repeatable tasks take them there. A new leader needs only the map and one
+round of heartbeats. The other plan was not built.
+
+Measured in simulation, with shards of 50 sensors so that the number of groups is realistic. Copying therefore takes no time
+here, and the figures show only the control plane's own delay. The server killed is the map's leader, and 30 s of each
+time is the wait before it counts as dead.
+
+| Servers | Groups | Sensors on a server, least to most | Idle traffic a server | Three copies again |
+|---|---|---|---|---|
+| 4 | 111 | 3,724 to 3,806 | 16.6 kB/s | 51 s |
+| 40 | 119 | 343 to 414 | 3.4 kB/s | 33 s |
+| 200 | 423 | 255 to 340 | 2.8 kB/s | 34 s |
+
+Traffic follows the replicas that a server holds, not the size of the cluster.
+
+## Wrong guesses
+
+- **"Only servers below the average need more."** With zones, a whole zone can be above the average and still uneven within.
+  Any server may now be a target, and the search stops after three fruitless ones in a zone.
+- **"A move can simply wait for its servers."** The fault simulation killed a server 50 ms into a drain. The move kept the dead
+  server in its goal and never ended. The goal is now first cut back to what living servers can reach.
+- **"Lost servers can be dropped one at a time."** After a forced recovery on real processes, only 11 of 28 groups had three copies
+  25 s after two new servers started. Each group, rid of one lost server, was waiting to copy itself to the other.
+- **"A seedless server that finds no cluster may create one."** It may be a wiped first server whose `--create` was left in a
+  script. It now listens for 3 s first, since a living cluster calls it.
+
+## Going on after history is lost
+
+A forced recovery and a restore have the same problem: contacts and sequence numbers that nobody remembers. Both raise one floor
+in the map. Shards that are told of it, and every sensor registered afterwards, start with a spent ledger and number from the
+floor. So a backup needs no tombstones and no ledgers, and need not be a snapshot of one moment.
+
+A fixed jump above the backup's highest number is not enough. Restore one backup twice, and the second cluster repeats the
+first's numbers. Nothing but time tells the two apart, so the floor is also at least the wall clock in microseconds. That is the one place
+where a promise leans on a wall clock, and only in that case.
+
+A recovered map may be older than the caches. The recovery hands it the newest cache that it can reach, and jumps the version
+by 2^32 so that every server takes the result. Then the directory and the shards are compared, and the higher version of each sensor
+wins. That is also how a directory partition with no replica left is rebuilt.
+
+## Not done
+
+Shards never merge, and the number of directory partitions is fixed at creation. Balance counts sensors and queries, and takes
+all servers to be the same size.
