@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Refusal;
 import org.harbinger.wire.Problem;
+import org.harbinger.wire.SearchUrl;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -103,7 +104,7 @@ final class Call<T> {
     /** Sends the request to a server not yet tried, and says whether there was one. */
     private boolean attempt(boolean evenIfDown) {
         long nowNanos = System.nanoTime();
-        Link link = lane.pick(tried, nowNanos);
+        Link link = lane.pick(tried, request.place(), nowNanos);
         if (link == null || (link.isDown() && !evenIfDown)) {
             return false;
         }
@@ -191,6 +192,10 @@ final class Call<T> {
         @Override
         public void replied(FullHttpResponse response) {
             leave();
+            String holders = response.headers().get(SearchUrl.HOLDERS_HEADER);
+            if (holders != null && request.place() != null) {
+                lane.holders().learn(request.place(), holders);
+            }
             int status = response.status().code();
             int length = response.content().readableBytes();
             byte[] body = lane.copyOf(response.content());

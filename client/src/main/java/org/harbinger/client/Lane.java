@@ -37,6 +37,7 @@ final class Lane {
     private final EventLoop loop;
     private final List<Link> links = new ArrayList<>();
     private final Set<Call<?>> calls = new LinkedHashSet<>();
+    private final Holders holders;
     private byte[] scratch = new byte[0];
     private int nextLink;
     private int hedgeCredit = MAX_SAVED_HEDGES * CALLS_PER_HEDGE;
@@ -44,6 +45,7 @@ final class Lane {
 
     Lane(EventLoop loop, List<URI> servers, @Nullable SslContext tls, long patienceNanos, int lanes) {
         this.loop = loop;
+        this.holders = new Holders(servers);
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
@@ -96,9 +98,21 @@ final class Lane {
         calls.remove(call);
     }
 
-    /** The next server in turn that is neither full nor {@code excluded}: a preferred one if there is any. */
+    Holders holders() {
+        return holders;
+    }
+
+    /** A server that is neither full nor {@code excluded}: a healthy one that holds the place, or else the next in turn. */
     @Nullable
-    Link pick(List<Link> excluded, long nowNanos) {
+    Link pick(List<Link> excluded, Holders.@Nullable Place place, long nowNanos) {
+        int[] near = holders.of(place);
+        int first = near.length == 0 ? 0 : ThreadLocalRandom.current().nextInt(near.length);
+        for (int i = 0; i < near.length; i++) {
+            Link link = links.get(near[(first + i) % near.length]);
+            if (!excluded.contains(link) && !link.isFull() && link.isPreferred(nowNanos)) {
+                return link;
+            }
+        }
         Link fallback = null;
         for (int i = 0; i < links.size(); i++) {
             nextLink = (nextLink + 1) % links.size();

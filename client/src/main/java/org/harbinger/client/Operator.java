@@ -156,7 +156,8 @@ public final class Operator {
                 body,
                 WAIT_NANOS,
                 (reply, length, server, sentNanos) -> Json.MAPPER.readValue(reply, 0, length, replyType),
-                reply -> true);
+                reply -> true,
+                null);
         Lane lane = lanes.get();
         return lane.submit(() -> lane.call(request));
     }

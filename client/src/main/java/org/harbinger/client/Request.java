@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something to ask of any server, and how to read the reply.
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
  * @param target the path and query, given the nanoseconds already spent, so that a second attempt can wait less
  * @param waitNanos how long a healthy server may take on purpose
  * @param isWhole whether a reply is as good as any server could give
+ * @param place what it is about, if some servers can answer that more cheaply than others
  */
 record Request<T>(
         HttpMethod method,
@@ -21,7 +23,8 @@ record Request<T>(
         byte[] body,
         long waitNanos,
         Reader<T> reader,
-        Predicate<T> isWhole) {
+        Predicate<T> isWhole,
+        Holders.@Nullable Place place) {
     static final byte[] NO_BODY = {};
 
     /** Reads a successful reply. {@code body} is reused as soon as it returns. */

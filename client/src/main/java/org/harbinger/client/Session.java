@@ -70,7 +70,8 @@ public final class Session {
                 TimeUnit.MILLISECONDS.toNanos(query.waitMillis()),
                 (body, length, server, sentNanos) ->
                         new Arrival(AnswerDecoder.decode(format, body, length, sentNanos), server, sentNanos, length),
-                arrival -> arrival.answer().complete());
+                arrival -> arrival.answer().complete(),
+                Holders.Place.of(query));
     }
 
     private static Query withLessWait(Query query, long spentNanos) {

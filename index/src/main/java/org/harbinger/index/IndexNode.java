@@ -2,6 +2,7 @@ package org.harbinger.index;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Answer;
@@ -52,6 +53,9 @@ public interface IndexNode {
 
     /** Answers a query; the future completes on {@code loop}. */
     CompletableFuture<Answer> search(Query query, Loop loop);
+
+    /** The URLs of the servers that hold the centre of a query's area; empty if this one does, or there is none. */
+    List<String> betterServersFor(Query query);
 
     Registry registry();
 

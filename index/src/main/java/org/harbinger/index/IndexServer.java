@@ -1,10 +1,13 @@
 package org.harbinger.index;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
 import org.harbinger.api.Query;
 import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.ClusterConfig;
@@ -12,6 +15,7 @@ import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
+import org.harbinger.core.geo.Cells;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.admin.MapAdmin;
 import org.harbinger.index.audit.ContactAudit;
@@ -43,6 +47,7 @@ final class IndexServer implements IndexNode {
 
     private final Host host;
     private final Replicas replicas;
+    private final String name;
     private final MapCache map;
     private final Shards shards;
     private final Directory directory;
@@ -55,6 +60,7 @@ final class IndexServer implements IndexNode {
         Cluster cluster =
                 Cluster.open(host, storage.apply(ClusterConfig.of(CLUSTER_ID, config.name(), config.address())));
         Rpc rpc = cluster.rpc();
+        this.name = config.name();
         Server self = new Server(config.name(), config.address(), config.zone(), config.url(), false, false);
         this.host = host;
         this.replicas = cluster.replicas();
@@ -119,6 +125,24 @@ final class IndexServer implements IndexNode {
     @Override
     public ContactTotals contactTotals() {
         return shards.contactTotals();
+    }
+
+    @Override
+    public List<String> betterServersFor(Query query) {
+        Topology known = map.topology();
+        if (!(query.area() instanceof Area.Circle circle)) {
+            return List.of();
+        }
+        List<String> members = known.shardAt(query.kind(), Cells.of(circle.lat(), circle.lon()))
+                .members();
+        return members.contains(name)
+                ? List.of()
+                : members.stream()
+                        .map(known::server)
+                        .filter(Objects::nonNull)
+                        .map(Server::url)
+                        .filter(url -> !url.isEmpty())
+                        .toList();
     }
 
     @Override

@@ -11,6 +11,9 @@ import org.harbinger.api.WireNames;
 /** A {@link Query} as the address of a search, in both directions. */
 public final class SearchUrl {
     public static final String PATH = "/v1/search";
+    /** In a reply from a server that does not hold the centre's sensors: the URLs of those that do. */
+    public static final String HOLDERS_HEADER = "harbinger-holders";
+
     public static final List<String> PARAMETERS =
             List.of("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below limit cursor format"
                     .split(" "));

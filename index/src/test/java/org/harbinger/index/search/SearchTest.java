@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.harbinger.api.Answer;
@@ -21,6 +22,7 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Reading;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
@@ -117,6 +119,31 @@ class SearchTest {
                 .allMatch(sensor -> ids(answer).contains(sensor.id())
                         || answer.missing().stream()
                                 .anyMatch(box -> new Shape(box).contains(sensor.lat(), sensor.lon())));
+    }
+
+    @Test
+    void aHerdPastWhatTheReplicasCanHoldIsRefusedAndTheRestAnsweredWhole() {
+        TestCluster cluster = new TestCluster(5, 5);
+        cluster.register(5);
+        cluster.runSeconds(20);
+        List<String> holders =
+                cluster.node().topology().shardsOf(KIND).getFirst().members();
+        String coordinator = cluster.running().stream()
+                .filter(server -> !holders.contains(server))
+                .findFirst()
+                .orElseThrow();
+
+        List<CompletableFuture<String>> herd = Stream.generate(() -> cluster.startSearch(coordinator, everything())
+                        .handle((answer, failure) -> failure != null
+                                ? ((Refusal) failure.getCause()).code().name()
+                                : answer.complete() + " " + answer.rows().size()))
+                .limit(60_000)
+                .toList();
+
+        assertThat(herd.stream().map(cluster::await).distinct())
+                .contains("true 5")
+                .isSubsetOf("true 5", "UNAVAILABLE");
+        assertThat(cluster.search(coordinator, everything()).complete()).isTrue();
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Query;
@@ -45,7 +46,9 @@ public final class SearchRoute {
                 : WireNames.parse(Format.class, "format", named);
         return node.search(query, request.loop()).thenApply(answer -> {
             AnswerEncoder encoder = new AnswerEncoder(format, query, answer, request.arrivedNanos());
-            return Reply.of(HttpResponseStatus.OK, format.mediaType(), new AnswerContent(encoder));
+            Reply reply = Reply.of(HttpResponseStatus.OK, format.mediaType(), new AnswerContent(encoder));
+            List<String> holders = node.betterServersFor(query);
+            return holders.isEmpty() ? reply : reply.with(SearchUrl.HOLDERS_HEADER, String.join(" ", holders));
         });
     }
 
