@@ -30,7 +30,8 @@ Traffic follows the replicas that a server holds, not the size of the cluster.
 
 ## Wrong guesses
 
-- **"Only servers below the average need more."** With zones, a whole zone can be above the average and still uneven within.
+- **"Only servers below the average need more."** With zones, a whole zone can be above the average and still uneven within
+  (reasoned, not seen).
   Any server may now be a target, and the search stops after three fruitless ones in a zone.
 - **"A move can simply wait for its servers."** The fault simulation killed a server 50 ms into a drain. The move kept the dead
   server in its goal and never ended. The goal is now first cut back to what living servers can reach.

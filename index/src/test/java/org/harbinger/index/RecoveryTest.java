@@ -57,6 +57,24 @@ class RecoveryTest {
     }
 
     @Test
+    void shouldNotCreateASecondClusterOnAWipedServerThatHasNoSeeds() {
+        TestCluster cluster = new TestCluster(7, 1);
+        List<Sensor> sensors = cluster.register(20);
+        List.of("s1", "s2").forEach(cluster::start);
+        cluster.settle();
+
+        cluster.machine("s0").crash();
+        cluster.machine("s0").disk().wipe();
+        cluster.runSeconds(60);
+        cluster.start("s0");
+        cluster.await(cluster.node("s0").createCluster(Founding.withDefaults("another hash")));
+
+        assertThat(cluster.node("s0").topology().operatorTokenHash()).isEqualTo("hash");
+        cluster.settle();
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
     void shouldGoOnWithoutAMajorityOnlyWhenToldAndCountBudgetsAsSpent() {
         TestCluster cluster = new TestCluster(3, 3);
         List<Sensor> sensors = new ArrayList<>(cluster.register(120));

@@ -250,7 +250,9 @@ public final class MapAdmin implements Admin {
                 .filter(group -> Diagnosis.isOn(group, name))
                 .count();
         if (replicas > 0) {
-            throw conflict(name + " still has " + replicas + " replicas; drain it, and wait until status shows none");
+            throw conflict(name + " still has " + replicas + " replicas; "
+                    + (running ? "drain it" : "keep three other servers running")
+                    + ", and wait until status shows none");
         }
         if (running) {
             throw conflict(name + " is still running; stop it first");
