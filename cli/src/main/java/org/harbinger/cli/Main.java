@@ -39,6 +39,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             ReplayCommand.class,
             CompareCommand.class,
+            HarnessCommand.class,
             BurnCommand.class,
             ImportCommand.class,
             ExportCommand.class,

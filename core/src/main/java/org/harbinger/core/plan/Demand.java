@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.harbinger.api.Range;
 
 /**
- * The recent stakes of queries in each sensor: 36 bytes a sensor. One thread writes; others may read, and see figures
+ * The recent stakes of queries in each sensor: 40 bytes a sensor. One thread writes; others may read, and see figures
  * that are a moment old.
  *
  * <p>A sensor keeps {@link #RANGES} ranges. A further one shares the weakest entry, and takes it over with a chance in
@@ -22,7 +22,10 @@ final class Demand {
     /** The part from nearest-k queries. */
     private static final int TOP = RANGES + 3;
 
-    private static final int STRIDE = RANGES + 4;
+    /** The part from crowds that will not wait. Those that will are boosted when they come. */
+private static final int CROWDED = RANGES + 4;
+
+private static final int STRIDE = RANGES + 5;
     private static final int NAMED_RANGES = 256;
     /** The first few queries must not look like a torrent. */
     private static final float PRIOR_SECONDS = 20;
@@ -67,7 +70,7 @@ final class Demand {
     }
 
     /** {@code luck} is uniform from 0 to 1. */
-    void add(int slot, byte range, float stake, boolean quiet, boolean patient, boolean top, float luck) {
+    void add(int slot, byte range, float stake, Standing standing, boolean patient, boolean top, float luck) {
         Columns c = columns;
         int at = slot * STRIDE;
         int entry = 0;
@@ -82,7 +85,9 @@ final class Demand {
         if (luck * c.stakes[at + entry] <= stake) {
             c.ranges[slot * RANGES + entry] = range;
         }
-        c.stakes[at + QUIET] += quiet ? stake : 0;
+        boolean quiet = standing == Standing.QUIET;
+c.stakes[at + QUIET] += quiet ? stake : 0;
+c.stakes[at + CROWDED] += standing == Standing.CROWDED && !patient ? stake : 0;
         c.stakes[at + TOP] += top ? stake : 0;
         c.stakes[at + PATIENT] += patient ? stake : 0;
         c.stakes[at + QUIET_PATIENT] += quiet && patient ? stake : 0;
@@ -114,15 +119,25 @@ final class Demand {
         return columns.stakes[slot * STRIDE + TOP] / (sum(slot) + Float.MIN_NORMAL);
     }
 
-    /** All stakes in a sensor, each second, with those from quiet places counted {@code boost} times. */
-    float perSecond(int slot, float boost) {
-        return (sum(slot) + (boost - 1) * columns.stakes[slot * STRIDE + QUIET]) / watchedSeconds;
+    /** All stakes in a sensor, each second. */
+    float perSecond(int slot) {
+        return sum(slot) / watchedSeconds;
     }
 
-    /** The part of {@link #perSecond} from queries that will wait for the sensor when it is worth a read. */
-    float patientPerSecond(int slot, float boost) {
-        float[] stakes = columns.stakes;
-        return (stakes[slot * STRIDE + PATIENT] + (boost - 1) * stakes[slot * STRIDE + QUIET_PATIENT]) / watchedSeconds;
+    /** The same, boosted by the standing of the places that they came from. */
+    float perSecond(int slot, Prices prices) {
+        float boosts = extra(slot, QUIET, prices.boost(Standing.QUIET)) + extra(slot, CROWDED, prices.boost(Standing.CROWDED));
+        return (sum(slot) + boosts) / watchedSeconds;
+    }
+
+    /** The part of that from queries that will wait for the sensor when it is worth a read. */
+    float patientPerSecond(int slot, Prices prices) {
+        float boosts = extra(slot, QUIET_PATIENT, prices.boost(Standing.QUIET));
+        return (columns.stakes[slot * STRIDE + PATIENT] + boosts) / watchedSeconds;
+    }
+
+    private float extra(int slot, int part, float boost) {
+        return (boost - 1) * columns.stakes[slot * STRIDE + part];
     }
 
     private float sum(int slot) {

@@ -19,25 +19,22 @@ final class Places {
     private static final int HERD_QUERIES = 5;
 
     private static final long HERD_GAP_MILLIS = 500;
+private static final long CROWDED_MILLIS = 600_000;
     /** A place spills into the cells around it, so the quieter half of places is rather more than half of cells. */
     private static final double QUIET_SHARE = K.d("quietShare", 0.7);
 
     private final float[] queries = new float[BUCKETS];
     private final long[] herdClearsAtMillis = new long[HERD_BUCKETS];
-    private volatile float quietBelow;
+    private final long[] crowdedUntilMillis = new long[HERD_BUCKETS];
+private volatile float quietBelow;
 
     /** Whether a query counts as demand, or is one more of a herd. Any thread: a race lets an extra one through. */
     boolean admit(Area area, long nowMillis) {
-        // A wide query is like any other within a good part of its radius.
-        int doublings = area instanceof Area.Circle circle
-                ? Math.clamp(Math.getExponent(circle.radiusMeters() / 400), 0, 15)
-                : 0;
-        long key = (cell(area) >>> (PLACE_SHIFT + 2 * doublings)) * 16 + doublings;
-        int bucket = (int) HashCommon.murmurHash3(key) & (HERD_BUCKETS - 1);
+int bucket = herdBucket(area);
         long busyUntilMillis = Math.max(nowMillis, herdClearsAtMillis[bucket]);
         if (busyUntilMillis - nowMillis >= HERD_QUERIES * HERD_GAP_MILLIS) {
-            return false;
-        }
+            crowdedUntilMillis[bucket] = nowMillis + CROWDED_MILLIS;
+return false; }
         herdClearsAtMillis[bucket] = busyUntilMillis + HERD_GAP_MILLIS;
         return true;
     }
@@ -46,9 +43,15 @@ final class Places {
         queries[bucket(area)] += weight;
     }
 
-    /** Whether the area's centre is in the less asked half of the places that are asked about. */
-    boolean isQuiet(Area area) {
-        return !(area instanceof Area.Everywhere) && queries[bucket(area)] <= quietBelow;
+    /** A place is quiet if it is in the less asked half of those that are asked about. */
+    Standing standing(Area area, long nowMillis) {
+        if (area instanceof Area.Everywhere) {
+            return Standing.USUAL;
+        }
+        if (nowMillis < crowdedUntilMillis[herdBucket(area)]) {
+            return Standing.CROWDED;
+        }
+        return queries[bucket(area)] <= quietBelow ? Standing.QUIET : Standing.USUAL;
     }
 
     /** Forgets a little, and finds the median place again. */
@@ -63,6 +66,15 @@ final class Places {
         }
         Arrays.sort(asked, 0, places);
         quietBelow = asked[(int) (places * QUIET_SHARE)];
+    }
+
+    /** A wide query is like any other within a good part of its radius. */
+    private static int herdBucket(Area area) {
+        int doublings = area instanceof Area.Circle circle
+                ? Math.clamp(Math.getExponent(circle.radiusMeters() / 400), 0, 15)
+                : 0;
+        long key = (cell(area) >>> (PLACE_SHIFT + 2 * doublings)) * 16 + doublings;
+        return (int) HashCommon.murmurHash3(key) & (HERD_BUCKETS - 1);
     }
 
     private static int bucket(Area area) {

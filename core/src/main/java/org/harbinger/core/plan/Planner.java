@@ -26,7 +26,7 @@ public final class Planner {
 
     private final SensorTable table;
     private final Demand demand = new Demand();
-    private final Places places = new Places();
+    
     private final Prices prices = new Prices();
     private final Silences silences;
     private final Valuation valuation;
@@ -39,10 +39,11 @@ public final class Planner {
 
     public Planner(Kind kind, SensorTable table, Forecaster forecaster, RandomGenerator random) {
         this.table = table;
+Places places = new Places();
 
         silences = new Silences(table);
         valuation = new Valuation(table, forecaster, demand, silences, prices);
-        sampler = new Sampler(table, valuation);
+        sampler = new Sampler(table, valuation, places);
         study = new Study(kind, table, forecaster, demand, places, prices, valuation, random);
         waiting = new Waiting(table, valuation, places, prices);
         admission = new Admission(table, silences, valuation, prices);
@@ -60,9 +61,7 @@ public final class Planner {
      * @param share this shard's part of the query, above 0 and up to 1
      */
     public void noteQuery(Query query, Scope scope, float share, long nowMillis) {
-        if (places.admit(query.area(), nowMillis)) {
-            sampler.offer(query, scope, share, nowMillis);
-        }
+        sampler.offer(query, scope, share, nowMillis);
     }
 
     /**

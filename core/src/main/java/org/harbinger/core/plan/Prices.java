@@ -13,15 +13,16 @@ import org.harbinger.core.plan.wire.Sample;
  * <ul>
  *   <li>over the day, missed matches and false claims are each within a tenth of the poller's, plus 0.2 points;
  *   <li>in any hour they are within twice that tolerance, and few sensors are left unchecked;
- *   <li>at quiet places, which one price for all would neglect, they are within twice that tolerance too.
+ *   <li>at quiet and at crowded places, which one price for all would neglect, they are within twice that tolerance too.
  * </ul>
  */
 final class Prices {
     // Each aims a little inside its tolerance, since what it steers by is an estimate.
-    private static final Tolerance DAILY = new Tolerance(K.d("times", 1.09), K.d("share", 0.0013));
-    private static final Tolerance HOURLY = new Tolerance(K.d("htimes", 1.15), K.d("hshare", 0.003));
+    private static final Tolerance DAILY = new Tolerance(K.d("times", 1.07), K.d("share", 0.0016));
+    private static final Tolerance HOURLY = new Tolerance(K.d("htimes", 1.12), K.d("hshare", 0.0025));
     private static final Tolerance QUIET = new Tolerance(K.d("qtimes", 1.1), K.d("qshare", 0.003));
-    private static final double LEGAL_POLL_SECONDS = 121;
+    private static final Tolerance CROWDED = new Tolerance(1.2, 0.003);
+private static final double LEGAL_POLL_SECONDS = 121;
     /** At the legal poll. An operator who accepts a slower one accepts as many times more. */
     private static final double MOST_UNCHECKED = K.d("unchecked", 0.06);
 
@@ -45,7 +46,8 @@ final class Prices {
 
     private final Tally everywhere = new Tally(240);
     private final Tally quiet = new Tally(1200);
-    private final Account missed = new Account();
+    private final Tally crowded = new Tally(600);
+private final Account missed = new Account();
     private final Account wrong = new Account();
     private final Trust inClaims = new Trust();
     private final Trust inRejections = new Trust();
@@ -57,7 +59,8 @@ final class Prices {
     private volatile float price = (float) (1 / FIRST_PAYMENT);
     private volatile float tilt = 0.5f;
     private volatile float quietBoost = (float) K.d("boost", 1.5);
-    private static final boolean TRACE = K.d("trace", 0) > 0; // TRACE
+    private volatile float crowdedBoost = 1;
+private static final boolean TRACE = K.d("trace", 0) > 0; // TRACE
     private Tally hour = new Tally(1); // TRACE
     private double traced; // TRACE
 
@@ -66,9 +69,13 @@ final class Prices {
         return price;
     }
 
-    /** How many times over a query at a quiet place counts. */
-    float quietBoost() {
-        return quietBoost;
+    /** How many times over a query counts. */
+    float boost(Standing standing) {
+        return switch (standing) {
+            case QUIET -> quietBoost;
+            case USUAL -> 1;
+            case CROWDED -> crowdedBoost;
+        };
     }
 
     /** How much a wrong answer counts. In a nearest-k answer, a false claim also pushes out a true match. */
@@ -90,12 +97,12 @@ final class Prices {
         return claimed ? inClaims : inRejections;
     }
 
-    void note(Sample sample, double pollerRisk, boolean atQuietPlace) {
+    void note(Sample sample, double pollerRisk, Standing standing) {
         everywhere.add(sample, pollerRisk);
         hour.add(sample, pollerRisk); // TRACE
-        if (atQuietPlace) {
-            quiet.add(sample, pollerRisk);
-        }
+        if (standing != Standing.USUAL) {
+(standing == Standing.QUIET ? quiet : crowded).add(sample, pollerRisk);
+}
     }
 
     void steer(double seconds) {
@@ -116,8 +123,11 @@ final class Prices {
         urgency = follow(urgency, excess, evident / URGENT_SETTLING_SECONDS, MOST_URGENCY);
         double speed = seconds * quiet.evidence() / QUIET_SETTLING_SECONDS;
         quietBoost = (float) follow(quietBoost, quiet.excess(QUIET), speed, MOST_BOOST);
-        publish();
-        everywhere.fade(seconds);
+        speed = seconds * crowded.evidence() / URGENT_SETTLING_SECONDS;
+crowdedBoost = (float) follow(crowdedBoost, crowded.excess(CROWDED), speed, MOST_BOOST);
+publish();
+crowded.fade(seconds);
+everywhere.fade(seconds);
         quiet.fade(seconds);
         trace(seconds); // TRACE
     }
@@ -127,12 +137,10 @@ final class Prices {
         if (TRACE && traced >= K.d("trace", 0)) {
             traced = 0;
             System.out.printf(
-                    "T price %.4f urg %.1f tilt %.2f boost %.1f missed %.2f/%.2f false %.2f/%.2f un %.2f trust %.2f %.4f %.2f %.4f%n",
+                    "T price %.4f urg %.1f tilt %.2f boost %.1f %.1f missed %.2f/%.2f false %.2f/%.2f un %.2f trust %.2f %.4f %.2f %.4f%n",
                     price,
                     urgency,
-                    tilt,
-                    quietBoost,
-                    100 * hour.missed / hour.matches,
+                    tilt, quietBoost, crowdedBoost, 100 * hour.missed / hour.matches,
                     100 * hour.pollerMissed / hour.matches,
                     100 * hour.wrong / hour.claims,
                     100 * hour.pollerWrong / hour.claims,
@@ -159,7 +167,7 @@ final class Prices {
                 .setForMissed(forMissed)
                 .setForWrong(forWrong)
                 .setUrgency(urgency)
-                .setQuietBoost(quietBoost)
+                .setQuietBoost(quietBoost).setCrowdedBoost(crowdedBoost)
                 .setSettlingSeconds(settlingSeconds)
                 .setOfClaims(inClaims.doubt())
                 .setOfRejections(inRejections.doubt())
@@ -171,7 +179,8 @@ final class Prices {
         forWrong = list.getForWrong();
         urgency = list.getUrgency();
         quietBoost = (float) list.getQuietBoost();
-        settlingSeconds = list.getSettlingSeconds();
+        crowdedBoost = (float) list.getCrowdedBoost();
+settlingSeconds = list.getSettlingSeconds();
         inClaims.adopt(list.getOfClaims());
         inRejections.adopt(list.getOfRejections());
         publish();

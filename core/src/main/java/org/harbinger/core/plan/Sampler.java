@@ -27,13 +27,15 @@ final class Sampler {
 
     private final SensorTable table;
     private final Valuation valuation;
+private final Places places;
     private final BlockingQueue<Sample> queue = new ArrayBlockingQueue<>(MOST_QUEUED);
     private final AtomicLong seen = new AtomicLong();
     private volatile float visitsPerQuery = MOST_VISITS_PER_QUERY;
     private volatile long secondStartMillis;
     private volatile long seenAtSecondStart;
 
-    Sampler(SensorTable table, Valuation valuation) {
+    Sampler(SensorTable table, Valuation valuation, Places places) {
+this.places = places;
         this.valuation = valuation;
         this.table = table;
     }
@@ -44,7 +46,10 @@ final class Sampler {
 
     /** Any thread. Threads may race to start a second, which only blurs the sampling rate. */
     void offer(Query query, Scope scope, float share, long nowMillis) {
-        long ticket = seen.incrementAndGet();
+        if (!places.admit(query.area(), nowMillis)) {
+return;
+}
+long ticket = seen.incrementAndGet();
         long inSecond = ticket - seenAtSecondStart;
         if (nowMillis - secondStartMillis >= 1000) {
             visitsPerQuery = Math.min(
@@ -61,7 +66,8 @@ final class Sampler {
             for (int i = 0; i < chances.length; i++) {
                 chances[i] = valuation.realChance(scope.slots()[i], scope.probabilities()[i], nowMillis);
             }
-            queue.offer(Samples.of(query, scope, chances, table, share / chance));
+            queue.offer(Samples.of(query, scope, chances, table)
+.setWeight(share / chance).setStanding(places.standing(query.area(), nowMillis).ordinal()).build());
         }
     }
 

@@ -15,7 +15,7 @@ final class Samples {
     private Samples() {}
 
     /** Also works out how wrong the answer should be, leaving out silent sensors, which no price can help. */
-    static Sample of(Query query, Scope scope, float[] chances, SensorTable table, float weight) {
+    static Sample.Builder of(Query query, Scope scope, float[] chances, SensorTable table) {
         int top = query.mode() == Mode.TOP ? query.limit() : 0;
         int room = top > 0 ? top : scope.size();
         float whole = Stakes.whole(query, scope);
@@ -48,13 +48,12 @@ final class Samples {
                 .setTop(top)
                 .setMayWait(query.waitMillis() > 0)
                 .setCounts(query.mode() == Mode.COUNT)
-                .setWeight(weight)
+                
                 .setMatches(matches)
                 .setClaims(claims)
                 .setMissed(missed)
                 .setWrong(wrong)
-                .setUnchecked(unchecked)
-                .build();
+                .setUnchecked(unchecked);
     }
 
     static Query query(Kind kind, Sample sample) {

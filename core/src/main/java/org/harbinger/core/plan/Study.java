@@ -23,7 +23,9 @@ final class Study {
     private static final int VISITS_PER_TURN = 40_000;
 
     private static final float COUNT_WEIGHT = (float) K.d("countw", 12);
-    private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
+    private static final Standing[] STANDINGS = Standing.values();
+private static final int SENSORS_PER_DRAW = 128;
+private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
     private static final long FADE_MILLIS = 60_000;
     /** A longer break in study is time that this replica was cut off, not time without demand. */
     private static final long LONGEST_TURN_MILLIS = 3_000;
@@ -105,28 +107,29 @@ final class Study {
         } else {
             search.find(query.area(), table.change(), scope);
         }
-        boolean quiet = places.isQuiet(query.area());
+        Standing standing = STANDINGS[sample.getStanding()];
         places.count(query.area(), sample.getWeight());
-        boolean patient = sample.getMayWait() && Waiting.isWorthwhile(query, scope, quiet, prices);
+        boolean patient = sample.getMayWait() && Waiting.isWorthwhile(query, scope, standing, prices);
         byte range = demand.name(query.range());
         // A count must be right in itself, however few are asked for, and the errors in it add up when they share a
         // cause.
         float weight = sample.getWeight() * (sample.getCounts() ? COUNT_WEIGHT : 1);
         float luck = random.nextFloat();
         Stakes stakes = new Stakes(query, scope, table);
-        // One sensor, drawn at random, stands for all in the poller's errors.
-        int drawn = random.nextInt(Math.max(1, scope.size()));
+        // The poller's errors are costly to forecast, so a few sensors, evenly spaced, stand for all.
+int spacing = Math.clamp(scope.size(), 1, SENSORS_PER_DRAW);
+int drawn = random.nextInt(spacing);
         double pollerRisk = 0;
         for (int i = 0; i < scope.size(); i++) {
             int slot = scope.slots()[i];
             float stake = stakes.next();
-            demand.add(slot, range, stake * weight, quiet, patient, sample.getTop() > 0, luck);
-            if (leading && i == drawn && stake > 0 && !Silences.isLasting(table, slot)) {
-                pollerRisk = valuation.pollerRisk(slot, query.range(), nowMillis) * stake * scope.size();
+            demand.add(slot, range, stake * weight, standing, patient, sample.getTop() > 0, luck);
+            if (leading && i % spacing == drawn && stake > 0 && !Silences.isLasting(table, slot)) {
+                pollerRisk += valuation.pollerRisk(slot, query.range(), nowMillis) * stake * spacing;
             }
         }
         if (leading) {
-            prices.note(sample, pollerRisk, quiet);
+            prices.note(sample, pollerRisk, standing);
         }
     }
 }

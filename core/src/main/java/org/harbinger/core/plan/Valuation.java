@@ -70,7 +70,7 @@ final class Valuation {
     /** Tests the forecasts that were in demand against a reading that they have not yet learnt. */
     void test(int slot, double value, long nowMillis) {
         long ageMillis = ageMillis(slot, nowMillis);
-        double atStake = (double) demand.perSecond(slot, 1) * ageMillis;
+        double atStake = (double) demand.perSecond(slot) * ageMillis;
         for (int entry = 0; entry < Demand.RANGES && !Silences.isLasting(table, slot); entry++) {
             float share = demand.share(slot, entry);
             Range range = demand.range(slot, entry);
@@ -90,7 +90,7 @@ final class Valuation {
         if (news == 0 || table.has(slot, SensorTable.PAUSED) || isSpent(slot, ageMillis)) {
             return 0;
         }
-        float perSecond = demand.covers(slot) ? demand.perSecond(slot, prices.quietBoost()) : 0;
+        float perSecond = demand.covers(slot) ? demand.perSecond(slot, prices) : 0;
         float later = perSecond == 0 ? 0 : LATER * perSecond * riskSeconds(slot, ageMillis, nowMillis);
         return discount(slot, news * (atStake + later));
     }
@@ -110,8 +110,8 @@ final class Valuation {
      * one now; but they share what it costs, so the urge falls faster than the others' part of the demand.
      */
     float ahead(int slot, long ageMillis, long nowMillis) {
-        float all = demand.perSecond(slot, prices.quietBoost());
-        float hasty = all - demand.patientPerSecond(slot, prices.quietBoost());
+        float all = demand.perSecond(slot, prices);
+        float hasty = all - demand.patientPerSecond(slot, prices);
         float news = hasty > 0 ? silences.chanceOfNews(slot, ageMillis, nowMillis) : 0;
         if (news == 0) {
             return 0;

@@ -33,16 +33,16 @@ final class Waiting {
     }
 
     /** Whether such a query would wait for a sensor that it was quite unsure of. */
-    static boolean isWorthwhile(Query query, Scope scope, boolean quiet, Prices prices) {
-        return Stakes.whole(query, scope) * (quiet ? prices.quietBoost() : 1) * 0.2f >= OWN_PART * prices.price();
+    static boolean isWorthwhile(Query query, Scope scope, Standing standing, Prices prices) {
+        return Stakes.whole(query, scope) * prices.boost(standing) * 0.2f >= OWN_PART * prices.price();
     }
 
     void choose(Query query, Scope scope, long nowMillis, long leftMillis, Wants out) {
-        boolean quiet = places.isQuiet(query.area());
-        if (!isWorthwhile(query, scope, quiet, prices)) {
+        Standing standing = places.standing(query.area(), nowMillis);
+        if (!isWorthwhile(query, scope, standing, prices)) {
             return;
         }
-        float weight = quiet ? prices.quietBoost() : 1;
+        float weight = prices.boost(standing);
         float price = prices.price();
         float mattersAt = leftMillis > LAST_WAVE_MILLIS ? LIKELY_TO_MATTER * Stakes.whole(query, scope) : 0;
         Stakes stakes = new Stakes(query, scope, table);
