@@ -56,7 +56,10 @@ final class HarnessCommand implements Runnable {
                 new ModelCache(world, Timeline.virtual(world.scenario()), Fitter.Effort.THOROUGH, modelCache).models();
         Harness harness = new Harness(world, Replay.Setup.usualSampleShare(world.scenario()));
         Baselines baselines = new Baselines(harness, () -> models);
-        Result poll = chosen.parallelStream().map(baselines::poll).reduce(Result::plus).orElseThrow();
+        Result poll = chosen.parallelStream()
+                .map(baselines::poll)
+                .reduce(Result::plus)
+                .orElseThrow();
         Result ours = harness.run(chosen, _ -> ProductPolicy.factory(harness, models));
         PrintWriter out = spec.commandLine().getOut();
         out.print(Scorecard.of(ours, poll.score(), byHour));

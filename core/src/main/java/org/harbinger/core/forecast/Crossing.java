@@ -8,7 +8,9 @@ import org.harbinger.core.forecast.ModelRows.Desk;
  * now is either the last one or in one of a few slices that widen away from the edge, and each is weighed by its chance.
  */
 final class Crossing {
-    private static final int SLICES_EACH_SIDE = 5;
+    /** They must reach far: a usual movement can be tiny beside the spikes that cross an edge and come straight back. */
+    private static final int SLICES_EACH_SIDE = 10;
+
     private static final float NEGLIGIBLE = 1e-5f;
 
     private Crossing() {}
@@ -21,7 +23,7 @@ final class Crossing {
         double last = desk.track.value;
         long ageMillis = desk.track.ageMillis(nowMillis);
         float stayed = desk.curve.stays(ageMillis);
-        double width = desk.curve.unit * Math.sqrt((double) horizonMillis / Profile.STEP_MILLIS) / 2;
+        double width = desk.curve.unit * Math.sqrt((double) horizonMillis / Profile.STEP_MILLIS) / 4;
         width = family == Family.CONTINUOUS ? width : Math.ceil(width);
         double[] bounds = new double[2 * SLICES_EACH_SIDE + 1];
         float[] movedAbove = new float[bounds.length];

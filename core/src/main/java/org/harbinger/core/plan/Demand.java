@@ -23,9 +23,9 @@ final class Demand {
     private static final int TOP = RANGES + 3;
 
     /** The part from crowds that will not wait. Those that will are boosted when they come. */
-private static final int CROWDED = RANGES + 4;
+    private static final int CROWDED = RANGES + 4;
 
-private static final int STRIDE = RANGES + 5;
+    private static final int STRIDE = RANGES + 5;
     private static final int NAMED_RANGES = 256;
     /** The first few queries must not look like a torrent. */
     private static final float PRIOR_SECONDS = 20;
@@ -86,8 +86,8 @@ private static final int STRIDE = RANGES + 5;
             c.ranges[slot * RANGES + entry] = range;
         }
         boolean quiet = standing == Standing.QUIET;
-c.stakes[at + QUIET] += quiet ? stake : 0;
-c.stakes[at + CROWDED] += standing == Standing.CROWDED && !patient ? stake : 0;
+        c.stakes[at + QUIET] += quiet ? stake : 0;
+        c.stakes[at + CROWDED] += standing == Standing.CROWDED && !patient ? stake : 0;
         c.stakes[at + TOP] += top ? stake : 0;
         c.stakes[at + PATIENT] += patient ? stake : 0;
         c.stakes[at + QUIET_PATIENT] += quiet && patient ? stake : 0;
@@ -126,7 +126,8 @@ c.stakes[at + CROWDED] += standing == Standing.CROWDED && !patient ? stake : 0;
 
     /** The same, boosted by the standing of the places that they came from. */
     float perSecond(int slot, Prices prices) {
-        float boosts = extra(slot, QUIET, prices.boost(Standing.QUIET)) + extra(slot, CROWDED, prices.boost(Standing.CROWDED));
+        float boosts =
+                extra(slot, QUIET, prices.boost(Standing.QUIET)) + extra(slot, CROWDED, prices.boost(Standing.CROWDED));
         return (sum(slot) + boosts) / watchedSeconds;
     }
 

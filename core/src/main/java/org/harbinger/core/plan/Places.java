@@ -19,22 +19,23 @@ final class Places {
     private static final int HERD_QUERIES = 5;
 
     private static final long HERD_GAP_MILLIS = 500;
-private static final long CROWDED_MILLIS = 600_000;
+    private static final long CROWDED_MILLIS = 600_000;
     /** A place spills into the cells around it, so the quieter half of places is rather more than half of cells. */
     private static final double QUIET_SHARE = K.d("quietShare", 0.7);
 
     private final float[] queries = new float[BUCKETS];
     private final long[] herdClearsAtMillis = new long[HERD_BUCKETS];
     private final long[] crowdedUntilMillis = new long[HERD_BUCKETS];
-private volatile float quietBelow;
+    private volatile float quietBelow;
 
     /** Whether a query counts as demand, or is one more of a herd. Any thread: a race lets an extra one through. */
     boolean admit(Area area, long nowMillis) {
-int bucket = herdBucket(area);
+        int bucket = herdBucket(area);
         long busyUntilMillis = Math.max(nowMillis, herdClearsAtMillis[bucket]);
         if (busyUntilMillis - nowMillis >= HERD_QUERIES * HERD_GAP_MILLIS) {
             crowdedUntilMillis[bucket] = nowMillis + CROWDED_MILLIS;
-return false; }
+            return false;
+        }
         herdClearsAtMillis[bucket] = busyUntilMillis + HERD_GAP_MILLIS;
         return true;
     }

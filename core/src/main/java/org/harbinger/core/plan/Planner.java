@@ -26,7 +26,7 @@ public final class Planner {
 
     private final SensorTable table;
     private final Demand demand = new Demand();
-    
+
     private final Prices prices = new Prices();
     private final Silences silences;
     private final Valuation valuation;
@@ -39,7 +39,7 @@ public final class Planner {
 
     public Planner(Kind kind, SensorTable table, Forecaster forecaster, RandomGenerator random) {
         this.table = table;
-Places places = new Places();
+        Places places = new Places();
 
         silences = new Silences(table);
         valuation = new Valuation(table, forecaster, demand, silences, prices);

@@ -19,10 +19,10 @@ import org.harbinger.core.plan.wire.Sample;
 final class Prices {
     // Each aims a little inside its tolerance, since what it steers by is an estimate.
     private static final Tolerance DAILY = new Tolerance(K.d("times", 1.07), K.d("share", 0.0016));
-    private static final Tolerance HOURLY = new Tolerance(K.d("htimes", 1.12), K.d("hshare", 0.0025));
-    private static final Tolerance QUIET = new Tolerance(K.d("qtimes", 1.1), K.d("qshare", 0.003));
+    private static final Tolerance HOURLY = new Tolerance(K.d("htimes", 1.07), K.d("hshare", 0.0017));
+    private static final Tolerance QUIET = new Tolerance(K.d("qtimes", 1.05), K.d("qshare", 0.003));
     private static final Tolerance CROWDED = new Tolerance(1.2, 0.003);
-private static final double LEGAL_POLL_SECONDS = 121;
+    private static final double LEGAL_POLL_SECONDS = 121;
     /** At the legal poll. An operator who accepts a slower one accepts as many times more. */
     private static final double MOST_UNCHECKED = K.d("unchecked", 0.06);
 
@@ -32,9 +32,10 @@ private static final double LEGAL_POLL_SECONDS = 121;
     private static final double LEAST_PAYMENT = 0.5;
     private static final double MOST_PAYMENT = 3000;
     /** One sort of error is never priced further below the other than this. */
-    private static final double MOST_TILT = 5;
+    private static final double MOST_TILT = K.d("mtilt", 2);
 
     private static final double MOST_URGENCY = 10;
+    private static final double PRESSING = 1.5;
     private static final double MOST_BOOST = 30;
 
     /** A young planner moves quickly, and slows down as it finds the price. */
@@ -47,7 +48,7 @@ private static final double LEGAL_POLL_SECONDS = 121;
     private final Tally everywhere = new Tally(240);
     private final Tally quiet = new Tally(1200);
     private final Tally crowded = new Tally(600);
-private final Account missed = new Account();
+    private final Account missed = new Account();
     private final Account wrong = new Account();
     private final Trust inClaims = new Trust();
     private final Trust inRejections = new Trust();
@@ -60,7 +61,7 @@ private final Account missed = new Account();
     private volatile float tilt = 0.5f;
     private volatile float quietBoost = (float) K.d("boost", 1.5);
     private volatile float crowdedBoost = 1;
-private static final boolean TRACE = K.d("trace", 0) > 0; // TRACE
+    private static final boolean TRACE = K.d("trace", 0) > 0; // TRACE
     private Tally hour = new Tally(1); // TRACE
     private double traced; // TRACE
 
@@ -101,8 +102,8 @@ private static final boolean TRACE = K.d("trace", 0) > 0; // TRACE
         everywhere.add(sample, pollerRisk);
         hour.add(sample, pollerRisk); // TRACE
         if (standing != Standing.USUAL) {
-(standing == Standing.QUIET ? quiet : crowded).add(sample, pollerRisk);
-}
+            (standing == Standing.QUIET ? quiet : crowded).add(sample, pollerRisk);
+        }
     }
 
     void steer(double seconds) {
@@ -115,6 +116,11 @@ private static final boolean TRACE = K.d("trace", 0) > 0; // TRACE
                     * missed.steer(everywhere.missed, everywhere.allowedMissed(DAILY), evident, settlingSeconds);
             double w =
                     forWrong * wrong.steer(everywhere.wrong, everywhere.allowedWrong(DAILY), evident, settlingSeconds);
+            if (urgency > PRESSING) {
+                // Otherwise what a bad hour's care saves would be spent at once, and call for more care.
+                m = Math.max(m, forMissed);
+                w = Math.max(w, forWrong);
+            }
             forMissed = Math.clamp(Math.max(m, w / MOST_TILT), LEAST_PAYMENT, MOST_PAYMENT);
             forWrong = Math.clamp(Math.max(w, m / MOST_TILT), LEAST_PAYMENT, MOST_PAYMENT);
         }
@@ -124,10 +130,10 @@ private static final boolean TRACE = K.d("trace", 0) > 0; // TRACE
         double speed = seconds * quiet.evidence() / QUIET_SETTLING_SECONDS;
         quietBoost = (float) follow(quietBoost, quiet.excess(QUIET), speed, MOST_BOOST);
         speed = seconds * crowded.evidence() / URGENT_SETTLING_SECONDS;
-crowdedBoost = (float) follow(crowdedBoost, crowded.excess(CROWDED), speed, MOST_BOOST);
-publish();
-crowded.fade(seconds);
-everywhere.fade(seconds);
+        crowdedBoost = (float) follow(crowdedBoost, crowded.excess(CROWDED), speed, MOST_BOOST);
+        publish();
+        crowded.fade(seconds);
+        everywhere.fade(seconds);
         quiet.fade(seconds);
         trace(seconds); // TRACE
     }
@@ -140,7 +146,10 @@ everywhere.fade(seconds);
                     "T price %.4f urg %.1f tilt %.2f boost %.1f %.1f missed %.2f/%.2f false %.2f/%.2f un %.2f trust %.2f %.4f %.2f %.4f%n",
                     price,
                     urgency,
-                    tilt, quietBoost, crowdedBoost, 100 * hour.missed / hour.matches,
+                    tilt,
+                    quietBoost,
+                    crowdedBoost,
+                    100 * hour.missed / hour.matches,
                     100 * hour.pollerMissed / hour.matches,
                     100 * hour.wrong / hour.claims,
                     100 * hour.pollerWrong / hour.claims,
@@ -167,7 +176,8 @@ everywhere.fade(seconds);
                 .setForMissed(forMissed)
                 .setForWrong(forWrong)
                 .setUrgency(urgency)
-                .setQuietBoost(quietBoost).setCrowdedBoost(crowdedBoost)
+                .setQuietBoost(quietBoost)
+                .setCrowdedBoost(crowdedBoost)
                 .setSettlingSeconds(settlingSeconds)
                 .setOfClaims(inClaims.doubt())
                 .setOfRejections(inRejections.doubt())
@@ -180,7 +190,7 @@ everywhere.fade(seconds);
         urgency = list.getUrgency();
         quietBoost = (float) list.getQuietBoost();
         crowdedBoost = (float) list.getCrowdedBoost();
-settlingSeconds = list.getSettlingSeconds();
+        settlingSeconds = list.getSettlingSeconds();
         inClaims.adopt(list.getOfClaims());
         inRejections.adopt(list.getOfRejections());
         publish();

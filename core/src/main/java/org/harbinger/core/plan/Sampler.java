@@ -27,7 +27,7 @@ final class Sampler {
 
     private final SensorTable table;
     private final Valuation valuation;
-private final Places places;
+    private final Places places;
     private final BlockingQueue<Sample> queue = new ArrayBlockingQueue<>(MOST_QUEUED);
     private final AtomicLong seen = new AtomicLong();
     private volatile float visitsPerQuery = MOST_VISITS_PER_QUERY;
@@ -35,7 +35,7 @@ private final Places places;
     private volatile long seenAtSecondStart;
 
     Sampler(SensorTable table, Valuation valuation, Places places) {
-this.places = places;
+        this.places = places;
         this.valuation = valuation;
         this.table = table;
     }
@@ -47,9 +47,9 @@ this.places = places;
     /** Any thread. Threads may race to start a second, which only blurs the sampling rate. */
     void offer(Query query, Scope scope, float share, long nowMillis) {
         if (!places.admit(query.area(), nowMillis)) {
-return;
-}
-long ticket = seen.incrementAndGet();
+            return;
+        }
+        long ticket = seen.incrementAndGet();
         long inSecond = ticket - seenAtSecondStart;
         if (nowMillis - secondStartMillis >= 1000) {
             visitsPerQuery = Math.min(
@@ -67,7 +67,9 @@ long ticket = seen.incrementAndGet();
                 chances[i] = valuation.realChance(scope.slots()[i], scope.probabilities()[i], nowMillis);
             }
             queue.offer(Samples.of(query, scope, chances, table)
-.setWeight(share / chance).setStanding(places.standing(query.area(), nowMillis).ordinal()).build());
+                    .setWeight(share / chance)
+                    .setStanding(places.standing(query.area(), nowMillis).ordinal())
+                    .build());
         }
     }
 

@@ -48,7 +48,6 @@ final class Samples {
                 .setTop(top)
                 .setMayWait(query.waitMillis() > 0)
                 .setCounts(query.mode() == Mode.COUNT)
-                
                 .setMatches(matches)
                 .setClaims(claims)
                 .setMissed(missed)

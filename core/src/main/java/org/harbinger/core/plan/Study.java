@@ -24,8 +24,8 @@ final class Study {
 
     private static final float COUNT_WEIGHT = (float) K.d("countw", 12);
     private static final Standing[] STANDINGS = Standing.values();
-private static final int SENSORS_PER_DRAW = 128;
-private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
+    private static final int SENSORS_PER_DRAW = 128;
+    private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
     private static final long FADE_MILLIS = 60_000;
     /** A longer break in study is time that this replica was cut off, not time without demand. */
     private static final long LONGEST_TURN_MILLIS = 3_000;
@@ -117,8 +117,8 @@ private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
         float luck = random.nextFloat();
         Stakes stakes = new Stakes(query, scope, table);
         // The poller's errors are costly to forecast, so a few sensors, evenly spaced, stand for all.
-int spacing = Math.clamp(scope.size(), 1, SENSORS_PER_DRAW);
-int drawn = random.nextInt(spacing);
+        int spacing = Math.clamp(scope.size(), 1, SENSORS_PER_DRAW);
+        int drawn = random.nextInt(spacing);
         double pollerRisk = 0;
         for (int i = 0; i < scope.size(); i++) {
             int slot = scope.slots()[i];

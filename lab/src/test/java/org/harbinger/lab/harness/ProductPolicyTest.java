@@ -74,6 +74,7 @@ class ProductPolicyTest {
         assertThat(great.perSensorHour()).isLessThan(1.2 * run(small).perSensorHour());
         assertThat(contacts.rereadWithin5s()).isZero();
         assertThat(contacts.mostInAnyHour()).isLessThanOrEqualTo(30);
-        assertThat(Gates.slices(Slice.Part.HERD, great.score(), poll(herdOf(1000)))).isEmpty();
+        assertThat(Gates.slices(Slice.Part.HERD, great.score(), poll(herdOf(1000))))
+                .isEmpty();
     }
 }
