@@ -11,7 +11,7 @@ import org.harbinger.core.geo.Cells;
  */
 final class Places {
     private static final int BUCKETS = 1 << 13;
-    private static final int HERD_BUCKETS = 1 << 11;
+    private static final int HERD_BUCKETS = 1 << 10;
     /** Cells about 280 m across. */
     private static final int PLACE_SHIFT = 2 * (30 - 15);
 
@@ -19,21 +19,33 @@ final class Places {
     private static final int HERD_QUERIES = 5;
 
     private static final long HERD_GAP_MILLIS = 500;
-    private static final long CROWDED_MILLIS = 600_000;
+    /** A place is crowded after a rush from idle. One that is always busy pays for its reads without help. */
+private static final int RUSH_QUERIES = 15;
+
+private static final long RUSH_MILLIS = 2500;
+private static final long CROWDED_MILLIS = 600_000;
     /** A place spills into the cells around it, so the quieter half of places is rather more than half of cells. */
     private static final double QUIET_SHARE = K.d("quietShare", 0.7);
 
     private final float[] queries = new float[BUCKETS];
     private final long[] herdClearsAtMillis = new long[HERD_BUCKETS];
     private final long[] crowdedUntilMillis = new long[HERD_BUCKETS];
-    private volatile float quietBelow;
+    private final long[] rushBeganMillis = new long[HERD_BUCKETS];
+private final int[] rushQueries = new int[HERD_BUCKETS];
+private volatile float quietBelow;
 
     /** Whether a query counts as demand, or is one more of a herd. Any thread: a race lets an extra one through. */
     boolean admit(Area area, long nowMillis) {
         int bucket = herdBucket(area);
+        if (herdClearsAtMillis[bucket] <= nowMillis) {
+            rushBeganMillis[bucket] = nowMillis;
+            rushQueries[bucket] = 0;
+        }
+        if (nowMillis - rushBeganMillis[bucket] <= RUSH_MILLIS && ++rushQueries[bucket] == RUSH_QUERIES) {
+            crowdedUntilMillis[bucket] = nowMillis + CROWDED_MILLIS;
+        }
         long busyUntilMillis = Math.max(nowMillis, herdClearsAtMillis[bucket]);
         if (busyUntilMillis - nowMillis >= HERD_QUERIES * HERD_GAP_MILLIS) {
-            crowdedUntilMillis[bucket] = nowMillis + CROWDED_MILLIS;
             return false;
         }
         herdClearsAtMillis[bucket] = busyUntilMillis + HERD_GAP_MILLIS;

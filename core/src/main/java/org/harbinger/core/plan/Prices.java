@@ -21,7 +21,7 @@ final class Prices {
     private static final Tolerance DAILY = new Tolerance(K.d("times", 1.07), K.d("share", 0.0016));
     private static final Tolerance HOURLY = new Tolerance(K.d("htimes", 1.07), K.d("hshare", 0.0017));
     private static final Tolerance QUIET = new Tolerance(K.d("qtimes", 1.05), K.d("qshare", 0.003));
-    private static final Tolerance CROWDED = new Tolerance(1.2, 0.003);
+    private static final Tolerance CROWDED = new Tolerance(1.05, 0.002);
     private static final double LEGAL_POLL_SECONDS = 121;
     /** At the legal poll. An operator who accepts a slower one accepts as many times more. */
     private static final double MOST_UNCHECKED = K.d("unchecked", 0.06);
@@ -35,7 +35,12 @@ final class Prices {
     private static final double MOST_TILT = K.d("mtilt", 2);
 
     private static final double MOST_URGENCY = 10;
-    private static final double PRESSING = 1.5;
+    private static final float FIRST_STORM_WEIGHT = (float) K.d("storm0", 0.25);
+private static final double MOST_STORM_WEIGHT = K.d("stormw", 4);
+private static final double STORM_GROWTH_SECONDS = 60;
+private static final double STORM_OVER_SECONDS = 30;
+
+private static final double PRESSING = 1.5;
     private static final double MOST_BOOST = 30;
 
     /** A young planner moves quickly, and slows down as it finds the price. */
@@ -47,7 +52,7 @@ final class Prices {
 
     private final Tally everywhere = new Tally(240);
     private final Tally quiet = new Tally(1200);
-    private final Tally crowded = new Tally(600);
+    private final Tally crowded = new Tally(300);
     private final Account missed = new Account();
     private final Account wrong = new Account();
     private final Trust inClaims = new Trust();
@@ -61,6 +66,8 @@ final class Prices {
     private volatile float tilt = 0.5f;
     private volatile float quietBoost = (float) K.d("boost", 1.5);
     private volatile float crowdedBoost = 1;
+private volatile float stormWeight = FIRST_STORM_WEIGHT;
+private double calmSeconds = STORM_OVER_SECONDS;
     private static final boolean TRACE = K.d("trace", 0) > 0; // TRACE
     private Tally hour = new Tally(1); // TRACE
     private double traced; // TRACE
@@ -94,6 +101,16 @@ final class Prices {
         this.pollSeconds = pollSeconds;
     }
 
+    /** How many times over a storm sensor's errors count: little at first, which spreads the re-reading out. */
+    float stormWeight() {
+        return stormWeight;
+    }
+
+    /** The leader has come across a sensor in a storm. */
+    void noteStorm() {
+        calmSeconds = 0;
+    }
+
     Trust trust(boolean claimed) {
         return claimed ? inClaims : inRejections;
     }
@@ -107,6 +124,9 @@ final class Prices {
     }
 
     void steer(double seconds) {
+        calmSeconds += seconds;
+        double grown = stormWeight * StrictMath.exp(seconds / STORM_GROWTH_SECONDS);
+        stormWeight = calmSeconds > STORM_OVER_SECONDS ? FIRST_STORM_WEIGHT : (float) Math.min(grown, MOST_STORM_WEIGHT);
         inClaims.update(seconds);
         inRejections.update(seconds);
         double evident = seconds * everywhere.evidence();
@@ -177,7 +197,7 @@ final class Prices {
                 .setForWrong(forWrong)
                 .setUrgency(urgency)
                 .setQuietBoost(quietBoost)
-                .setCrowdedBoost(crowdedBoost)
+                .setCrowdedBoost(crowdedBoost).setStormWeight(stormWeight)
                 .setSettlingSeconds(settlingSeconds)
                 .setOfClaims(inClaims.doubt())
                 .setOfRejections(inRejections.doubt())
@@ -190,7 +210,9 @@ final class Prices {
         urgency = list.getUrgency();
         quietBoost = (float) list.getQuietBoost();
         crowdedBoost = (float) list.getCrowdedBoost();
-        settlingSeconds = list.getSettlingSeconds();
+        stormWeight = list.getStormWeight();
+calmSeconds = stormWeight > FIRST_STORM_WEIGHT ? 0 : STORM_OVER_SECONDS;
+settlingSeconds = list.getSettlingSeconds();
         inClaims.adopt(list.getOfClaims());
         inRejections.adopt(list.getOfRejections());
         publish();

@@ -15,6 +15,7 @@ import org.harbinger.core.table.SensorTable;
 final class Rounds {
     private static final long ROUND_MILLIS = 4_000;
     private static final int MOST_ROUNDS_SKIPPED = 12;
+private static final int STORM_ROUNDS_SKIPPED = 4;
     /** Bounds one turn's work when many sensors fall due together. */
     private static final int MOST_LOOKS_PER_TURN = 600;
 
@@ -98,7 +99,11 @@ final class Rounds {
         if (!table.isLive(slot) || table.has(slot, SensorTable.PAUSED)) {
             return MOST_ROUNDS_SKIPPED;
         }
-        long ageMillis = valuation.ageMillis(slot, nowMillis);
+        boolean stormy = forecaster.inStorm(slot);
+if (stormy) {
+prices.noteStorm();
+}
+long ageMillis = valuation.ageMillis(slot, nowMillis);
         float value = valuation.ahead(slot, ageMillis, nowMillis);
         double ripeness = value / prices.price();
         if (ripeness >= 1) {
@@ -106,7 +111,7 @@ final class Rounds {
         }
         // Value seldom grows faster than the cube of the age.
         double ripeInMillis = ageMillis * (1 / Math.cbrt(ripeness + 1e-9) - 1);
-        int skipped = (int) Math.min(MOST_ROUNDS_SKIPPED, ripeInMillis / ROUND_MILLIS);
+        int skipped = (int) Math.min(stormy ? STORM_ROUNDS_SKIPPED : MOST_ROUNDS_SKIPPED, ripeInMillis / ROUND_MILLIS);
         double luckSeconds = (double) ((skipped + 1) * ROUND_MILLIS) / 1000 / (1 - random.nextDouble());
         if (luckSeconds > AUDIT_SECONDS && table.misses(slot) == 0) {
             admission.request(slot, 0, Purpose.AUDIT, nowMillis, reads);

@@ -59,8 +59,11 @@ final class Sampler {
             seenAtSecondStart = ticket;
             inSecond = 1;
         }
+        // So few of a herd are left that each is worth more study.
+        Standing standing = places.standing(query.area(), nowMillis);
+        float visits = standing == Standing.CROWDED ? 5 * visitsPerQuery : visitsPerQuery;
         // The second term thins a burst that the last second gave no warning of.
-        float chance = Math.min(1, Math.min(visitsPerQuery, 2 * VISITS_PER_SECOND / inSecond) / visits(scope));
+        float chance = Math.min(1, Math.min(visits, 2 * VISITS_PER_SECOND / inSecond) / visits(scope));
         if (scope.size() > 0 && (HashCommon.murmurHash3(ticket) >>> 40) < (long) (chance * (1 << 24))) {
             float[] chances = new float[scope.size()];
             for (int i = 0; i < chances.length; i++) {
@@ -68,7 +71,7 @@ final class Sampler {
             }
             queue.offer(Samples.of(query, scope, chances, table)
                     .setWeight(share / chance)
-                    .setStanding(places.standing(query.area(), nowMillis).ordinal())
+                    .setStanding(standing.ordinal())
                     .build());
         }
     }

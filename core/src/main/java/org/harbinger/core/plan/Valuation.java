@@ -23,8 +23,8 @@ final class Valuation {
     private static final float LATER = 0.7f;
 
     private static final boolean RAW = K.d("raw", 0) > 0;
-    private static final float STORM_PRICE = (float) K.d("storm", 2);
-    private static final float STORM_WEIGHT = (float) K.d("stormw", 3);
+    private static final float STORM_PRICE = (float) K.d("storm", 3);
+    
 
     private final SensorTable table;
     private final Forecaster forecaster;
@@ -123,11 +123,11 @@ final class Valuation {
 
     /**
      * A storm makes every sensor look worth a read at once, so its district pays more until sentinels have measured
-     * the shift. From then on its errors count extra: they fall mostly one way, and on one district's people.
+     * the shift. In time its errors count extra: they fall mostly one way, and on one district's people.
      */
     private float discount(int slot, float value) {
         float surprise = forecaster.surprise(slot);
-        return surprise == 0 && forecaster.inStorm(slot) ? STORM_WEIGHT * value : value / (1 + STORM_PRICE * surprise);
+        return surprise == 0 && forecaster.inStorm(slot) ? prices.stormWeight() * value : value / (1 + STORM_PRICE * surprise);
     }
 
     private float riskSeconds(int slot, long ageMillis, long nowMillis) {

@@ -33,10 +33,6 @@ class ProductPolicyTest {
                 - {share: 0.5, kind: bike-dock, radius_m: [1000], min: [1, 5], mode: top, limit: 5}
                 - {share: 0.5, kind: bike-dock, radius_m: [400], min: [1, 3], mode: reliable, wait_ms: 0}
             """;
-    private static final String HERD = """
-            events:
-              - {at: 2m, herd: {queries: %d, over: 2s, repeat_every: 4m, lasts: 70m, kind: bike-dock, radius_m: 2000, min: 5, jitter_m: 100}}
-            """;
     private static final World CALM = World.load(Scenario.parse(YAML, "docks"), null);
     private static final CityModels MODELS =
             CityModels.train(CALM, Timeline.virtual(CALM.scenario()), Fitter.Effort.QUICK);
@@ -50,7 +46,12 @@ class ProductPolicyTest {
     }
 
     private static Harness herdOf(int queries) {
-        return new Harness(World.of(Scenario.parse(YAML + HERD.formatted(queries), "herd"), CALM.traces()), 0.5);
+    String events = """
+            events:
+              - {at: 2m, herd: {queries: %d, over: 2s, repeat_every: 2m, lasts: 70m, kind: bike-dock, radius_m: 2000, min: 5, jitter_m: 100}}
+            """.formatted(queries);
+
+        return new Harness(World.of(Scenario.parse(YAML + events, "herd"), CALM.traces()), 0.5);
     }
 
     @Test
