@@ -20,10 +20,10 @@ final class Places {
 
     private static final long HERD_GAP_MILLIS = 500;
     /** A place is crowded after a rush from idle. One that is always busy pays for its reads without help. */
-private static final int RUSH_QUERIES = 15;
+    private static final int RUSH_QUERIES = 15;
 
-private static final long RUSH_MILLIS = 2500;
-private static final long CROWDED_MILLIS = 600_000;
+    private static final long RUSH_MILLIS = 2500;
+    private static final long CROWDED_MILLIS = 600_000;
     /** A place spills into the cells around it, so the quieter half of places is rather more than half of cells. */
     private static final double QUIET_SHARE = K.d("quietShare", 0.7);
 
@@ -31,8 +31,8 @@ private static final long CROWDED_MILLIS = 600_000;
     private final long[] herdClearsAtMillis = new long[HERD_BUCKETS];
     private final long[] crowdedUntilMillis = new long[HERD_BUCKETS];
     private final long[] rushBeganMillis = new long[HERD_BUCKETS];
-private final int[] rushQueries = new int[HERD_BUCKETS];
-private volatile float quietBelow;
+    private final int[] rushQueries = new int[HERD_BUCKETS];
+    private volatile float quietBelow;
 
     /** Whether a query counts as demand, or is one more of a herd. Any thread: a race lets an extra one through. */
     boolean admit(Area area, long nowMillis) {

@@ -18,8 +18,8 @@ import org.harbinger.core.plan.wire.Sample;
  */
 final class Prices {
     // Each aims a little inside its tolerance, since what it steers by is an estimate.
-    private static final Tolerance DAILY = new Tolerance(K.d("times", 1.07), K.d("share", 0.0016));
-    private static final Tolerance HOURLY = new Tolerance(K.d("htimes", 1.07), K.d("hshare", 0.0017));
+    private static final Tolerance DAILY = new Tolerance(K.d("times", 1.08), K.d("share", 0.0016));
+    private static final Tolerance HOURLY = new Tolerance(K.d("htimes", 1.04), K.d("hshare", 0.0027));
     private static final Tolerance QUIET = new Tolerance(K.d("qtimes", 1.05), K.d("qshare", 0.003));
     private static final Tolerance CROWDED = new Tolerance(1.05, 0.002);
     private static final double LEGAL_POLL_SECONDS = 121;
@@ -36,21 +36,22 @@ final class Prices {
 
     private static final double MOST_URGENCY = 10;
     private static final float FIRST_STORM_WEIGHT = (float) K.d("storm0", 0.25);
-private static final double MOST_STORM_WEIGHT = K.d("stormw", 4);
-private static final double STORM_GROWTH_SECONDS = 60;
-private static final double STORM_OVER_SECONDS = 30;
+    private static final double MOST_STORM_WEIGHT = K.d("stormw", 6);
+    private static final double STORM_GROWTH_SECONDS = 55;
+    private static final double STORM_OVER_SECONDS = 30;
 
-private static final double PRESSING = 1.5;
-    private static final double MOST_BOOST = 30;
+    private static final double PRESSING = 1.5;
+    private static final double MOST_BOOST = 50;
 
     /** A young planner moves quickly, and slows down as it finds the price. */
     private static final double FIRST_SETTLING_SECONDS = K.d("first", 300);
 
     private static final double SETTLING_SECONDS = K.d("settle", 2000);
     private static final double URGENT_SETTLING_SECONDS = K.d("usettle", 300);
+    private static final double CROWDED_SETTLING_SECONDS = 120;
     private static final double QUIET_SETTLING_SECONDS = K.d("qsettle", 2000);
 
-    private final Tally everywhere = new Tally(240);
+    private final Tally everywhere = new Tally(K.d("tally", 240));
     private final Tally quiet = new Tally(1200);
     private final Tally crowded = new Tally(300);
     private final Account missed = new Account();
@@ -66,8 +67,8 @@ private static final double PRESSING = 1.5;
     private volatile float tilt = 0.5f;
     private volatile float quietBoost = (float) K.d("boost", 1.5);
     private volatile float crowdedBoost = 1;
-private volatile float stormWeight = FIRST_STORM_WEIGHT;
-private double calmSeconds = STORM_OVER_SECONDS;
+    private volatile float stormWeight = FIRST_STORM_WEIGHT;
+    private double calmSeconds = STORM_OVER_SECONDS;
     private static final boolean TRACE = K.d("trace", 0) > 0; // TRACE
     private Tally hour = new Tally(1); // TRACE
     private double traced; // TRACE
@@ -126,7 +127,8 @@ private double calmSeconds = STORM_OVER_SECONDS;
     void steer(double seconds) {
         calmSeconds += seconds;
         double grown = stormWeight * StrictMath.exp(seconds / STORM_GROWTH_SECONDS);
-        stormWeight = calmSeconds > STORM_OVER_SECONDS ? FIRST_STORM_WEIGHT : (float) Math.min(grown, MOST_STORM_WEIGHT);
+        stormWeight =
+                calmSeconds > STORM_OVER_SECONDS ? FIRST_STORM_WEIGHT : (float) Math.min(grown, MOST_STORM_WEIGHT);
         inClaims.update(seconds);
         inRejections.update(seconds);
         double evident = seconds * everywhere.evidence();
@@ -149,7 +151,7 @@ private double calmSeconds = STORM_OVER_SECONDS;
         urgency = follow(urgency, excess, evident / URGENT_SETTLING_SECONDS, MOST_URGENCY);
         double speed = seconds * quiet.evidence() / QUIET_SETTLING_SECONDS;
         quietBoost = (float) follow(quietBoost, quiet.excess(QUIET), speed, MOST_BOOST);
-        speed = seconds * crowded.evidence() / URGENT_SETTLING_SECONDS;
+        speed = seconds * Math.max(0.2, crowded.evidence()) / CROWDED_SETTLING_SECONDS;
         crowdedBoost = (float) follow(crowdedBoost, crowded.excess(CROWDED), speed, MOST_BOOST);
         publish();
         crowded.fade(seconds);
@@ -197,7 +199,8 @@ private double calmSeconds = STORM_OVER_SECONDS;
                 .setForWrong(forWrong)
                 .setUrgency(urgency)
                 .setQuietBoost(quietBoost)
-                .setCrowdedBoost(crowdedBoost).setStormWeight(stormWeight)
+                .setCrowdedBoost(crowdedBoost)
+                .setStormWeight(stormWeight)
                 .setSettlingSeconds(settlingSeconds)
                 .setOfClaims(inClaims.doubt())
                 .setOfRejections(inRejections.doubt())
@@ -211,8 +214,8 @@ private double calmSeconds = STORM_OVER_SECONDS;
         quietBoost = (float) list.getQuietBoost();
         crowdedBoost = (float) list.getCrowdedBoost();
         stormWeight = list.getStormWeight();
-calmSeconds = stormWeight > FIRST_STORM_WEIGHT ? 0 : STORM_OVER_SECONDS;
-settlingSeconds = list.getSettlingSeconds();
+        calmSeconds = stormWeight > FIRST_STORM_WEIGHT ? 0 : STORM_OVER_SECONDS;
+        settlingSeconds = list.getSettlingSeconds();
         inClaims.adopt(list.getOfClaims());
         inRejections.adopt(list.getOfRejections());
         publish();

@@ -15,7 +15,7 @@ import org.harbinger.core.table.SensorTable;
 final class Rounds {
     private static final long ROUND_MILLIS = 4_000;
     private static final int MOST_ROUNDS_SKIPPED = 12;
-private static final int STORM_ROUNDS_SKIPPED = 4;
+    private static final int STORM_ROUNDS_SKIPPED = 4;
     /** Bounds one turn's work when many sensors fall due together. */
     private static final int MOST_LOOKS_PER_TURN = 600;
 
@@ -100,10 +100,10 @@ private static final int STORM_ROUNDS_SKIPPED = 4;
             return MOST_ROUNDS_SKIPPED;
         }
         boolean stormy = forecaster.inStorm(slot);
-if (stormy) {
-prices.noteStorm();
-}
-long ageMillis = valuation.ageMillis(slot, nowMillis);
+        if (stormy) {
+            prices.noteStorm();
+        }
+        long ageMillis = valuation.ageMillis(slot, nowMillis);
         float value = valuation.ahead(slot, ageMillis, nowMillis);
         double ripeness = value / prices.price();
         if (ripeness >= 1) {

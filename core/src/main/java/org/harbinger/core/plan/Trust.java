@@ -12,9 +12,6 @@ import org.harbinger.core.plan.wire.Doubt;
  * over its exposure: an online form of expectation-maximisation. Tests count by the answers that rested on them.
  */
 final class Trust {
-    /** Errors that share a cause come in bursts, so a lucky spell earns the forecasts no more trust than they claim. */
-    private static final double LEAST_FACTOR = K.d("factor", 1);
-
     private static final double LEAST_PER_HOUR = K.d("doubt", 0.0003);
     private static final double MEMORY_SECONDS = K.d("trustMemory", 600);
     /** How many failed tests it takes to move halfway from trusting the forecasts. */
@@ -29,8 +26,14 @@ final class Trust {
     private volatile float factor = 1;
     private volatile float perHour = (float) LEAST_PER_HOUR;
 
+    /** The best estimate of a risk. */
+    float likelyRisk(float risk, long ageMillis) {
+        return factor * risk + perHour * (float) ageMillis / 3_600_000;
+    }
+
+    /** The risk to plan by. Errors that share a cause come in bursts, so a lucky spell earns no discount. */
     float realRisk(float risk, long ageMillis) {
-        return Math.min(0.5f, factor * risk + perHour * (float) ageMillis / 3_600_000);
+        return Math.min(0.5f, likelyRisk(risk, ageMillis) + Math.max(0, 1 - factor) * risk);
     }
 
     void test(float risk, long ageMillis, boolean failed, double weight) {
@@ -49,7 +52,7 @@ final class Trust {
     void update(double seconds) {
         if (weights > 0) {
             double prior = PRIOR_FAILURES * weights / tests;
-            factor = (float) Math.clamp((blamedOnRisk + prior) / (risks + prior), LEAST_FACTOR, 4);
+            factor = (float) Math.clamp((blamedOnRisk + prior) / (risks + prior), 0.5, 4);
             perHour = (float) Math.max(LEAST_PER_HOUR, blamedOnAge / (hours + 10 * prior));
         }
         double kept = StrictMath.exp(-seconds / MEMORY_SECONDS);

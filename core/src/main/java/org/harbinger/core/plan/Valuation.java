@@ -22,9 +22,7 @@ final class Valuation {
     /** Of the errors to come, this part is left to prevent: some later query would have had the sensor read anyway. */
     private static final float LATER = 0.7f;
 
-    private static final boolean RAW = K.d("raw", 0) > 0;
     private static final float STORM_PRICE = (float) K.d("storm", 3);
-    
 
     private final SensorTable table;
     private final Forecaster forecaster;
@@ -60,13 +58,12 @@ final class Valuation {
         double loss = Math.min(0.2, silences.loss());
         long ageMillis = (long) (1000 * prices.pollSeconds() * (0.5 + loss / (1 - loss)));
         float crossing = forecaster.crossing(slot, range, nowMillis, ageMillis);
-        return Float.isNaN(crossing)
-                ? 0
-                : RAW
-                        ? crossing
-                        : (prices.trust(true).realRisk(crossing, ageMillis)
-                                        + prices.trust(false).realRisk(crossing, ageMillis))
-                                / 2;
+        if (Float.isNaN(crossing)) {
+            return 0;
+        }
+        return (prices.trust(true).likelyRisk(crossing, ageMillis)
+                        + prices.trust(false).likelyRisk(crossing, ageMillis))
+                / 2;
     }
 
     /** Tests the forecasts that were in demand against a reading that they have not yet learnt. */
@@ -127,7 +124,9 @@ final class Valuation {
      */
     private float discount(int slot, float value) {
         float surprise = forecaster.surprise(slot);
-        return surprise == 0 && forecaster.inStorm(slot) ? prices.stormWeight() * value : value / (1 + STORM_PRICE * surprise);
+        return surprise == 0 && forecaster.inStorm(slot)
+                ? prices.stormWeight() * value
+                : value / (1 + STORM_PRICE * surprise);
     }
 
     private float riskSeconds(int slot, long ageMillis, long nowMillis) {

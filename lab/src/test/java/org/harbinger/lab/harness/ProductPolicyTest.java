@@ -46,7 +46,7 @@ class ProductPolicyTest {
     }
 
     private static Harness herdOf(int queries) {
-    String events = """
+        String events = """
             events:
               - {at: 2m, herd: {queries: %d, over: 2s, repeat_every: 2m, lasts: 70m, kind: bike-dock, radius_m: 2000, min: 5, jitter_m: 100}}
             """.formatted(queries);
@@ -56,7 +56,7 @@ class ProductPolicyTest {
 
     @Test
     void answersAsWellAsAPollerForAFifthOfItsContacts() {
-        Harness harness = new Harness(CALM, 1);
+        Harness harness = new Harness(World.of(CALM.scenario().overridden(null, "8h"), CALM.traces()), 0.5);
         Result result = run(harness);
         Score poll = poll(harness);
 
