@@ -66,7 +66,11 @@ record Census(Parts parts, Counts counts, double expectedMatches, Set<String> re
             }
             if (parts.complete()) {
                 return rowsOf(List.copyOf(suspects), parts.all())
-                        .thenApply(found -> raw.lessRepeatsAmong(new Parts(found)));
+                        .thenApply(Parts::new)
+                        // Without every shard's word, any suspect may turn up twice on later pages.
+                        .thenApply(found -> found.complete()
+                                ? raw.lessRepeatsAmong(found)
+                                : new Census(parts, raw.counts, raw.expectedMatches, suspects, false));
             }
             return query.mode() == Mode.COUNT
                     ? CompletableFuture.completedFuture(raw)
