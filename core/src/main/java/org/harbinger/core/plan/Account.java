@@ -10,7 +10,7 @@ package org.harbinger.core.plan;
 final class Account {
     private static final double USUAL_SECONDS = 6 * 3600;
     private static final double DEBT_MEMORY_SECONDS = 24 * 3600;
-    private static final double REPAY_SECONDS = K.d("repay", 4) * 3600;
+    private static final double REPAY_SECONDS = 4 * 3600;
     private static final double MOST_REPAID = 0.15;
     /** Saving up for a spree would gain little, so credit is spent more slowly than debt is repaid. */
     private static final double MOST_CREDIT = 0.05;

@@ -1,5 +1,6 @@
 package org.harbinger.core.plan;
 
+import java.util.Arrays;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Reason;
 import org.harbinger.core.ledger.Ledger;
@@ -9,10 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's last word on a read: its price, with surcharges for what is scarce. Writer thread only. */
 final class Admission {
-    /** The last read in a sensor's bucket costs this much more than the first. */
-    private static final double LAST_READ_SURCHARGE = 2;
-
-    private static final double FULL_GATEWAY_SURCHARGE = 10;
+    private static final double LAST_READ_OVER_USUAL = 1.5;
+private static final double USUAL_VALUE_GAIN = 0.1;
+private static final double FULL_GATEWAY_SURCHARGE = 10;
     /** Verification may spend a tenth of a shard's legal budget, and in a small shard that of a few hundred sensors. */
     private static final double VERIFY_READS_PER_SENSOR_SECOND = 3.0 / 3600;
 
@@ -23,7 +23,10 @@ final class Admission {
     private final Silences silences;
     private final Valuation valuation;
     private final Prices prices;
-    private double verifyPaidUntilMillis;
+    /** The geometric mean value of each sensor's recent reads, or 0. */
+private float[] usualValues = new float[0];
+
+private double verifyPaidUntilMillis;
 
     Admission(SensorTable table, Silences silences, Valuation valuation, Prices prices) {
         this.table = table;
@@ -58,13 +61,22 @@ final class Admission {
         return reads.read(slot, retry ? Purpose.RETRY : purpose) ? null : Reason.BUDGET;
     }
 
+    /**
+     * Some sensors are worth more reads than they may have. Their price climbs, as the bucket empties, past what their
+     * reads are usually worth, which saves the reads for the best moments and leaves one for a retry.
+     */
     private @Nullable Reason overpriced(int slot, float value, Reads reads) {
+        if (slot >= usualValues.length) {
+            usualValues = Arrays.copyOf(usualValues, table.slots() + table.slots() / 16);
+        }
+        float usual = usualValues[slot] == 0 ? value / 2 : usualValues[slot];
         double spent = Math.clamp((Ledger.BURST - reads.available(slot)) / (Ledger.BURST - 1), 0, 1);
-        double sensor = LAST_READ_SURCHARGE * spent * spent;
+        double sensor = Math.max(0, LAST_READ_OVER_USUAL * spent * usual / prices.price() - 1);
         double load = reads.gatewayLoad(slot);
         double gateway = FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8);
         if (value >= prices.price() * (1 + sensor + gateway)) {
-            return null;
+usualValues[slot] = (float) (usual * StrictMath.pow(value / usual, USUAL_VALUE_GAIN));
+return null;
         }
         if (value < prices.price()) {
             return Reason.NOT_WORTH_A_READ;

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.harbinger.api.Range;
 
 /**
- * The recent stakes of queries in each sensor: 40 bytes a sensor. One thread writes; others may read, and see figures
+ * The recent stakes of queries in each sensor: 22 bytes a sensor. One thread writes; others may read, and see figures
  * that are a moment old.
  *
  * <p>A sensor keeps {@link #RANGES} ranges. A further one shares the weakest entry, and takes it over with a chance in
@@ -12,7 +12,7 @@ import org.harbinger.api.Range;
  */
 final class Demand {
     static final int RANGES = 4;
-    static final double MEMORY_SECONDS = K.d("memory", 14400);
+    static final double MEMORY_SECONDS = 4 * 3600;
 
     /** After a sensor's ranges come the parts of their sum from quiet places, from queries that wait, and from both. */
     private static final int QUIET = RANGES;
@@ -27,15 +27,16 @@ final class Demand {
 
     private static final int STRIDE = RANGES + 5;
     private static final int NAMED_RANGES = 256;
+private static final float LARGEST_SUM = 60_000;
     /** The first few queries must not look like a torrent. */
     private static final float PRIOR_SECONDS = 20;
 
-    private record Columns(float[] stakes, byte[] ranges) {}
+    private record Columns(short[] stakes, byte[] ranges) {}
 
     private final Range[] named = new Range[NAMED_RANGES];
     private final long[] lastNamed = new long[NAMED_RANGES];
     private long namings;
-    private volatile Columns columns = new Columns(new float[0], new byte[0]);
+    private volatile Columns columns = new Columns(new short[0], new byte[0]);
     private float watchedSeconds = PRIOR_SECONDS;
 
     Demand() {
@@ -71,26 +72,39 @@ final class Demand {
 
     /** {@code luck} is uniform from 0 to 1. */
     void add(int slot, byte range, float stake, Standing standing, boolean patient, boolean top, float luck) {
-        Columns c = columns;
-        int at = slot * STRIDE;
+        byte[] ranges = columns.ranges;
         int entry = 0;
         for (int other = 0; other < RANGES; other++) {
-            if (c.ranges[slot * RANGES + other] == range) {
+            if (ranges[slot * RANGES + other] == range) {
                 entry = other;
                 break;
             }
-            entry = c.stakes[at + other] < c.stakes[at + entry] ? other : entry;
+            entry = get(slot, other) < get(slot, entry) ? other : entry;
         }
-        c.stakes[at + entry] += stake;
-        if (luck * c.stakes[at + entry] <= stake) {
-            c.ranges[slot * RANGES + entry] = range;
+        raise(slot, entry, stake, luck);
+        if (luck * get(slot, entry) <= stake) {
+            ranges[slot * RANGES + entry] = range;
         }
         boolean quiet = standing == Standing.QUIET;
-        c.stakes[at + QUIET] += quiet ? stake : 0;
-        c.stakes[at + CROWDED] += standing == Standing.CROWDED && !patient ? stake : 0;
-        c.stakes[at + TOP] += top ? stake : 0;
-        c.stakes[at + PATIENT] += patient ? stake : 0;
-        c.stakes[at + QUIET_PATIENT] += quiet && patient ? stake : 0;
+        raise(slot, QUIET, quiet ? stake : 0, luck);
+        raise(slot, CROWDED, standing == Standing.CROWDED && !patient ? stake : 0, luck);
+        raise(slot, TOP, top ? stake : 0, luck);
+        raise(slot, PATIENT, patient ? stake : 0, luck);
+        raise(slot, QUIET_PATIENT, quiet && patient ? stake : 0, luck);
+    }
+
+    /** Sums are half floats. They are rounded at random, so that a stake too small to show still counts on average. */
+    private void raise(int slot, int part, float stake, float luck) {
+        if (stake > 0) {
+            float sum = get(slot, part) + stake;
+            float halfFloatStep = Math.ulp(sum) * (1 << 13);
+            float dithered = Math.min(sum + (luck - 0.5f) * halfFloatStep, LARGEST_SUM);
+            columns.stakes[slot * STRIDE + part] = Float.floatToFloat16(dithered);
+        }
+    }
+
+    private float get(int slot, int part) {
+        return Float.float16ToFloat(columns.stakes[slot * STRIDE + part]);
     }
 
     void watch(float seconds) {
@@ -98,9 +112,9 @@ final class Demand {
     }
 
     void fade(float kept) {
-        float[] stakes = columns.stakes;
-        for (int i = 0; i < stakes.length; i++) {
-            stakes[i] = stakes[i] < 1e-12f ? 0 : stakes[i] * kept;
+        short[] stakes = columns.stakes;
+for (int i = 0; i < stakes.length; i++) {
+            stakes[i] = Float.floatToFloat16(Float.float16ToFloat(stakes[i]) * kept);
         }
         watchedSeconds = Math.max(PRIOR_SECONDS, watchedSeconds * kept);
     }
@@ -111,12 +125,12 @@ final class Demand {
 
     /** The part of a sensor's demand that is for one of its ranges. */
     float share(int slot, int entry) {
-        float stake = columns.stakes[slot * STRIDE + entry];
+        float stake = get(slot, entry);
         return stake == 0 ? 0 : stake / sum(slot);
     }
 
     float topShare(int slot) {
-        return columns.stakes[slot * STRIDE + TOP] / (sum(slot) + Float.MIN_NORMAL);
+        return Math.min(1, get(slot, TOP) / (sum(slot) + Float.MIN_NORMAL));
     }
 
     /** All stakes in a sensor, each second. */
@@ -134,16 +148,14 @@ final class Demand {
     /** The part of that from queries that will wait for the sensor when it is worth a read. */
     float patientPerSecond(int slot, Prices prices) {
         float boosts = extra(slot, QUIET_PATIENT, prices.boost(Standing.QUIET));
-        return (columns.stakes[slot * STRIDE + PATIENT] + boosts) / watchedSeconds;
+        return (get(slot, PATIENT) + boosts) / watchedSeconds;
     }
 
     private float extra(int slot, int part, float boost) {
-        return (boost - 1) * columns.stakes[slot * STRIDE + part];
+        return (boost - 1) * get(slot, part);
     }
 
     private float sum(int slot) {
-        float[] stakes = columns.stakes;
-        int at = slot * STRIDE;
-        return stakes[at] + stakes[at + 1] + stakes[at + 2] + stakes[at + 3];
+        return get(slot, 0) + get(slot, 1) + get(slot, 2) + get(slot, 3);
     }
 }

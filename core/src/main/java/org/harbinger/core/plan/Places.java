@@ -25,7 +25,7 @@ final class Places {
     private static final long RUSH_MILLIS = 2500;
     private static final long CROWDED_MILLIS = 600_000;
     /** A place spills into the cells around it, so the quieter half of places is rather more than half of cells. */
-    private static final double QUIET_SHARE = K.d("quietShare", 0.7);
+    private static final double QUIET_SHARE = 0.7;
 
     private final float[] queries = new float[BUCKETS];
     private final long[] herdClearsAtMillis = new long[HERD_BUCKETS];

@@ -18,40 +18,40 @@ import org.harbinger.core.plan.wire.Sample;
  */
 final class Prices {
     // Each aims a little inside its tolerance, since what it steers by is an estimate.
-    private static final Tolerance DAILY = new Tolerance(K.d("times", 1.08), K.d("share", 0.0016));
-    private static final Tolerance HOURLY = new Tolerance(K.d("htimes", 1.04), K.d("hshare", 0.0027));
-    private static final Tolerance QUIET = new Tolerance(K.d("qtimes", 1.05), K.d("qshare", 0.003));
+    private static final Tolerance DAILY = new Tolerance(1.08, 0.0016);
+    private static final Tolerance HOURLY = new Tolerance(1.04, 0.0027);
+    private static final Tolerance QUIET = new Tolerance(1.05, 0.003);
     private static final Tolerance CROWDED = new Tolerance(1.05, 0.002);
     private static final double LEGAL_POLL_SECONDS = 121;
     /** At the legal poll. An operator who accepts a slower one accepts as many times more. */
-    private static final double MOST_UNCHECKED = K.d("unchecked", 0.06);
+    private static final double MOST_UNCHECKED = 0.06;
 
     /** The contacts paid to prevent one wrong answer. */
-    private static final double FIRST_PAYMENT = 1 / K.d("price", 0.02);
+    private static final double FIRST_PAYMENT = 50;
 
     private static final double LEAST_PAYMENT = 0.5;
     private static final double MOST_PAYMENT = 3000;
     /** One sort of error is never priced further below the other than this. */
-    private static final double MOST_TILT = K.d("mtilt", 2);
+    private static final double MOST_TILT = 2;
 
     private static final double MOST_URGENCY = 10;
-    private static final float FIRST_STORM_WEIGHT = (float) K.d("storm0", 0.25);
-    private static final double MOST_STORM_WEIGHT = K.d("stormw", 6);
+    private static final float FIRST_STORM_WEIGHT = 0.25f;
+    private static final double MOST_STORM_WEIGHT = 6;
     private static final double STORM_GROWTH_SECONDS = 55;
     private static final double STORM_OVER_SECONDS = 30;
 
-    private static final double PRESSING = 1.5;
+    private static final double PRESSING_URGENCY = 1.5;
     private static final double MOST_BOOST = 50;
 
     /** A young planner moves quickly, and slows down as it finds the price. */
-    private static final double FIRST_SETTLING_SECONDS = K.d("first", 300);
+    private static final double FIRST_SETTLING_SECONDS = 300;
 
-    private static final double SETTLING_SECONDS = K.d("settle", 2000);
-    private static final double URGENT_SETTLING_SECONDS = K.d("usettle", 300);
+    private static final double SETTLING_SECONDS = 2000;
+    private static final double URGENT_SETTLING_SECONDS = 500;
     private static final double CROWDED_SETTLING_SECONDS = 120;
-    private static final double QUIET_SETTLING_SECONDS = K.d("qsettle", 2000);
+    private static final double QUIET_SETTLING_SECONDS = 2000;
 
-    private final Tally everywhere = new Tally(K.d("tally", 240));
+    private final Tally everywhere = new Tally(240);
     private final Tally quiet = new Tally(1200);
     private final Tally crowded = new Tally(300);
     private final Account missed = new Account();
@@ -65,13 +65,10 @@ final class Prices {
     private double settlingSeconds = FIRST_SETTLING_SECONDS;
     private volatile float price = (float) (1 / FIRST_PAYMENT);
     private volatile float tilt = 0.5f;
-    private volatile float quietBoost = (float) K.d("boost", 1.5);
+    private volatile float quietBoost = 1.5f;
     private volatile float crowdedBoost = 1;
     private volatile float stormWeight = FIRST_STORM_WEIGHT;
     private double calmSeconds = STORM_OVER_SECONDS;
-    private static final boolean TRACE = K.d("trace", 0) > 0; // TRACE
-    private Tally hour = new Tally(1); // TRACE
-    private double traced; // TRACE
 
     /** The wrong answers that a read must prevent. */
     float price() {
@@ -118,70 +115,50 @@ final class Prices {
 
     void note(Sample sample, double pollerRisk, Standing standing) {
         everywhere.add(sample, pollerRisk);
-        hour.add(sample, pollerRisk); // TRACE
         if (standing != Standing.USUAL) {
             (standing == Standing.QUIET ? quiet : crowded).add(sample, pollerRisk);
         }
     }
 
     void steer(double seconds) {
-        calmSeconds += seconds;
-        double grown = stormWeight * StrictMath.exp(seconds / STORM_GROWTH_SECONDS);
-        stormWeight =
-                calmSeconds > STORM_OVER_SECONDS ? FIRST_STORM_WEIGHT : (float) Math.min(grown, MOST_STORM_WEIGHT);
         inClaims.update(seconds);
         inRejections.update(seconds);
-        double evident = seconds * everywhere.evidence();
-        if (evident > 0) {
-            settlingSeconds = Math.min(SETTLING_SECONDS, settlingSeconds + evident / 6);
-            double m = forMissed
-                    * missed.steer(everywhere.missed, everywhere.allowedMissed(DAILY), evident, settlingSeconds);
-            double w =
-                    forWrong * wrong.steer(everywhere.wrong, everywhere.allowedWrong(DAILY), evident, settlingSeconds);
-            if (urgency > PRESSING) {
-                // Otherwise what a bad hour's care saves would be spent at once, and call for more care.
-                m = Math.max(m, forMissed);
-                w = Math.max(w, forWrong);
-            }
-            forMissed = Math.clamp(Math.max(m, w / MOST_TILT), LEAST_PAYMENT, MOST_PAYMENT);
-            forWrong = Math.clamp(Math.max(w, m / MOST_TILT), LEAST_PAYMENT, MOST_PAYMENT);
+        calmSeconds += seconds;
+        double evidentSeconds = seconds * everywhere.evidence();
+        if (calmSeconds <= STORM_OVER_SECONDS) {
+            // A storm says nothing about the usual price, so the accounts stand still.
+            stormWeight = (float) Math.min(stormWeight * StrictMath.exp(seconds / STORM_GROWTH_SECONDS), MOST_STORM_WEIGHT);
+        } else {
+            stormWeight = FIRST_STORM_WEIGHT;
+            settleAccounts(evidentSeconds);
         }
         double mostUnchecked = MOST_UNCHECKED * pollSeconds / LEGAL_POLL_SECONDS;
         double excess = Math.max(everywhere.excess(HOURLY), everywhere.uncheckedShare() / mostUnchecked);
-        urgency = follow(urgency, excess, evident / URGENT_SETTLING_SECONDS, MOST_URGENCY);
+        urgency = follow(urgency, excess, evidentSeconds / URGENT_SETTLING_SECONDS, MOST_URGENCY);
         double speed = seconds * quiet.evidence() / QUIET_SETTLING_SECONDS;
         quietBoost = (float) follow(quietBoost, quiet.excess(QUIET), speed, MOST_BOOST);
+        // This one fades with no evidence at all, since herds leave.
         speed = seconds * Math.max(0.2, crowded.evidence()) / CROWDED_SETTLING_SECONDS;
         crowdedBoost = (float) follow(crowdedBoost, crowded.excess(CROWDED), speed, MOST_BOOST);
         publish();
-        crowded.fade(seconds);
         everywhere.fade(seconds);
         quiet.fade(seconds);
-        trace(seconds); // TRACE
+        crowded.fade(seconds);
     }
 
-    private void trace(double seconds) {
-        traced += seconds;
-        if (TRACE && traced >= K.d("trace", 0)) {
-            traced = 0;
-            System.out.printf(
-                    "T price %.4f urg %.1f tilt %.2f boost %.1f %.1f missed %.2f/%.2f false %.2f/%.2f un %.2f trust %.2f %.4f %.2f %.4f%n",
-                    price,
-                    urgency,
-                    tilt,
-                    quietBoost,
-                    crowdedBoost,
-                    100 * hour.missed / hour.matches,
-                    100 * hour.pollerMissed / hour.matches,
-                    100 * hour.wrong / hour.claims,
-                    100 * hour.pollerWrong / hour.claims,
-                    100 * hour.uncheckedShare(),
-                    inClaims.doubt().getFactor(),
-                    inClaims.doubt().getPerHour(),
-                    inRejections.doubt().getFactor(),
-                    inRejections.doubt().getPerHour());
-            hour = new Tally(1);
+    private void settleAccounts(double seconds) {
+        if (seconds == 0) {
+            return;
         }
+        settlingSeconds = Math.min(SETTLING_SECONDS, settlingSeconds + seconds / 6);
+        // Otherwise what a bad hour's care saves would be spent at once, and call for more care.
+        double leastMove = urgency > PRESSING_URGENCY ? 1 : 0;
+        double missedMove = missed.steer(everywhere.missed, everywhere.allowedMissed(DAILY), seconds, settlingSeconds);
+        double wrongMove = wrong.steer(everywhere.wrong, everywhere.allowedWrong(DAILY), seconds, settlingSeconds);
+        double nextForMissed = forMissed * Math.max(leastMove, missedMove);
+        double nextForWrong = forWrong * Math.max(leastMove, wrongMove);
+        forMissed = Math.clamp(Math.max(nextForMissed, nextForWrong / MOST_TILT), LEAST_PAYMENT, MOST_PAYMENT);
+        forWrong = Math.clamp(Math.max(nextForWrong, nextForMissed / MOST_TILT), LEAST_PAYMENT, MOST_PAYMENT);
     }
 
     private static double follow(double multiplier, double excess, double speed, double most) {

@@ -19,9 +19,9 @@ final class Rounds {
     /** Bounds one turn's work when many sensors fall due together. */
     private static final int MOST_LOOKS_PER_TURN = 600;
 
-    private static final double AUDIT_SECONDS = K.d("audit", 72) * 3600;
+    private static final double AUDIT_SECONDS = 72 * 3600;
     /** A reading older than this is replaced within the hour or so, whatever the forecast and the demand. */
-    private static final long OLDEST_MILLIS = (long) (K.d("oldest", 12) * 3_600_000);
+    private static final long OLDEST_MILLIS = 12 * 3_600_000L;
 
     private static final double RENEW_SECONDS = 3600;
     private static final double FIRST_READ_SECONDS = 900;

@@ -14,11 +14,11 @@ final class Silences {
     private static final long REST_MILLIS = 6_000;
 
     private static final int LASTING_MISSES = 2;
-    private static final float SHORTEST_OUTAGE_SECONDS = (float) K.d("outage", 600);
-    private static final double PAUSE = K.d("pause", 900);
+    private static final float SHORTEST_OUTAGE_SECONDS = 600;
+    private static final double LONGEST_PAUSE_SECONDS = 900;
     private static final int OUTAGE_MISSES = 4;
     private static final double RETURN_MEMORY_CONTACTS = 200;
-    private static final double LEAST_HOPE = K.d("hope", 0.1);
+    private static final double LEAST_HOPE = 0.1;
     private static final long TICK_MILLIS = 250;
     private static final double LOSS_MEMORY_CONTACTS = 2000;
 
@@ -85,7 +85,7 @@ final class Silences {
         if (misses == 1) {
             return 0.7f;
         }
-        double pauseSeconds = Math.min(PAUSE, 15 << (2 * Math.min(misses - LASTING_MISSES, 4)));
+        double pauseSeconds = Math.min(LONGEST_PAUSE_SECONDS, 15 << (2 * Math.min(misses - LASTING_MISSES, 4)));
         float chance = chanceOfReturn(slot, ageMillis, nowMillis) * (misses >= OUTAGE_MISSES ? hope : 1);
         return sinceSeconds < pauseSeconds ? 0 : Math.min(1, chance);
     }

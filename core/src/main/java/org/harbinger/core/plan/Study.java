@@ -22,7 +22,7 @@ final class Study {
     /** About a millisecond of work. */
     private static final int VISITS_PER_TURN = 40_000;
 
-    private static final float COUNT_WEIGHT = (float) K.d("countw", 12);
+    private static final float COUNT_WEIGHT = 12;
     private static final Standing[] STANDINGS = Standing.values();
     private static final int SENSORS_PER_DRAW = 128;
     private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;

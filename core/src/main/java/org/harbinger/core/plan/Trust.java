@@ -12,10 +12,10 @@ import org.harbinger.core.plan.wire.Doubt;
  * over its exposure: an online form of expectation-maximisation. Tests count by the answers that rested on them.
  */
 final class Trust {
-    private static final double LEAST_PER_HOUR = K.d("doubt", 0.0003);
-    private static final double MEMORY_SECONDS = K.d("trustMemory", 600);
+    private static final double LEAST_PER_HOUR = 0.0003;
+    private static final double MEMORY_SECONDS = 1200;
     /** How many failed tests it takes to move halfway from trusting the forecasts. */
-    private static final double PRIOR_FAILURES = K.d("trustPrior", 5);
+    private static final double PRIOR_FAILURES = 5;
 
     private double blamedOnRisk;
     private double risks;

@@ -22,7 +22,7 @@ final class Valuation {
     /** Of the errors to come, this part is left to prevent: some later query would have had the sensor read anyway. */
     private static final float LATER = 0.7f;
 
-    private static final float STORM_PRICE = (float) K.d("storm", 3);
+    private static final float STORM_PRICE = 3;
 
     private final SensorTable table;
     private final Forecaster forecaster;

@@ -13,11 +13,11 @@ final class Waiting {
      * A query waits only for a read that earns this part of its price from the query itself. The sensors of a large
      * listing never do, and are read ahead instead: at about the same moments, with nobody kept waiting.
      */
-    private static final float OWN_PART = (float) K.d("own", 0.05);
+    private static final float OWN_PART = 0.05f;
     /** With more time than this there will be another wave of reads, and sensors that may not matter wait for it. */
-    private static final long LAST_WAVE_MILLIS = (long) K.d("lastWave", 550);
+    private static final long LAST_WAVE_MILLIS = 550;
 
-    private static final float LIKELY_TO_MATTER = (float) K.d("matter", 0.7);
+    private static final float LIKELY_TO_MATTER = 0.7f;
     private static final float MAY_MATTER = 0.15f;
 
     private final SensorTable table;
