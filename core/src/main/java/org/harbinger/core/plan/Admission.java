@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** The leader's last word on a read: its price, with surcharges for what is scarce. Writer thread only. */
 final class Admission {
     private static final double LAST_READ_OVER_USUAL = 1.5;
-private static final double USUAL_VALUE_GAIN = 0.1;
-private static final double FULL_GATEWAY_SURCHARGE = 10;
+    private static final double USUAL_VALUE_GAIN = 0.1;
+    private static final double FULL_GATEWAY_SURCHARGE = 10;
     /** Verification may spend a tenth of a shard's legal budget, and in a small shard that of a few hundred sensors. */
     private static final double VERIFY_READS_PER_SENSOR_SECOND = 3.0 / 3600;
 
@@ -24,9 +24,9 @@ private static final double FULL_GATEWAY_SURCHARGE = 10;
     private final Valuation valuation;
     private final Prices prices;
     /** The geometric mean value of each sensor's recent reads, or 0. */
-private float[] usualValues = new float[0];
+    private float[] usualValues = new float[0];
 
-private double verifyPaidUntilMillis;
+    private double verifyPaidUntilMillis;
 
     Admission(SensorTable table, Silences silences, Valuation valuation, Prices prices) {
         this.table = table;
@@ -75,8 +75,8 @@ private double verifyPaidUntilMillis;
         double load = reads.gatewayLoad(slot);
         double gateway = FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8);
         if (value >= prices.price() * (1 + sensor + gateway)) {
-usualValues[slot] = (float) (usual * StrictMath.pow(value / usual, USUAL_VALUE_GAIN));
-return null;
+            usualValues[slot] = (float) (usual * StrictMath.pow(value / usual, USUAL_VALUE_GAIN));
+            return null;
         }
         if (value < prices.price()) {
             return Reason.NOT_WORTH_A_READ;

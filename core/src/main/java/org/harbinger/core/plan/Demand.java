@@ -27,7 +27,7 @@ final class Demand {
 
     private static final int STRIDE = RANGES + 5;
     private static final int NAMED_RANGES = 256;
-private static final float LARGEST_SUM = 60_000;
+    private static final float LARGEST_SUM = 60_000;
     /** The first few queries must not look like a torrent. */
     private static final float PRIOR_SECONDS = 20;
 
@@ -113,7 +113,7 @@ private static final float LARGEST_SUM = 60_000;
 
     void fade(float kept) {
         short[] stakes = columns.stakes;
-for (int i = 0; i < stakes.length; i++) {
+        for (int i = 0; i < stakes.length; i++) {
             stakes[i] = Float.floatToFloat16(Float.float16ToFloat(stakes[i]) * kept);
         }
         watchedSeconds = Math.max(PRIOR_SECONDS, watchedSeconds * kept);

@@ -127,7 +127,8 @@ final class Prices {
         double evidentSeconds = seconds * everywhere.evidence();
         if (calmSeconds <= STORM_OVER_SECONDS) {
             // A storm says nothing about the usual price, so the accounts stand still.
-            stormWeight = (float) Math.min(stormWeight * StrictMath.exp(seconds / STORM_GROWTH_SECONDS), MOST_STORM_WEIGHT);
+            stormWeight =
+                    (float) Math.min(stormWeight * StrictMath.exp(seconds / STORM_GROWTH_SECONDS), MOST_STORM_WEIGHT);
         } else {
             stormWeight = FIRST_STORM_WEIGHT;
             settleAccounts(evidentSeconds);
