@@ -37,7 +37,7 @@ final class Districts {
     private final Warning[] wideArrivals = {Warning.NONE, Warning.NONE};
 
     private final Warning[] wideDepartures = {Warning.NONE, Warning.NONE};
-    /** The districts with a storm, in order of key. */
+    /** The districts with a storm, suspected or confirmed. */
     private List<District> stormy = new ArrayList<>();
 
     private volatile District[] bySlot = {};
@@ -91,10 +91,12 @@ final class Districts {
 
     /** Weighs a district's new evidence, and once a second all that may have been warned. */
     void assess(District district, long nowMillis) {
-        boolean wasCalm = district.storm == null;
         weigh(district, nowMillis);
-        if (Math.abs(nowMillis - sweptMillis) >= SWEEP_MILLIS || (wasCalm && district.storm != null)) {
-            sweep(district, nowMillis);
+        if (district.storm != null && !stormy.contains(district)) {
+            stormy.add(district);
+        }
+        if (Math.abs(nowMillis - sweptMillis) >= SWEEP_MILLIS) {
+            sweep(nowMillis);
         }
     }
 
@@ -143,17 +145,15 @@ final class Districts {
         return count == 0 ? fromShard : new Warning(odds, sweptMillis + (long) (sumMillis / count));
     }
 
-    private void sweep(District justRead, long nowMillis) {
+    private void sweep(long nowMillis) {
         sweptMillis = nowMillis;
         wideUnrestChance = wide.unrestChance(nowMillis, WIDE_UNRESTS_PER_HOUR);
+        stormy.removeIf(district -> district.storm == null);
         boolean alert = false;
         for (int direction = UP; direction <= DOWN; direction++) {
             alert |= reviewShard(direction, nowMillis);
         }
         List<District> due = new ArrayList<>(alert ? byKey.values() : stormy);
-        if (!due.contains(justRead)) {
-            due.add(justRead);
-        }
         due.removeIf(district -> district.members.isEmpty());
         due.sort(Comparator.comparingInt(district -> district.key));
         due.forEach(district -> weigh(district, nowMillis));

@@ -76,7 +76,7 @@ public final class Forecaster implements ShardSearch.Odds {
             Storm storm = null;
             if (!desk.track.isEmpty() && ageMillis >= 1000) {
                 desk.predictor.predict(learner.network(), Curve.strideAt(ageMillis));
-                storm = watch.note(slot, desk.model, desk.curve, value, timeMillis);
+                storm = watch.note(slot, new Testimony(desk.model, desk.curve, value, timeMillis));
                 if (storm == null || watch.spared(storm, desk.model, timeMillis)) {
                     learner.learn(desk.predictor, value, ageMillis);
                 }
@@ -270,25 +270,6 @@ public final class Forecaster implements ShardSearch.Odds {
             }
             desk.loadCurve(slot, atMillis, learner.network());
             return inRange(desk, slot, range, desk.track.ageMillis(atMillis));
-        }
-    }
-
-    /**
-     * Sets {@code out[i]} to the chance of being in range {@code aheadMillis[i]} from now, with no new reading. It
-     * costs no run of the network, and sees at least half an hour ahead; later moments repeat the last that it sees.
-     */
-    public void outlook(int slot, Range range, long nowMillis, long[] aheadMillis, float[] out) {
-        Desk desk = rows.deskOf(slot);
-        synchronized (desk) {
-            boolean known = desk.loadLast(slot);
-            if (known) {
-                desk.loadCurve(slot, nowMillis, learner.network());
-            }
-            for (int i = 0; i < aheadMillis.length; i++) {
-                out[i] = known
-                        ? inRange(desk, slot, range, desk.track.ageMillis(nowMillis) + aheadMillis[i])
-                        : Float.NaN;
-            }
         }
     }
 

@@ -75,6 +75,11 @@ record Shift(float[] sizes, Basis basis, long riseMillis, float[] shares) {
         return shift;
     }
 
+    /** Whether a storm's effect is the same at two moments. */
+    boolean isSteady(Storm storm, long earlierMillis, long laterMillis) {
+        return strength(storm, earlierMillis, (float) riseMillis) == strength(storm, laterMillis, (float) riseMillis);
+    }
+
     /** How much of a front's effect is there some time after it. */
     static float risen(float sinceMillis, float riseMillis) {
         return sinceMillis <= 0 ? 0 : sinceMillis >= riseMillis ? 1 : sinceMillis / riseMillis;

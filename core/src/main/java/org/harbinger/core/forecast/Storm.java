@@ -22,6 +22,11 @@ record Storm(int direction, Front arrival, Front departure) {
                 && (departure.chance() < 0.1f || timeMillis < departure.earliestMillis());
     }
 
+    /** Whether a moment is surely after the departure. */
+    boolean isGone(long timeMillis) {
+        return departure.chance() > 0.9f && timeMillis > departure.latestMillis();
+    }
+
     static void write(ByteBuffer out, @Nullable Storm storm) {
         out.put((byte) (storm == null ? -1 : storm.direction));
         if (storm != null) {

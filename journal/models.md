@@ -1,0 +1,113 @@
+# Models
+
+## The problem
+
+Nearly every label is a prediction, and the planner reads a sensor when its forecast says that the risk has grown. So
+the forecast must be sharp and honest about chances of 0.2% to 10%, at ages of a minute to an hour, for any range. It
+has about 10 ns and 170 bytes a sensor, and may hold no constant fitted to our traces.
+
+## The shape
+
+| Choice | Rejected | Why |
+|---|---|---|
+| The network outputs a distribution | The range's edge as an input | Ranges agree by construction, a new edge needs no run of the network, and a storm can shift it |
+| One run gives seven ages, renewed every 32 minutes | The age as an input | About one run a reading. Between two ages the chance is a straight line, which fits in one cached long. |
+| It corrects a plain Markov chain or random walk | It predicts from nothing | With no history its output is zero and the plain forecast stands. Spread goes on growing at ages never trained on. |
+| Hand-made summaries of a sensor | A recurrent state | A sensor's model outlives any change of the kind's network, and fitting one needs no network |
+| "Unchanged" is a point mass | A smooth distribution only | A value exactly on an edge, such as 12 under "at most 12", would get one half |
+
+These were reasoned, not measured against their alternatives.
+
+Training reads each history as sparsely as a planner would, with outages and cold starts, and marks each forecast
+against the full history. The day being rehearsed is left out of the sensor's profile. Only real sample times are used,
+so hourly history teaches nothing about minutes, rather than something false.
+
+## How ideas were judged
+
+A small rig replayed 4,000 bays, or 1,200 sensors of another kind, for 24 hours in steps of 30 s, after 7 days of
+history. Every sensor was asked about all the time, at the scenario's edges. It used the tuning sources only, and
+Tuesday, Thursday and Saturday; Wednesday and every third source were held out.
+
+- **Log loss** of the stated chances, with reads at random gaps of 3 to 37 minutes.
+- **Reads** a sensor-hour at which "read when risk times age passes a price" reaches the error that the `quality` gate
+  allows, interpolated between two prices. With no demand to exploit, these are far above the benchmark's.
+
+Another training seed moved log loss by 0.2% or less and reads by 0.6% or less, except for rivers (0.9% in log loss).
+Rivers cross an edge so seldom that their reads swung by a factor of two, and are left out.
+
+## What each input is worth
+
+Tuesday, at commit 008af03, whose `Predictor` can switch each group off. Log loss / reads.
+
+| Model | Bays | Docks | Air |
+|---|---|---|---|
+| Whole | 0.1927 / 15.2 | 0.0869 / 7.34 | 0.0527 / 5.20 |
+| No time in state | 0.1926 / 15.2 | 0.0867 / 7.34 | 0.0531 / 5.21 |
+| No time of day | 0.1943 / 15.5 | 0.0874 / 7.42 | 0.0531 / 5.15 |
+| No daily profile (overall rates kept) | 0.1931 / 15.2 | 0.0887 / 7.66 | 0.0528 / 5.23 |
+| No trend | 0.1927 / 15.3 | 0.0870 / 7.31 | 0.0561 / 5.71 |
+| No recent swing | 0.1927 / 15.3 | 0.0870 / 7.35 | 0.0536 / 5.30 |
+| No level | | 0.0894 / 7.50 | 0.0530 / 5.10 |
+| No learning from readings | 0.1930 / 15.4 | 0.0875 / 7.49 | 0.0541 / 5.25 |
+| Network not trained on history | 0.1966 / 15.6 | 0.0913 / 7.65 | 0.0539 / 6.01 |
+| No history at all | 0.2069 / 16.7 | 0.0945 / 8.30 | 0.0543 / 5.79 |
+| 60,000 examples, not 2 million | 0.1944 / 15.3 | 0.0894 / 7.49 | 0.0542 / 5.52 |
+| 6 million examples | 0.1926 / 15.6 | 0.0864 / 7.25 | 0.0539 / 5.09 |
+| Hidden layers of 128 and 64, not 64 and 32 | 0.1925 / 15.2 | 0.0866 / 7.30 | 0.0535 / 5.29 |
+
+We expected time in state to be the main thing for bays, since their daytime hazard falls from 5% a minute to about 1%
+over an hour. Removing it cost nothing, presumably because the moving means and last steps say the same. No one group
+matters much to bays, and all of history is worth only 9% of their reads. **What is left in bays is chance, and no
+forecast will remove it.**
+
+## Ideas tried after that
+
+Geometric means of the three days, as a change in log loss against the same build without the idea.
+
+| Idea | Bays | Docks | Air | Kept |
+|---|---|---|---|---|
+| Distance from the recent low and high | | -0.8% | -0.6% | Yes: about 2% of reads |
+| Tails that fall as a power | | 0.0% | -0.4% | Yes: air's stated error rose from 0.85 to 0.90 of the real one |
+| Weight decay | -0.1% | +0.1% | -0.1% | Yes: bays' rose from 0.94 to 0.96 |
+| Profile in 12 periods, not 24 | +0.1% | +0.1% | 0.0% | Yes: 24 bytes |
+| A shard-wide liveliness term | 0.0% | 0.0% | +0.2% | Yes: see below |
+| Weekday and weekend profiles, given the true calendar | -0.1% | -0.6% | | No |
+| Each bay's own hazard by time in state | -0.2% | | | No |
+| Each sensor's spikiness and flicker | | -0.2% | -0.4% | No: 24 bytes |
+| Two mixture parts, not three | | 0.0% | +1.5% | No |
+| Four parts | | 0.0% | -0.2% | No |
+| Noise on the inputs in training | 0.0% | +1.7% | +0.8% | No |
+| Serving an average of recent weights | +0.1% | +0.5% | +0.9% | No |
+
+The weekly profile was the surprise. A week of history holds two weekend days, and a sensor's own recent swing seems to
+tell the network most of what the calendar would.
+
+## Learning from readings, and copies
+
+The network goes on learning from every reading at a rate of 0.0001, in place of a separate recalibration. On air that
+cut log loss by 3.2%, and the calibration error from 0.029 to 0.010. A rate five times higher saved another 11% of
+air's reads on Tuesday.
+
+**We did not take that.** Air's 6,000 sensors are copies of a few dozen series, within five minutes of each other. With
+the copies moved days apart, the log loss was 0.0593 with no learning, 0.0592 at our rate and 0.0593 at the high one.
+So the fast rate's gain may come from one copy foretelling another. Some of our own rate's gain may too, though a real
+city also shares its weather, and the test removes both. It is at most about 8% of air's reads.
+
+## Sure and wrong
+
+- **Livelier than its history.** A test made bays change eight times as often. Hours later the model expected 9.6% of
+  its answers to be wrong, and 25% were: the network learns too slowly for that, and must. `Liveliness` is one number a
+  shard, with a Kalman filter of its own. It is worth nothing on ordinary days, and passes this test.
+- **Its first version raised false storms.** A continuous value that had not changed at all was credited to the
+  narrowest part of the mixture, so quick re-reads shrank every spread fivefold. Such a reading now counts only toward
+  the point mass.
+- **Outages** of 2 to 24 hours are in the training data, and a test checks all three families after 8 silent hours.
+- **Where nobody reads.** Under a planner, stated errors are about 0.97 of the real ones for bays and 0.85 for air: a
+  sensor whose risk is underestimated is the one left unread. The planner measures and corrects this.
+
+## Speed
+
+Rows of weights are separate arrays and are added four at a time, so that the JIT can vectorise them without the
+incubating Vector API. `exp` and `log` are our own few lines, since replicas must learn the same bits. The first edge
+cache could be filled by six one-off edges, and then cost 200 ns a sensor in place of 2. It now keeps busy edges through
+growth, and never evicts one for a newcomer.
