@@ -23,7 +23,13 @@ export class SensorMap {
    * @param {(place: L.LatLng) => void} onPlace
    */
   constructor(container, onSensor, onPlace) {
-    const map = L.map(container, { zoomAnimation: false, zoomSnap: 0.25, maxZoom: 19, worldCopyJump: true });
+    const map = L.map(container, {
+      zoomAnimation: false,
+      fadeAnimation: false,
+      zoomSnap: 0.25,
+      maxZoom: 19,
+      worldCopyJump: true,
+    });
     this.#map = map.setView([0, 0], 2);
     map.attributionControl.setPrefix("Leaflet");
     const streets = L.tileLayer("https://tile.openstreetmap.org/{z}/{x}/{y}.png", {
