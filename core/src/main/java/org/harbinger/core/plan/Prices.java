@@ -11,13 +11,13 @@ import org.harbinger.core.plan.wire.Sample;
  * them. Each aim has its own Lagrange multiplier, which rises while the aim is missed:
  *
  * <ul>
- *   <li>over the day, missed matches and false claims are each within a tenth of the poller's, plus 0.2 points;
+ *   <li>over the day, missed matches and false claims are each at most 1.1 times the poller's, plus 0.2 points;
  *   <li>in any hour they are within twice that tolerance, and few sensors are left unchecked;
  *   <li>at quiet and at crowded places, which one price for all would neglect, they are within twice that tolerance too.
  * </ul>
  */
 final class Prices {
-    // Each aims a little inside its tolerance, since what it steers by is an estimate.
+    // Each aims inside its tolerance, since it steers by an estimate; an hour is mostly luck, so far inside.
     private static final Tolerance DAILY = new Tolerance(1.08, 0.0016);
     private static final Tolerance HOURLY = new Tolerance(1.04, 0.0027);
     private static final Tolerance QUIET = new Tolerance(1.05, 0.003);
@@ -34,12 +34,12 @@ final class Prices {
     /** One sort of error is never priced further below the other than this. */
     private static final double MOST_TILT = 2;
 
-    private static final double MOST_URGENCY = 10;
     private static final float FIRST_STORM_WEIGHT = 0.25f;
     private static final double MOST_STORM_WEIGHT = 6;
     private static final double STORM_GROWTH_SECONDS = 55;
     private static final double STORM_OVER_SECONDS = 30;
 
+    private static final double MOST_URGENCY = 10;
     private static final double PRESSING_URGENCY = 1.5;
     private static final double MOST_BOOST = 50;
 

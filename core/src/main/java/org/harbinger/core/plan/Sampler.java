@@ -13,8 +13,7 @@ import org.harbinger.core.table.SensorTable;
 
 /**
  * Keeps a weighted sample of the queries that a replica answers, small enough for every replica to study all of it.
- * Studying a query costs a visit to each sensor in its scope, so large queries are kept less often, and all of them
- * less often under load.
+ * Studying a query costs a visit to each sensor in its scope, so under load a query is kept less often the larger it is.
  */
 final class Sampler {
     static final int MOST_QUEUED = 512;
@@ -22,15 +21,14 @@ final class Sampler {
     /** What a search costs before it has found anything, in visits. */
     private static final int SEARCH_VISITS = 200;
 
-    private static final float MOST_VISITS_PER_QUERY = 300;
-    private static final float VISITS_PER_SECOND = 10_000;
+    private static final float VISITS_PER_SECOND = 8_000;
 
     private final SensorTable table;
     private final Valuation valuation;
     private final Places places;
     private final BlockingQueue<Sample> queue = new ArrayBlockingQueue<>(MOST_QUEUED);
     private final AtomicLong seen = new AtomicLong();
-    private volatile float visitsPerQuery = MOST_VISITS_PER_QUERY;
+    private volatile float visitsPerQuery = VISITS_PER_SECOND;
     private volatile long secondStartMillis;
     private volatile long seenAtSecondStart;
 
@@ -52,9 +50,7 @@ final class Sampler {
         long ticket = seen.incrementAndGet();
         long inSecond = ticket - seenAtSecondStart;
         if (nowMillis - secondStartMillis >= 1000) {
-            visitsPerQuery = Math.min(
-                    MOST_VISITS_PER_QUERY,
-                    VISITS_PER_SECOND * (float) (nowMillis - secondStartMillis) / 1000 / inSecond);
+            visitsPerQuery = VISITS_PER_SECOND * (float) (nowMillis - secondStartMillis) / 1000 / (float) inSecond;
             secondStartMillis = nowMillis;
             seenAtSecondStart = ticket;
             inSecond = 1;

@@ -72,7 +72,9 @@ final class Silences {
     float secondsSinceContact(int slot, long nowMillis) {
         int[] contacts = lastContact;
         boolean known = slot < contacts.length && contacts[slot] != 0;
-        return known ? (float) ((ticks(nowMillis) - contacts[slot]) * TICK_MILLIS) / 1000 : Float.POSITIVE_INFINITY;
+        return known
+                ? (float) (Math.max(0, ticks(nowMillis) - contacts[slot]) * TICK_MILLIS) / 1000
+                : Float.POSITIVE_INFINITY;
     }
 
     /** The chance that a read now brings news: 0 while the sensor rests or is being left alone. */

@@ -49,7 +49,7 @@ final class Tally {
 
     /** From 0 to 1, as there come to be enough queries to go by. */
     double evidence() {
-        return queries / (queries + 5);
+        return queries / (queries + 2);
     }
 
     double allowedMissed(Tolerance tolerance) {

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Query;
+import org.harbinger.api.Range;
 import org.harbinger.api.Reason;
 import org.harbinger.core.plan.Town.Contact;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,21 @@ class PlannerTest {
         assertThat(contacts).hasSizeBetween(5, 25).allMatch(c -> c.purpose() == Purpose.QUERY);
         assertThat(contacts).allMatch(c -> Math.abs(c.slot() - 50) <= 12);
         assertThat(town.pass(HOUR)).noneMatch(c -> c.purpose() == Purpose.AHEAD);
+    }
+
+    @Test
+    void anOccasionalLargeListingSoonGetsItsDoubtfulSensorsRead() {
+        Town large = new Town(1000);
+        Query everywhere = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.RELIABLE);
+        for (int asked = 0; asked < 10; asked++) {
+            large.pass(900);
+            large.ask(everywhere);
+        }
+        large.pass(900);
+
+        assertThat(large.pass(1, everywhere))
+                .filteredOn(c -> c.purpose() == Purpose.QUERY)
+                .hasSizeGreaterThan(200);
     }
 
     @Test
