@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import org.harbinger.field.world.City;
 
 /**
- * Writes transmissions to a CSV file. No field ever needs quoting. Any thread may use it, and its owner calls {@link
- * #flush} several times a second. A write that fails throws, and so stops the field: a contact may not go unlogged.
+ * Writes transmissions to a CSV file. No field ever needs quoting. Any thread may use it. A row reaches the
+ * operating system at once, so killing the field loses none. A write that fails throws, and so stops the field: a contact may not go unlogged.
  */
 public final class ContactLog implements Consumer<Transmission>, Closeable {
     static final String HEADER = "time_ms,gateway,sensor,outcome,seq,value";
@@ -36,13 +36,10 @@ public final class ContactLog implements Consumer<Transmission>, Closeable {
                 + "\n";
         try {
             out.write(line);
+            out.flush();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write the contact log", e);
         }
-    }
-
-    public void flush() throws IOException {
-        out.flush();
     }
 
     @Override

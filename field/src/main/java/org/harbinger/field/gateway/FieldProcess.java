@@ -4,35 +4,26 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
-import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.PrivateFiles;
 
 /** A slice of the field on the host's wall clock, with its contact log and its origin in a folder. */
 public final class FieldProcess implements AutoCloseable {
-    private static final Duration FLUSH_PERIOD = Duration.ofMillis(200);
-
     private final Map<String, FieldGateway> gateways = new LinkedHashMap<>();
     private final ContactLog log;
     private final Field field;
     private final FieldControl control;
-    private final Cancellable flushing;
-    private boolean closed;
 
     private FieldProcess(World world, Timeline timeline, ContactLog log, Host host) {
         this.log = log;
         this.field = new Field(world, timeline, host.clock()::wallMillis, log);
         this.control = new FieldControl(field, world.city(), gateways);
-        this.flushing = host.loops()
-                .getFirst()
-                .repeat(FLUSH_PERIOD.toNanos(), () -> host.background().execute(this::flush));
     }
 
     /** Starts every gateway of the slice, or none. Without an origin, it carries on from the folder's, or starts now. */
@@ -70,24 +61,10 @@ public final class FieldProcess implements AutoCloseable {
     @Override
     public void close() {
         gateways.values().forEach(FieldGateway::kill);
-        flushing.cancel();
-        synchronized (this) {
-            closed = true;
-            try {
-                log.close();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-    }
-
-    private synchronized void flush() {
         try {
-            if (!closed) {
-                log.flush();
-            }
+            log.close();
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot write the contact log", e);
+            throw new UncheckedIOException(e);
         }
     }
 
