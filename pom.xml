@@ -204,8 +204,18 @@
 
   <profiles>
     <profile>
+      <!-- The benchmark against other engines, which is no part of the product. peers/run turns it on. -->
+      <id>peers</id>
+      <modules>
+        <module>peers</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- Spotless and Error Prone on all code, NullAway on the source alone. bin/test turns it on. -->
       <id>lint</id>
+      <modules>
+        <module>peers</module>
+      </modules>
       <build>
         <plugins>
           <plugin>

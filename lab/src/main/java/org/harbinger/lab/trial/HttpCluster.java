@@ -53,7 +53,7 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     }
 
     /** The size of all answers' bodies so far. */
-    long answerBytes() {
+    public long answerBytes() {
         return answerBytes.sum();
     }
 

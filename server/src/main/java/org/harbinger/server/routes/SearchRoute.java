@@ -7,10 +7,13 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
 import org.harbinger.api.WireNames;
 import org.harbinger.index.IndexNode;
 import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Loop;
 import org.harbinger.server.http.Content;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
@@ -25,11 +28,23 @@ public final class SearchRoute {
     /** Each loop encodes one piece at a time, and copies it into a pooled buffer at once. */
     private static final ThreadLocal<Bytes> SCRATCH = ThreadLocal.withInitial(Bytes::new);
 
-    private final IndexNode node;
+    /** What answers a query. It is called on a loop, must not block, and completes its future on that loop. */
+    public interface Index {
+        CompletableFuture<Answer> search(Query query, Loop loop);
+    }
+
+    private final Index index;
+    private final Function<Query, List<String>> betterServers;
     private final Clock clock;
 
     public SearchRoute(IndexNode node, Clock clock) {
-        this.node = node;
+        this(node::search, node::betterServersFor, clock);
+    }
+
+    /** For any other index, such as one that is measured against ours. */
+    public SearchRoute(Index index, Function<Query, List<String>> betterServers, Clock clock) {
+        this.index = index;
+        this.betterServers = betterServers;
         this.clock = clock;
     }
 
@@ -44,10 +59,10 @@ public final class SearchRoute {
         Format format = named == null
                 ? Format.accepted(request.headers().get(HttpHeaderNames.ACCEPT, ""))
                 : WireNames.parse(Format.class, "format", named);
-        return node.search(query, request.loop()).thenApply(answer -> {
+        return index.search(query, request.loop()).thenApply(answer -> {
             AnswerEncoder encoder = new AnswerEncoder(format, query, answer, request.arrivedNanos());
             Reply reply = Reply.of(HttpResponseStatus.OK, format.mediaType(), new AnswerContent(encoder));
-            List<String> holders = node.betterServersFor(query);
+            List<String> holders = betterServers.apply(query);
             return holders.isEmpty() ? reply : reply.with(SearchUrl.HOLDERS_HEADER, String.join(" ", holders));
         });
     }

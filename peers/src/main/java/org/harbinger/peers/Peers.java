@@ -1,0 +1,40 @@
+package org.harbinger.peers;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.harbinger.field.scenario.Scenario;
+import org.harbinger.field.world.World;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The two processes that {@code peers/run} starts for each peer. */
+@Command(
+        name = "peers",
+        subcommands = {Front.class, Measure.class})
+public final class Peers {
+    private Peers() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Peers())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    /** The arguments that pick the city. */
+    @SuppressWarnings("NullAway.Init") // Set by picocli.
+    static final class CityOptions {
+        @Parameters(paramLabel = "SCENARIO")
+        Path file;
+
+        @Option(names = "--traces")
+        @Nullable
+        Path tracesFolder;
+
+        Readings readings() {
+            return new Readings(World.load(Scenario.read(file).withEvents(List.of()), tracesFolder));
+        }
+    }
+}
