@@ -18,8 +18,8 @@ import org.harbinger.core.plan.wire.Sample;
  */
 final class Prices {
     // Each aims inside its tolerance, since it steers by an estimate; an hour is mostly luck, so far inside.
-    private static final Tolerance DAILY = new Tolerance(1.08, 0.0016);
-    private static final Tolerance HOURLY = new Tolerance(1.04, 0.0027);
+    private static final Tolerance DAILY = new Tolerance(1.09, 0.0017);
+    private static final Tolerance HOURLY = new Tolerance(1.065, 0.0027);
     private static final Tolerance QUIET = new Tolerance(1.05, 0.003);
     private static final Tolerance CROWDED = new Tolerance(1.05, 0.002);
     private static final double LEGAL_POLL_SECONDS = 121;
