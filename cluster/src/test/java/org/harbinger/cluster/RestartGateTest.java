@@ -184,14 +184,17 @@ class RestartGateTest {
         cluster.create(GROUP, "a", "b", "c");
         cluster.crash("b");
         cluster.write("a", GROUP, 7);
-        assertThat(cluster.failureOf(cluster.on("d").recover(GROUP, cluster.names, ByteString.EMPTY)))
+        assertThat(cluster.failureOf(cluster.on("d").recover(GROUP, List.of("a", "c", "d"), ByteString.EMPTY)))
                 .isEqualTo(Reason.FAILED);
         cluster.crash("a", "c");
         cluster.boot("b");
         cluster.boot("c");
         cluster.assertStuck(GROUP);
 
-        assertThat(cluster.await(cluster.on("d").recover(GROUP, cluster.names, Register.write(5, 0))))
+        assertThat(cluster.failureOf(cluster.on("d").recover(GROUP, List.of("a", "b"), ByteString.EMPTY)))
+                .as("a silent server may have the most complete log")
+                .isEqualTo(Reason.UNAVAILABLE);
+        assertThat(cluster.await(cluster.on("d").recover(GROUP, List.of("b", "c", "d"), Register.write(5, 0))))
                 .isEqualTo("c");
         assertThat(cluster.read("c", GROUP)).isEqualTo(7);
 

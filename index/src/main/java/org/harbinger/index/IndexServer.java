@@ -76,6 +76,7 @@ final class IndexServer implements IndexNode {
         this.founder = new Founder(replicas, map, watch, config);
         this.started = cluster.start(this::newMachine, membership);
         this.ready = started.thenCompose(_ -> {
+                    reporter.answerSurveys();
                     watch.start();
                     controller.start();
                     return membership.join();

@@ -6,6 +6,7 @@ import static org.harbinger.index.TestCluster.KIND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Refusal.Code;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
@@ -136,6 +137,25 @@ class RecoveryTest {
         cluster.assertHolds(surviving);
         assertThat(cluster.await(cluster.registry().putAll(sensors)).unchanged())
                 .isEqualTo(surviving.size());
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldNotWriteOffAShardThatIsSplitOffWhileRecoveryLooksAround() {
+        TestCluster cluster = new TestCluster(8, 5);
+        List<Sensor> sensors = cluster.register(200);
+        cluster.settle();
+        // A silent server makes every survey wait, so its reports are old by the time that it ends.
+        cluster.machine("s4").losePower();
+        cluster.runSeconds(5);
+
+        CompletableFuture<List<String>> recovery = cluster.admin().forceRecovery(List.of("s4"));
+        while (!recovery.isDone()) {
+            cluster.await(cluster.admin().splitBusiest(1));
+            cluster.runSeconds(1);
+        }
+
+        assertThat(recovery.join()).noneMatch(line -> line.startsWith("Group"));
         cluster.assertHolds(sensors);
     }
 

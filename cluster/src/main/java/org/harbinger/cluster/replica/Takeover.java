@@ -30,12 +30,16 @@ final class Takeover {
 
     private Takeover() {}
 
-    /** Picks the survivor and tells it to take over. Thread-safe. */
+    /** Picks the survivor and tells it to take over. All must answer, since a silent one may be the best. Thread-safe. */
     static CompletableFuture<String> run(Server server, long group, List<String> servers, ByteString firstCommand) {
         RecoveryRequest question = RecoveryRequest.newBuilder().setGroup(group).build();
         List<CompletableFuture<Survivor>> answers = servers.stream()
-                .map(name -> call(server, name, question)
-                        .exceptionally(_ -> new Survivor(name, Envelope.getDefaultInstance())))
+                .map(name -> call(server, name, question).exceptionally(failure -> {
+                    if (ClusterException.of(failure).reason() != Reason.FAILED) {
+                        throw ClusterException.of(failure);
+                    }
+                    return new Survivor(name, Envelope.getDefaultInstance()); // It answered that it has no replica.
+                }))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> {
@@ -65,7 +69,7 @@ final class Takeover {
                 .filter(survivor -> survivor.answer.getStanding().getHasReplica())
                 .max(BEST)
                 .orElseThrow(() ->
-                        new ClusterException(Reason.FAILED, "no server that answers has a replica of group " + group));
+                        new ClusterException(Reason.FAILED, "none of the servers has a replica of group " + group));
     }
 
     private static CompletableFuture<Survivor> call(Server server, String name, RecoveryRequest request) {

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.harbinger.index.admin.ClusterStatus.GroupStatus;
@@ -19,6 +20,7 @@ import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.placement.GroupLoad;
 import org.harbinger.index.placement.GroupRole;
 import org.harbinger.index.placement.Layout;
+import org.harbinger.index.placement.Reporter;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
 
@@ -31,7 +33,12 @@ final class Diagnosis {
     private final Map<Long, GroupLoad> loads;
     private final List<Problem> problems = new ArrayList<>();
 
-    Diagnosis(Topology topology, List<Heartbeat> reports) {
+    /** Asks every server. The map must be from before they answer, or a newer group would seem to have no replicas. */
+    static CompletableFuture<Diagnosis> of(Topology topology, Reporter reporter) {
+        return reporter.survey(topology.serverNames()).thenApply(reports -> new Diagnosis(topology, reports));
+    }
+
+    private Diagnosis(Topology topology, List<Heartbeat> reports) {
         this.topology = topology;
         reports.forEach(report -> this.reports.put(report.getServer(), report));
         this.loads = GroupLoad.byGroup(reports);

@@ -171,8 +171,7 @@ public final class MapAdmin implements Admin {
 
     @Override
     public CompletableFuture<ClusterStatus> status() {
-        return reporter.survey(map.topology().serverNames())
-                .thenApplyAsync(reports -> new Diagnosis(map.topology(), reports).status(), host.background());
+        return Diagnosis.of(map.topology(), reporter).thenApplyAsync(Diagnosis::status, host.background());
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.harbinger.api.Refusal;
@@ -53,6 +54,20 @@ final class Recovery {
     private final ShardCalls shards;
     private final Directory directory;
 
+    /** Two looks at the cluster. Recovery can destroy data, so it acts only on what both show. */
+    private record Findings(Diagnosis first, Diagnosis last) {
+        /** The groups that have neither had a leader nor changed, in order of id. */
+        List<GroupEntry> stuck() {
+            return last.leaderless().stream()
+                    .filter(Set.copyOf(first.leaderless())::contains)
+                    .toList();
+        }
+
+        boolean isGone(GroupEntry group) {
+            return first.holders(group).isEmpty() && last.holders(group).isEmpty();
+        }
+    }
+
     Recovery(
             Host host,
             Replicas replicas,
@@ -92,7 +107,7 @@ final class Recovery {
                         server -> watch.consult(server).handle((_, _) -> server))
                 .thenCompose(_ -> examine(lost))
                 .thenCompose(found -> recoverMap(found, lost, log))
-                .thenCompose(found -> found.leaderless().isEmpty() ? Futures.done() : recoverGroups(found, lost, log))
+                .thenCompose(found -> found.stuck().isEmpty() ? Futures.done() : recoverGroups(found, lost, log))
                 .thenCompose(_ -> Futures.inTurn(map.topology().groups(), this::restoreRange))
                 .thenCompose(_ -> directory.reconcile())
                 .thenApply(relearnt -> {
@@ -102,17 +117,21 @@ final class Recovery {
                 });
     }
 
-    /** Finds the groups that stay without a leader, and refuses unless all their silent servers are named as lost. */
-    private CompletableFuture<Diagnosis> examine(List<String> lost) {
-        return survey().thenCompose(first -> first.leaderless().isEmpty()
-                        ? CompletableFuture.completedFuture(first)
-                        : Futures.after(map.loop(), ELECTION_NANOS).thenCompose(_ -> survey()))
+    /** Looks twice, an election apart, and refuses unless every silent server of a stuck group is named as lost. */
+    private CompletableFuture<Findings> examine(List<String> lost) {
+        return Diagnosis.of(map.topology(), reporter)
+                .thenCompose(first -> first.leaderless().isEmpty()
+                        ? CompletableFuture.completedFuture(new Findings(first, first))
+                        : Futures.after(map.loop(), ELECTION_NANOS)
+                                .thenCompose(_ -> Diagnosis.of(map.topology(), reporter))
+                                .thenApply(last -> new Findings(first, last)))
                 .thenApply(found -> {
-                    List<String> running = lost.stream().filter(found::answers).toList();
+                    List<String> running =
+                            lost.stream().filter(found.last()::answers).toList();
                     if (!running.isEmpty()) {
                         throw new Refusal(Refusal.Code.CONFLICT, "lost", "these servers still answer: " + running);
                     }
-                    List<String> silent = found.silentServersOf(found.leaderless());
+                    List<String> silent = found.last().silentServersOf(found.stuck());
                     if (!lost.containsAll(silent)) {
                         throw new Refusal(
                                 Refusal.Code.CONFLICT,
@@ -123,38 +142,30 @@ final class Recovery {
                 });
     }
 
-    private CompletableFuture<Diagnosis> survey() {
-        return reporter.survey(map.topology().serverNames())
-                .thenApply(reports -> new Diagnosis(map.topology(), reports));
-    }
-
-    private CompletableFuture<Diagnosis> recoverMap(Diagnosis found, List<String> lost, List<String> log) {
-        GroupEntry group = map.topology().group(Topology.MAP_GROUP);
-        if (group == null || !found.leaderless().contains(group)) {
+    private CompletableFuture<Findings> recoverMap(Findings found, List<String> lost, List<String> log) {
+        GroupEntry group = found.stuck().isEmpty() ? null : found.stuck().getFirst();
+        if (group == null || group.getId() != Topology.MAP_GROUP) {
             return CompletableFuture.completedFuture(found);
         }
-        if (found.holders(group).isEmpty()) {
+        if (found.isGone(group)) {
             throw new Refusal(
                     Refusal.Code.CONFLICT, "no replica of the map is left; create a cluster and restore a backup");
         }
         Change newestCopy =
                 Change.newBuilder().setRecovered(map.topology().since(0)).build();
-        return revive(group, found, newestCopy.toByteString(), log).thenCompose(_ -> examine(lost));
+        return revive(group, found.last(), newestCopy.toByteString(), log).thenCompose(_ -> examine(lost));
     }
 
-    private CompletableFuture<Void> recoverGroups(Diagnosis found, List<String> lost, List<String> log) {
-        List<GroupEntry> gone = found.leaderless().stream()
-                .filter(group -> found.holders(group).isEmpty())
-                .toList();
-        List<GroupEntry> left = found.leaderless().stream()
-                .filter(group -> !gone.contains(group))
-                .toList();
-        return map.edit(patience(), seen -> writeOff(seen, found, lost, gone))
+    private CompletableFuture<Void> recoverGroups(Findings found, List<String> lost, List<String> log) {
+        List<GroupEntry> gone = found.stuck().stream().filter(found::isGone).toList();
+        List<GroupEntry> left =
+                found.stuck().stream().filter(group -> !gone.contains(group)).toList();
+        return map.edit(patience(), seen -> writeOff(seen, found.last(), lost, gone))
                 .thenCompose(_ -> Futures.each(
                         left,
                         group -> revive(
                                 group,
-                                found,
+                                found.last(),
                                 group.hasShard() ? distrust().build().toByteString() : ByteString.EMPTY,
                                 log)))
                 .thenRun(() -> gone.forEach(group -> log.add(title(group) + " had no replica left, and starts empty."
@@ -164,14 +175,14 @@ final class Recovery {
     /** Raises the floor, marks the lost servers as down, and replaces the groups that are wholly gone. */
     private List<Entry> writeOff(Topology seen, Diagnosis found, List<String> lost, List<GroupEntry> gone) {
         Layout layout = new Layout(seen, Map.of(), found::answers);
-        List<Long> goneIds = gone.stream().map(GroupEntry::getId).toList();
-        for (GroupEntry group : seen.groups()) {
-            if (goneIds.contains(group.getShard().getParent())) {
-                layout.abandon(group);
-            } else if (goneIds.contains(group.getId())) {
-                layout.replace(group);
+        for (GroupEntry group : gone) {
+            GroupEntry now = seen.group(group.getId());
+            if (now != null && !now.equals(group)) {
+                throw new Refusal(
+                        Refusal.Code.UNAVAILABLE, title(group) + " changed while it was examined; run this again");
             }
         }
+        layout.replaceLost(gone.stream().map(GroupEntry::getId).toList());
         List<Entry> entries = new ArrayList<>(layout.changes());
         entries.add(raisedFloor(seen, 0));
         lost.forEach(name -> entries.add(Entries.of(seen.requireServer(name).withDown(true))));

@@ -94,17 +94,26 @@ public final class Layout {
                 .setShard(ShardEntry.newBuilder().setKind(kind.name()).setToCell(Cells.END)));
     }
 
-    /** Gives up a group that holds nothing. */
-    public void abandon(GroupEntry group) {
+    /**
+     * Puts empty groups in the place of those whose replicas are all lost. A shard that was being split off one of them
+     * may have its sensors already, so it keeps its range.
+     */
+    public void replaceLost(List<Long> lost) {
+        for (GroupEntry child : groups()) {
+            GroupEntry parent = groups.get(child.getShard().getParent());
+            if (parent != null && lost.contains(parent.getId()) && child.getCreated()) {
+                Split.afterHandOver(parent, child).forEach(this::put);
+            }
+        }
+        groups().stream().filter(group -> lost.contains(group.getId())).forEach(this::replace);
+    }
+
+    /** Gives up a group that holds nothing for a new one in the same role. */
+    void replace(GroupEntry group) {
         groups.remove(group.getId());
         count(group, -1);
         changed.put(group.getId(), Entries.deleted(Entries.of(group.toBuilder())));
-    }
-
-    /** Gives up a group that holds nothing, or whose replicas are all lost, for an empty one in the same role. */
-    public long replace(GroupEntry group) {
-        abandon(group);
-        return add(group.toBuilder().clearMembers().clearWanted().clearCreated());
+        add(group.toBuilder().clearMembers().clearWanted().clearCreated());
     }
 
     void want(GroupEntry group, List<String> servers) {

@@ -61,6 +61,10 @@ public final class Reporter {
         this.replicas = replicas;
         this.map = map;
         this.watch = watch;
+    }
+
+    /** Call it once the stored replicas are loaded: a report without them would say that they are lost. */
+    public void answerSurveys() {
         rpc.register(
                 Service.REPORT.number(), (_, _) -> CompletableFuture.supplyAsync(() -> report().toByteString(), loop));
     }

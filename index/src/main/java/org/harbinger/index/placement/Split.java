@@ -131,11 +131,19 @@ public final class Split {
         if (child == null || parent == null) {
             return List.of();
         }
+        return afterHandOver(parent, child).stream()
+                .map(group -> Entries.of(group.toBuilder()))
+                .toList();
+    }
+
+    /** The two entries once the child owns its range. */
+    static List<GroupEntry> afterHandOver(GroupEntry parent, GroupEntry child) {
         ShardEntry range = child.getShard();
         return List.of(
-                Entries.of(child.toBuilder().setShard(range.toBuilder().clearParent())),
-                Entries.of(parent.toBuilder()
-                        .setShard(parent.getShard().toBuilder().setToCell(range.getFromCell()))));
+                child.toBuilder().setShard(range.toBuilder().clearParent()).build(),
+                parent.toBuilder()
+                        .setShard(parent.getShard().toBuilder().setToCell(range.getFromCell()))
+                        .build());
     }
 
     private CompletableFuture<Boolean> abandon(Topology seen, GroupEntry child) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BurnTest {
     /** The first seed to fail for each cause in journal/simulation.md. */
     @ParameterizedTest
-    @ValueSource(longs = {3, 6, 50, 161})
+    @ValueSource(longs = {3, 6, 50, 161, 193})
     void seedsThatOnceFailedPass(long seed) {
         assertThat(Burn.run(seed, _ -> {}).failures()).isEmpty();
     }
