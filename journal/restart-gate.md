@@ -57,6 +57,10 @@ caught up, which left two voters with one dead. The leader did not step down eit
 replies toward its majority, so the operator's recovery was refused. Now the voter that stays must store a fresh entry
 just before the removal, and we count the majority ourselves. A window of one round trip remains.
 
+Three of 10,000 whole-system seeds (4999, 5695, 8059) then found a dead learner: a move that had been overtaken added it, and
+every server stopped before the leader gave it up. The gate waited for it for ever. Beside three voters a learner cannot
+have been promoted unseen, so the gate now asks for one only beside fewer.
+
 None of these lost data; each left a group without a leader or wasted CPU. By reading we also found that MicroRaft makes
 a lone founder leader inside `start()`, before any gate can act. Every group now begins from an empty snapshot at index 1,
 which avoids that path.

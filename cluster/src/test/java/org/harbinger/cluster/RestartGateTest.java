@@ -101,6 +101,19 @@ class RestartGateTest {
     }
 
     @Test
+    void aRestartOfThreeVotersDoesNotWaitForADeadLearner() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.write("a", GROUP, 7);
+        cluster.crash("d");
+        cluster.on("a").place(GROUP, List.of("a"), List.of("a", "b", "d"), Duration.ofSeconds(1));
+        cluster.runUntil(() -> !cluster.replica("b", GROUP).status().learners().isEmpty());
+        List.of("a", "b", "c").forEach(name -> cluster.machine(name).losePower());
+        List.of("a", "b", "c").forEach(cluster::boot);
+
+        assertThat(cluster.read("b", GROUP)).isEqualTo(7);
+    }
+
+    @Test
     void aRestartDoesNotWaitForAServerThatWasRemovedLast() {
         cluster.create(GROUP, "a", "b", "c");
         cluster.write("a", GROUP, 7);

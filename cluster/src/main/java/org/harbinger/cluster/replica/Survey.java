@@ -109,9 +109,17 @@ final class Survey {
                 .map(answer -> answer.getStanding().getCommitted())
                 .max(Comparator.comparingLong(Membership::getIndex))
                 .orElseThrow();
-        Set<String> servers = new TreeSet<>(Models.servers(Models.everyone(latest().getEffective())));
-        servers.addAll(Models.servers(Models.everyone(committed)));
+        Set<String> servers = new TreeSet<>(needed(latest().getEffective()));
+        servers.addAll(needed(committed));
         return servers;
+    }
+
+    /**
+     * A learner matters only beside fewer than three voters, where it may have been promoted unseen. Beside three, a
+     * removal must be committed first, and two of them would hold that.
+     */
+    private static List<String> needed(Membership members) {
+        return Models.servers(members.getVotersCount() == Replicas.MAX_VOTERS ? members.getVotersList() : Models.everyone(members));
     }
 
     private List<String> silentAmong(Collection<String> servers) {
