@@ -3,6 +3,8 @@ package org.harbinger.cli;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.harbinger.lab.burn.Campaign;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -19,10 +21,15 @@ import picocli.CommandLine.Spec;
 final class BurnCommand implements Callable<Integer> {
     private static final Pattern SEEDS = Pattern.compile("([0-9]{1,18})(?:\\.\\.([0-9]{1,18}))?");
 
+    private static final int LONGEST_RANGE = 1_000_000;
+
     @Spec
     CommandSpec spec;
 
-    @Option(names = "--seeds", paramLabel = "A..B", description = "One seed, or a range with both ends included.")
+    @Option(
+            names = "--seeds",
+            paramLabel = "A..B",
+            description = "Seeds, and ranges with both ends included, such as 7,20..30.")
     String seeds = "1..10";
 
     @Option(names = "--threads", description = "How many seeds to run at a time.")
@@ -35,15 +42,9 @@ final class BurnCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Matcher range = SEEDS.matcher(seeds);
-        if (!range.matches()) {
-            throw new IllegalArgumentException("--seeds must be like 7 or 1..100, not '" + seeds + "'");
-        }
-        long first = Long.parseLong(range.group(1));
-        long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
-        if (last < first) {
-            throw new IllegalArgumentException("--seeds ends before it begins");
-        }
+        long[] chosen = Stream.of(seeds.split(",", -1))
+                .flatMapToLong(BurnCommand::parseRange)
+                .toArray();
         if (threads < 1 || threads > 1_024) {
             throw new IllegalArgumentException("--threads must be from 1 to 1024");
         }
@@ -51,7 +52,21 @@ final class BurnCommand implements Callable<Integer> {
             // The servers would log every fault that they are put through.
             System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
         }
-        boolean passed = new Campaign(spec.commandLine().getOut(), traced).run(first, last, traced ? 1 : threads);
+        boolean passed = new Campaign(spec.commandLine().getOut(), traced).run(chosen, traced ? 1 : threads);
         return passed ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private static LongStream parseRange(String text) {
+        Matcher range = SEEDS.matcher(text.strip());
+        if (!range.matches()) {
+            throw new IllegalArgumentException("--seeds must be like 7 or 1..100, not '" + text + "'");
+        }
+        long first = Long.parseLong(range.group(1));
+        long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
+        if (last < first || last - first >= LONGEST_RANGE) {
+            throw new IllegalArgumentException(
+                    "a range in --seeds must hold from 1 to " + LONGEST_RANGE + " seeds, unlike " + text);
+        }
+        return LongStream.rangeClosed(first, last);
     }
 }

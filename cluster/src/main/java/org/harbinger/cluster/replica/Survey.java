@@ -119,7 +119,8 @@ final class Survey {
      * removal must be committed first, and two of them would hold that.
      */
     private static List<String> needed(Membership members) {
-        return Models.servers(members.getVotersCount() == Replicas.MAX_VOTERS ? members.getVotersList() : Models.everyone(members));
+        return Models.servers(
+                members.getVotersCount() == Replicas.MAX_VOTERS ? members.getVotersList() : Models.everyone(members));
     }
 
     private List<String> silentAmong(Collection<String> servers) {

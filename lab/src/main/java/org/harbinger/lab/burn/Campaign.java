@@ -9,11 +9,11 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.harbinger.lab.report.Report;
 
-/** Burns a range of seeds on several threads. It prints each failure as it is found, and the totals at the end. */
+/** Burns seeds on several threads. It prints each failure as it is found, and the totals at the end. */
 public final class Campaign {
     private final PrintWriter out;
     private final boolean traced;
@@ -27,12 +27,12 @@ public final class Campaign {
         this.traced = traced;
     }
 
-    /** Runs the seeds from {@code first} to {@code last}, both included, and says whether all passed. */
-    public boolean run(long first, long last, int threads) {
-        AtomicLong next = new AtomicLong(first);
+    /** Runs the seeds, and says whether all passed. */
+    public boolean run(long[] chosen, int threads) {
+        AtomicInteger next = new AtomicInteger();
         Runnable work = () -> {
-            for (long seed = next.getAndIncrement(); seed <= last; seed = next.getAndIncrement()) {
-                add(Burn.run(seed, traced ? out::println : _ -> {}));
+            for (int at = next.getAndIncrement(); at < chosen.length; at = next.getAndIncrement()) {
+                add(Burn.run(chosen[at], traced ? out::println : _ -> {}));
             }
         };
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {

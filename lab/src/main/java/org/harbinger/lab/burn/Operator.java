@@ -129,7 +129,7 @@ final class Operator {
                                 if (status.health() == Health.IMPAIRED
                                         && !lostServers.isEmpty()
                                         && nowNanos >= stepInNanos) {
-                                    forceRecovery();
+                                    forceRecovery(status);
                                     nextStepInNanos = nowNanos + PATIENCE.toNanos();
                                 }
                             }
@@ -163,14 +163,17 @@ final class Operator {
         }
     }
 
-    private void forceRecovery() {
+    private void forceRecovery(ClusterStatus status) {
         forcedRecoveries++;
         // The cluster was waiting for this step, so its time to recover starts again.
         long nowMillis = replay.rig().simulation().nowMillis();
         dueMillis = nowMillis + Plan.RECOVERY_MILLIS;
         replay.judge().fault(new FaultLog.Entry("forced recovery", "any", nowMillis, dueMillis));
         log.accept("the operator forces recovery without " + lostServers + ", seeing " + problems());
-        List<String> lost = List.copyOf(lostServers);
+        List<String> lost = status.servers().stream()
+                .map(ClusterStatus.ServerStatus::name)
+                .filter(lostServers::contains)
+                .toList();
         attempt(node -> node.admin().forceRecovery(lost), () -> log.accept("recovery was forced"));
     }
 

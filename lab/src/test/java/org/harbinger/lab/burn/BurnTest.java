@@ -2,18 +2,23 @@ package org.harbinger.lab.burn;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class BurnTest {
-    /** The first seed to fail for each cause in journal/simulation.md. */
-    @ParameterizedTest
-    @ValueSource(longs = {3, 6, 50, 161, 193})
-    void seedsThatOnceFailedPass(long seed) {
-        assertThat(Burn.run(seed, _ -> {}).failures()).isEmpty();
+    /** A seed for each cause in journal/simulation.md. All that ever failed are in lab/failed-seeds.txt. */
+    @Test
+    void seedsThatOnceFailedPass() {
+        StringWriter out = new StringWriter();
+
+        boolean passed =
+                new Campaign(new PrintWriter(out), false).run(new long[] {3, 6, 50, 161, 193, 242, 757, 5695}, 2);
+
+        assertThat(out.toString()).doesNotContain("FAILED").contains("8 of 8 seeds passed");
+        assertThat(passed).isTrue();
     }
 
     @Test
