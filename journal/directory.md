@@ -55,10 +55,11 @@ and noisy. One server's `Registry` was called directly with batches of 10,000, b
 | The same, 12 batches under way | 1.4 GB | 39 s | 76 | 19% |
 | The same, 4 batches, retries at most 100 ms apart instead of 500 | 1.4 GB | 45 s | 72 | 14% |
 | The same, and all large shards split together | 1.4 GB | 48 s | 88 | 16% |
+| As the second row, at a later commit | 3 GB | 43 s | 88 | 0.9% |
 
 Every batch has rows in whichever range is sealed, so each split stalls them all. We guessed that more batches, quicker
 retries or splitting in waves would hide that. None showed a gain, and none was kept. The profiled run (45 s) says why: its
-event loops were about a quarter busy, and one server alone spent 11.8 s in collector pauses. Uploading 2 million models took 13 s in the first run.
+event loops were about a quarter busy, and one server alone spent 11.8 s in collector pauses. Uploading 2 million models took 13 s in the first run and 8 s in the last.
 
 There is no explicit brake on a load. The seal is the brake, and at most 30,000 sensors are split off at a time, which keeps the
 state within one log command however far a shard has overshot.

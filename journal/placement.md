@@ -54,7 +54,14 @@ A recovered map may be older than the caches. The recovery hands it the newest c
 by 2^32 so that every server takes the result. Then the directory and the shards are compared, and the higher version of each sensor
 wins. That is also how a directory partition with no replica left is rebuilt.
 
+**The first version of this destroyed data.** Eleven of 10,000 fault seeds lost a whole range of acknowledged sensors, though
+only one server had died. Recovery asked the servers what they held, and read the map afterwards. The dead server made that survey take
+1.5 s, the map had just come back, and a waiting split ran in between. Its new shard was in the map and in no report, so it was
+taken for lost and replaced by an empty one. Now the map is read first, and a group is touched only if two surveys, 5 s apart, find it
+unchanged and without a leader. Looking for the same mistake elsewhere found two more: a server reported before it had loaded its replicas,
+and a takeover took a survivor that was slow to answer for one without a log.
+
 ## Not done
 
 Shards never merge, and the number of directory partitions is fixed at creation. Balance counts sensors and queries, and takes
-all servers to be the same size.
+all servers to be the same size. A split that only the lost majority of the map knew of is not rediscovered from the shards.

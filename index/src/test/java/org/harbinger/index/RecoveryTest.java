@@ -3,6 +3,7 @@ package org.harbinger.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.TestCluster.KIND;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -151,9 +152,10 @@ class RecoveryTest {
 
         CompletableFuture<List<String>> recovery = cluster.admin().forceRecovery(List.of("s4"));
         while (!recovery.isDone()) {
-            cluster.await(cluster.admin().splitBusiest(1));
-            cluster.runSeconds(1);
+            cluster.admin().splitBusiest(1);
+            cluster.sim.runFor(Duration.ofMillis(400));
         }
+        cluster.runSeconds(5);
 
         assertThat(recovery.join()).noneMatch(line -> line.startsWith("Group"));
         cluster.assertHolds(sensors);
