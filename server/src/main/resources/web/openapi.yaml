@@ -193,7 +193,6 @@ paths:
     get:
       tags: [Kinds and gateways]
       summary: List the gateways
-      security: [{}, {key: []}, {operator: []}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Gateways"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -211,13 +210,13 @@ paths:
     get:
       tags: [Kinds and gateways]
       summary: Read a gateway
-      security: [{}, {key: []}, {operator: []}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
       tags: [Kinds and gateways]
       summary: Add or replace a gateway
+      description: Without `paused`, a paused gateway stays paused.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}
@@ -472,6 +471,7 @@ components:
         rejected: {type: integer}
     SensorInput:
       type: object
+      description: An optional field that is left out keeps its registered value.
       required: [kind, gateway, lat, lon]
       properties:
         id: {type: [string, integer], description: "Required in bulk"}

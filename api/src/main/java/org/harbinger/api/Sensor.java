@@ -1,5 +1,7 @@
 package org.harbinger.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A sensor as its operator registers it.
  *
@@ -17,7 +19,8 @@ public record Sensor(
         String name,
         int capacity,
         int readsPerHour,
-        boolean paused) {
+        boolean paused)
+        implements SensorWrite {
     public static final int MAX_READS_PER_HOUR = 30;
 
     public Sensor {
@@ -33,5 +36,10 @@ public record Sensor(
 
     public static Sensor of(String id, String kind, String gateway, double lat, double lon) {
         return new Sensor(id, kind, gateway, lat, lon, "", 0, MAX_READS_PER_HOUR, false);
+    }
+
+    @Override
+    public Sensor over(@Nullable Sensor registered) {
+        return this;
     }
 }

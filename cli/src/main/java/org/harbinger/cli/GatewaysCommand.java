@@ -1,7 +1,6 @@
 package org.harbinger.cli;
 
 import java.util.Map;
-import org.harbinger.api.Gateway;
 import org.harbinger.wire.Url;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,14 +20,14 @@ final class GatewaysCommand implements Runnable {
     }
 
     @Command(
-            description = "Adds or replaces a gateway.",
+            description = "Adds or changes a gateway. A paused one stays paused.",
             footer = "  harbinger gateways put north --address 10.0.0.7:7500 --reads-per-s 50")
     void put(
             @Parameters(paramLabel = "ID") String id,
             @Option(names = "--address", required = true, paramLabel = "HOST:PORT") String address,
             @Option(names = "--reads-per-s", required = true, paramLabel = "N", description = "What it can relay.")
                     Double readsPerSecond) {
-        cluster.call("PUT", pathOf(id), new Gateway(id, address, readsPerSecond, false));
+        cluster.call("PUT", pathOf(id), Map.of("address", address, "reads_per_s", readsPerSecond));
         System.out.println("Saved " + id + ".");
     }
 

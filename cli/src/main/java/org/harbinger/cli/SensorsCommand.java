@@ -3,9 +3,10 @@ package org.harbinger.cli;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorDraft;
 import org.harbinger.client.Operator;
 import org.harbinger.wire.Url;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,7 +27,7 @@ final class SensorsCommand {
     }
 
     @Command(
-            description = "Registers, moves or replaces a sensor.",
+            description = "Registers or moves a sensor. It keeps its pause, its budget and whatever is left out.",
             footer = "  harbinger sensors put d17 --kind bike-dock --gateway north --lat 51.5 --lon -0.12")
     void put(
             @Parameters(paramLabel = "ID") String id,
@@ -34,10 +35,11 @@ final class SensorsCommand {
             @Option(names = "--gateway", required = true, paramLabel = "ID") String gateway,
             @Option(names = "--lat", required = true, paramLabel = "DEGREES") Double lat,
             @Option(names = "--lon", required = true, paramLabel = "DEGREES") Double lon,
-            @Option(names = "--name", defaultValue = "", paramLabel = "TEXT") String name,
+            @Option(names = "--name", paramLabel = "TEXT") @Nullable String name,
             @Option(names = "--capacity", paramLabel = "N", description = "The most that a count can reach, if known.")
-                    int capacity) {
-        Sensor sensor = new Sensor(id, kind, gateway, lat, lon, name, capacity, Sensor.MAX_READS_PER_HOUR, false);
+                    @Nullable
+                    Integer capacity) {
+        SensorDraft sensor = new SensorDraft(id, kind, gateway, lat, lon, name, capacity, null, null).checked();
         report(cluster.call("PUT", pathOf(id), sensor));
     }
 

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
-import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorWrite;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Model;
@@ -47,12 +47,12 @@ public final class Operator {
     }
 
     /** Registers, changes or moves a sensor. */
-    public CompletableFuture<Written> putSensor(Sensor sensor) {
+    public CompletableFuture<Written> putSensor(SensorWrite sensor) {
         return call("PUT", sensorPath(sensor.id()), sensor, Written.class);
     }
 
     /** Line n of the report is the n-th sensor. With {@code dryRun}, nothing is changed. */
-    public CompletableFuture<BulkReport> putSensors(List<Sensor> sensors, boolean dryRun) {
+    public CompletableFuture<BulkReport> putSensors(List<? extends SensorWrite> sensors, boolean dryRun) {
         return send("POST", "/v1/sensors?dry_run=" + dryRun, Json.lines(sensors), BulkReport.class);
     }
 

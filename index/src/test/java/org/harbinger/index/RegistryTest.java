@@ -6,12 +6,14 @@ import static org.harbinger.index.TestCluster.KIND;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal.Code;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorDraft;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.Change;
@@ -40,6 +42,53 @@ class RegistryTest {
         assertThat(cluster.await(registry.delete("dock"))).isFalse();
         assertThat(cluster.refusal(registry.get("dock")).code()).isEqualTo(Code.NOT_FOUND);
         assertThat(cluster.await(registry.put(DOCK))).isEqualTo(new Saved(Change.CREATED, 4));
+    }
+
+    @Test
+    void shouldKeepAPauseThatRacesWithADraft() {
+        for (int round = 0; round < 20; round++) {
+            cluster.await(registry.put(DOCK));
+            SensorDraft moved = new SensorDraft("dock", KIND, "south", 48.8, round, null, null, null, null);
+            CompletableFuture<BulkResult> imported = registry.putAll(List.of(moved));
+            cluster.await(cluster.node("s" + round % 3)
+                    .registry()
+                    .change(
+                            "dock",
+                            old -> new SensorDraft(
+                                            old.id(),
+                                            old.kind(),
+                                            old.gateway(),
+                                            old.lat(),
+                                            old.lon(),
+                                            null,
+                                            null,
+                                            6,
+                                            true)
+                                    .over(old)));
+            cluster.await(imported);
+
+            assertThat(cluster.await(registry.get("dock")).sensor())
+                    .isEqualTo(new Sensor("dock", KIND, "south", 48.8, round, "", 0, 6, true));
+        }
+    }
+
+    @Test
+    void shouldKeepAGatewaysNewAddressThatRacesWithAPause() {
+        for (int round = 1; round <= 20; round++) {
+            cluster.await(cluster.admin().putGateways(List.of(new Gateway("east", "old:1", 5, false))));
+            String address = "new:" + round;
+            CompletableFuture<Void> moved =
+                    cluster.node("s3").admin().putGateways(List.of(new Gateway("east", address, 5, false)));
+            cluster.await(cluster.node("s" + round % 3)
+                    .admin()
+                    .changeGateways(map -> List.of(new Gateway(
+                            "east", Objects.requireNonNull(map.gateway("east")).address(), 5, true))));
+            cluster.await(moved);
+
+            assertThat(cluster.await(cluster.admin().currentTopology()).gateway("east"))
+                    .extracting(Gateway::address)
+                    .isEqualTo(address);
+        }
     }
 
     @Test

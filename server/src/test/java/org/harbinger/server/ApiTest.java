@@ -119,6 +119,7 @@ class ApiTest {
         assertThat(ok("PUT", path, "{" + DOCK + "}").path("change").asString()).isEqualTo("created");
         assertThat(ok("PUT", path, "{" + DOCK + "}").path("change").asString()).isEqualTo("unchanged");
         ok("PATCH", path, "{'paused':true,'reads_per_hour':6}");
+        assertThat(ok("PUT", path, "{" + DOCK + "}").path("change").asString()).isEqualTo("unchanged");
         assertThat(refusal(400, "PATCH", path, "{'reads_per_hour':31}")).isEqualTo("reads_per_hour");
         assertThat(refusal(400, "PUT", path, "{" + DOCK.replace("'g'", "'nowhere'") + "}"))
                 .isEqualTo("gateway");
@@ -250,6 +251,12 @@ class ApiTest {
         refusal(404, "GET", "/v1/gateways/h", "");
         ok("POST", "/v1/gateways", line);
         ok("PATCH", "/v1/gateways/h", "{'paused':true}");
+        ok("POST", "/v1/gateways", line);
+        ok("PUT", "/v1/gateways/h", line);
+        call(401, "GET", "/v1/gateways", "", Map.of());
+        call(401, "GET", "/v1/gateways/h", "", Map.of());
+        refusal(404, "PATCH", "/v1/gateways/i", "{'paused':true}");
+        assertThat(refusal(400, "PATCH", "/v1/gateways/h", "{'reads_per_s':0}")).isEqualTo("reads_per_s");
         assertThat(ok("GET", "/v1/gateways/h", "").path("paused").asBoolean()).isTrue();
         ok("DELETE", "/v1/gateways/h", "");
         assertThat(ok("GET", "/v1/gateways", "").findValuesAsString("id")).containsExactly("g");

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorWrite;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.SensorState;
@@ -14,7 +15,7 @@ public interface Registry {
     /** Those of {@code ids} that are registered, by id. */
     Map<String, Sensor> find(List<String> ids);
 
-    BulkReport putSensors(List<Sensor> sensors, boolean dryRun);
+    BulkReport putSensors(List<? extends SensorWrite> sensors, boolean dryRun);
 
     SensorState.Page list(@Nullable String cursor);
 

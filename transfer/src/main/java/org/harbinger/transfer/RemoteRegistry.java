@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorWrite;
 import org.harbinger.client.Operator;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Model;
@@ -28,7 +29,7 @@ public record RemoteRegistry(Operator operator) implements Registry {
     }
 
     @Override
-    public BulkReport putSensors(List<Sensor> sensors, boolean dryRun) {
+    public BulkReport putSensors(List<? extends SensorWrite> sensors, boolean dryRun) {
         return operator.putSensors(sensors, dryRun).join();
     }
 

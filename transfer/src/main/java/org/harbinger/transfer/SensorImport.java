@@ -9,9 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Refusal;
-import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorDraft;
 import org.harbinger.client.Operator;
-import org.harbinger.wire.BulkReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,7 @@ public final class SensorImport {
 
     private static final int SWAPPED_SHOWN = 5;
 
-    private record Placed(long line, Draft draft) {}
+    private record Placed(long line, SensorDraft draft) {}
 
     private final Registry registry;
     private final Options options;
@@ -61,7 +60,7 @@ public final class SensorImport {
     public void run(Source source) throws IOException {
         survey(source);
         try (Pipeline pipeline = new Pipeline()) {
-            source.read(Draft.REQUIRED, Draft.OPTIONAL, row -> {
+            source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
                 take(row);
                 if (batch.size() == Operator.BATCH_ROWS) {
                     send(pipeline);
@@ -93,10 +92,10 @@ public final class SensorImport {
 
     private void survey(Source source) throws IOException {
         IntSet hashes = new IntOpenHashSet();
-        source.read(Draft.REQUIRED, Draft.OPTIONAL, row -> {
+        source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
             progress.at("Checking", ++rows, 0);
             try {
-                Draft draft = Draft.of(row, options);
+                SensorDraft draft = Drafts.of(row, options);
                 crowd.add(draft.lat(), draft.lon());
                 if (!hashes.add(draft.id().hashCode())) {
                     repeatedHashes.add(draft.id().hashCode());
@@ -110,7 +109,7 @@ public final class SensorImport {
     private void take(Row row) {
         Placed placed;
         try {
-            placed = new Placed(row.line(), oriented(row.line(), Draft.of(row, options)));
+            placed = new Placed(row.line(), oriented(row.line(), Drafts.of(row, options)));
         } catch (Refusal why) {
             report.refuse(row, why);
             return;
@@ -132,34 +131,23 @@ public final class SensorImport {
         }
     }
 
-    private Draft oriented(long line, Draft draft) {
+    private SensorDraft oriented(long line, SensorDraft draft) {
         if (!crowd.looksSwapped(draft.lat(), draft.lon())) {
             return draft;
         }
         if (swapped++ < SWAPPED_SHOWN) {
             firstSwapped.add("line " + line + ", id " + draft.id() + ": lat " + draft.lat() + ", lon " + draft.lon());
         }
-        return options.fixSwapped() ? draft.mirrored() : draft;
+        return options.fixSwapped() ? Drafts.mirrored(draft) : draft;
     }
 
     private void send(Pipeline pipeline) {
-        List<Draft> drafts = batch.stream().map(Placed::draft).toList();
+        List<SensorDraft> drafts = batch.stream().map(Placed::draft).toList();
         long[] lines = batch.stream().mapToLong(Placed::line).toArray();
         batch.clear();
-        pipeline.submit(() -> put(drafts), verdict -> {
+        pipeline.submit(() -> registry.putSensors(drafts, options.dryRun()), verdict -> {
             report.add(verdict, lines);
             progress.at("Loading", report.accepted() + report.refused() + copies, rows);
         });
-    }
-
-    /** A file that says nothing of budgets or pauses must not undo those that the operator has set. */
-    private BulkReport put(List<Draft> drafts) {
-        Map<String, Sensor> registered = registry.find(
-                drafts.stream().filter(draft -> !draft.isWhole()).map(Draft::id).toList());
-        return registry.putSensors(
-                drafts.stream()
-                        .map(draft -> draft.over(registered.get(draft.id())))
-                        .toList(),
-                options.dryRun());
     }
 }

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorWrite;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.SensorState;
@@ -28,7 +29,7 @@ final class MemoryRegistry implements Registry {
     }
 
     @Override
-    public synchronized BulkReport putSensors(List<Sensor> batch, boolean dryRun) {
+    public synchronized BulkReport putSensors(List<? extends SensorWrite> batch, boolean dryRun) {
         if (writesLeft-- <= 0) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "no leader");
         }
@@ -36,7 +37,7 @@ final class MemoryRegistry implements Registry {
         int created = 0;
         int unchanged = 0;
         for (int row = 0; row < batch.size(); row++) {
-            Sensor sensor = batch.get(row);
+            Sensor sensor = batch.get(row).over(sensors.get(batch.get(row).id()));
             if (sensor.gateway().equals("unknown")) {
                 refused.add(new BulkReport.RefusedLine(row + 1, sensor.id(), "gateway", "gateway is not known"));
                 continue;

@@ -4,7 +4,7 @@ import java.util.List;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
-import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorDraft;
 import org.harbinger.api.WireNames;
 import org.jspecify.annotations.Nullable;
 
@@ -20,18 +20,19 @@ public final class Bodies {
 
     private Bodies() {}
 
-    public static Sensor sensor(Fields fields, @Nullable String pathId) {
+    public static SensorDraft sensor(Fields fields, @Nullable String pathId) {
         fields.allowOnly(SENSOR_FIELDS);
-        return new Sensor(
-                fields.id("id", pathId),
-                fields.text("kind"),
-                fields.id("gateway"),
-                fields.number("lat"),
-                fields.number("lon"),
-                fields.text("name", ""),
-                fields.integer("capacity", 0),
-                fields.integer("reads_per_hour", Sensor.MAX_READS_PER_HOUR),
-                fields.flag("paused", false));
+        return new SensorDraft(
+                        fields.id("id", pathId),
+                        fields.text("kind"),
+                        fields.id("gateway"),
+                        fields.number("lat"),
+                        fields.number("lon"),
+                        fields.has("name") ? fields.text("name") : null,
+                        fields.has("capacity") ? fields.integer("capacity", 0) : null,
+                        fields.has("reads_per_hour") ? fields.integer("reads_per_hour", 0) : null,
+                        fields.has("paused") ? fields.flag("paused", false) : null)
+                .checked();
     }
 
     public static Model model(Fields fields, @Nullable String pathId) {

@@ -58,7 +58,7 @@ class BodiesTest {
 
         assertThat(Json.MAPPER.readValue(Json.lines(List.of(state)), SensorState.class))
                 .isEqualTo(state);
-        assertThat(Bodies.sensor(fieldsOf(state), sensor.id())).isEqualTo(sensor);
+        assertThat(Bodies.sensor(fieldsOf(state), sensor.id()).over(null)).isEqualTo(sensor);
         assertThat(Bodies.gateway(fieldsOf(gateway), null)).isEqualTo(gateway);
         assertThat(Bodies.kind(fieldsOf(Kind.PARKING_BAY), "parking-bay")).isEqualTo(Kind.PARKING_BAY);
         assertThat(Bodies.model(fieldsOf(Model.of("a", new byte[300])), "a").model())
@@ -71,6 +71,7 @@ class BodiesTest {
     }
 
     private static Sensor sensor(String json) {
-        return Bodies.sensor(Fields.parse(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8)), null);
+        return Bodies.sensor(Fields.parse(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8)), null)
+                .over(null);
     }
 }

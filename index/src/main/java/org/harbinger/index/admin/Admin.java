@@ -2,6 +2,7 @@ package org.harbinger.index.admin;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -23,6 +24,12 @@ public interface Admin {
 
     /** Adds, changes, pauses or resumes gateways, all or none. */
     CompletableFuture<Void> putGateways(List<Gateway> gateways);
+
+    /**
+     * Saves the gateways that {@code change}, applied perhaps more than once, makes of the current ones, and gives them.
+     * Unlike a read and a put, it cannot undo a change made in between.
+     */
+    CompletableFuture<List<Gateway>> changeGateways(Function<Topology, List<Gateway>> change);
 
     /** Removes a gateway that no sensor uses, and says whether there was one. */
     CompletableFuture<Boolean> deleteGateway(String id);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -87,15 +88,28 @@ public final class MapAdmin implements Admin {
 
     @Override
     public CompletableFuture<Void> putGateways(List<Gateway> gateways) {
-        return edit(topology -> {
-            Set<String> ids = new HashSet<>();
-            gateways.forEach(
-                    gateway -> Refusal.require(ids.add(gateway.id()), "gateway", gateway.id() + " is given twice"));
-            return gateways.stream()
-                    .filter(gateway -> !gateway.equals(topology.gateway(gateway.id())))
-                    .map(Entries::of)
-                    .toList();
+        return edit(topology -> gatewayEntries(topology, gateways));
+    }
+
+    @Override
+    public CompletableFuture<List<Gateway>> changeGateways(Function<Topology, List<Gateway>> change) {
+        return map.serve(patience -> {
+            AtomicReference<List<Gateway>> saved = new AtomicReference<>(List.of());
+            return map.edit(
+                            patience,
+                            topology -> gatewayEntries(topology, saved.updateAndGet(_ -> change.apply(topology))))
+                    .thenApply(_ -> saved.get());
         });
+    }
+
+    private static List<Entry> gatewayEntries(Topology topology, List<Gateway> gateways) {
+        Set<String> ids = new HashSet<>();
+        gateways.forEach(
+                gateway -> Refusal.require(ids.add(gateway.id()), "gateway", gateway.id() + " is given twice"));
+        return gateways.stream()
+                .filter(gateway -> !gateway.equals(topology.gateway(gateway.id())))
+                .map(Entries::of)
+                .toList();
     }
 
     @Override

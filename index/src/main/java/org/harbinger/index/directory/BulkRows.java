@@ -33,7 +33,7 @@ final class BulkRows<T> {
     }
 
     /** {@code check} throws a {@link Refusal} for an invalid row. */
-    BulkRows(List<T> rows, Function<T, String> idOf, Consumer<T> check) {
+    BulkRows(List<? extends T> rows, Function<T, String> idOf, Consumer<T> check) {
         requireBatch(rows.size());
         Map<String, T> firstById = HashMap.newHashMap(rows.size());
         for (int position = 0; position < rows.size(); position++) {

@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.harbinger.api.Names;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorWrite;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Patience;
@@ -54,7 +55,7 @@ public final class Directory implements Registry {
     }
 
     @Override
-    public CompletableFuture<Saved> put(Sensor sensor) {
+    public CompletableFuture<Saved> put(SensorWrite sensor) {
         return withSensors(List.of(sensor), sensors::put, BulkRows::only);
     }
 
@@ -73,12 +74,12 @@ public final class Directory implements Registry {
     }
 
     @Override
-    public CompletableFuture<BulkResult> putAll(List<Sensor> rows) {
+    public CompletableFuture<BulkResult> putAll(List<? extends SensorWrite> rows) {
         return withSensors(rows, sensors::put, BulkRows::result);
     }
 
     @Override
-    public CompletableFuture<BulkResult> checkAll(List<Sensor> rows) {
+    public CompletableFuture<BulkResult> checkAll(List<? extends SensorWrite> rows) {
         return withSensors(rows, sensors::check, BulkRows::result);
     }
 
@@ -151,13 +152,14 @@ public final class Directory implements Registry {
     }
 
     private <R> CompletableFuture<R> withSensors(
-            List<Sensor> rows,
-            BiFunction<List<Sensor>, Patience, CompletableFuture<List<Saved>>> write,
-            BiFunction<BulkRows<Sensor>, List<Outcome>, R> report) {
+            List<? extends SensorWrite> rows,
+            BiFunction<List<SensorWrite>, Patience, CompletableFuture<List<Saved>>> write,
+            BiFunction<BulkRows<SensorWrite>, List<Outcome>, R> report) {
         return map.serve(patience -> topologyFor(rows, patience)
                 .thenComposeAsync(
                         topology -> {
-                            BulkRows<Sensor> bulk = new BulkRows<>(rows, Sensor::id, sensor -> check(sensor, topology));
+                            BulkRows<SensorWrite> bulk =
+                                    new BulkRows<>(rows, SensorWrite::id, sensor -> check(sensor, topology));
                             return write.apply(bulk.accepted(), patience)
                                     .thenApply(saved -> report.apply(
                                             bulk,
@@ -186,14 +188,14 @@ public final class Directory implements Registry {
     }
 
     /** The cached map, unless it lacks a kind or gateway of {@code rows}, which may have just been added elsewhere. */
-    private CompletableFuture<Topology> topologyFor(List<Sensor> rows, Patience patience) {
+    private CompletableFuture<Topology> topologyFor(List<? extends SensorWrite> rows, Patience patience) {
         Topology cached = map.topology();
         return rows.stream().allMatch(row -> cached.kind(row.kind()) != null && cached.gateway(row.gateway()) != null)
                 ? CompletableFuture.completedFuture(cached)
                 : patience.retry(map::refresh);
     }
 
-    private static void check(Sensor sensor, Topology topology) {
+    private static void check(SensorWrite sensor, Topology topology) {
         topology.requireKind(sensor.kind());
         if (topology.gateway(sensor.gateway()) == null) {
             throw Refusal.invalid("gateway", sensor.gateway() + " is not known; add the gateway first");

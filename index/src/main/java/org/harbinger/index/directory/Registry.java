@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorWrite;
 import org.harbinger.index.calls.Patience;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,7 @@ public interface Registry {
     record Page(List<Registered> sensors, @Nullable String next) {}
 
     /** Registers, changes or moves a sensor. Its budget and sequence number carry over, even from a removed one. */
-    CompletableFuture<Saved> put(Sensor sensor);
+    CompletableFuture<Saved> put(SensorWrite sensor);
 
     /**
      * Applies {@code change}, perhaps more than once, to a registered sensor. Unlike a get and a put, it cannot undo a
@@ -72,10 +73,10 @@ public interface Registry {
     CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change);
 
     /** As {@link #put}, for each row. A row that contradicts an earlier one with the same id is refused. */
-    CompletableFuture<BulkResult> putAll(List<Sensor> sensors);
+    CompletableFuture<BulkResult> putAll(List<? extends SensorWrite> sensors);
 
     /** What {@link #putAll} would do, without doing it. */
-    CompletableFuture<BulkResult> checkAll(List<Sensor> sensors);
+    CompletableFuture<BulkResult> checkAll(List<? extends SensorWrite> sensors);
 
     /** A sensor with its model, or {@code NOT_FOUND}. */
     CompletableFuture<Registered> get(String id);

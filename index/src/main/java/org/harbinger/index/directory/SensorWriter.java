@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorWrite;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.Registry.Change;
 import org.harbinger.index.directory.Registry.Registered;
@@ -38,11 +39,11 @@ final class SensorWriter {
     }
 
     /** Saves valid sensors with distinct ids. */
-    CompletableFuture<List<Saved>> put(List<Sensor> sensors, Patience patience) {
+    CompletableFuture<List<Saved>> put(List<SensorWrite> sensors, Patience patience) {
         return patience.untilAll(
                 sensors,
                 CONTENDED,
-                open -> resolve(open, patience).thenCompose(found -> tryPut(open, found, patience)));
+                open -> resolve(open, patience).thenCompose(found -> tryPut(over(open, found), found, patience)));
     }
 
     CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change, Patience patience) {
@@ -58,10 +59,10 @@ final class SensorWriter {
     }
 
     /** What {@link #put} would do. */
-    CompletableFuture<List<Saved>> check(List<Sensor> sensors, Patience patience) {
+    CompletableFuture<List<Saved>> check(List<SensorWrite> sensors, Patience patience) {
         return resolve(sensors, patience)
                 .thenApply(found -> IntStream.range(0, sensors.size())
-                        .mapToObj(i -> outcomeOf(sensors.get(i), found.get(i)))
+                        .mapToObj(i -> outcomeOf(over(sensors.get(i), found.get(i)), found.get(i)))
                         .toList());
     }
 
@@ -116,8 +117,18 @@ final class SensorWriter {
         });
     }
 
-    private CompletableFuture<List<Found>> resolve(List<Sensor> sensors, Patience patience) {
-        return resolver.resolve(sensors.stream().map(Sensor::id).toList(), false, patience);
+    private CompletableFuture<List<Found>> resolve(List<SensorWrite> sensors, Patience patience) {
+        return resolver.resolve(sensors.stream().map(SensorWrite::id).toList(), false, patience);
+    }
+
+    private static List<Sensor> over(List<SensorWrite> writes, List<Found> found) {
+        return IntStream.range(0, writes.size())
+                .mapToObj(i -> over(writes.get(i), found.get(i)))
+                .toList();
+    }
+
+    private static Sensor over(SensorWrite write, Found found) {
+        return write.over(found.sensor() == null ? null : found.sensor().sensor());
     }
 
     private static Row withIntent(Found found, Intent intent) {

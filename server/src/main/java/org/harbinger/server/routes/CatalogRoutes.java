@@ -6,6 +6,7 @@ import static org.harbinger.server.http.Route.Access.OPERATOR;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
@@ -41,13 +42,13 @@ public final class CatalogRoutes {
                 Route.of("GET /v1/kinds/{kind}/model", OPERATOR, this::kindModel),
                 Route.of("PUT /v1/kinds/{kind}/model", OPERATOR, this::putKindModel)
                         .withBodyUpTo(MAX_BODY_BYTES),
-                Route.of("GET /v1/gateways", APP, _ -> Map.of("gateways", map().gateways())),
+                Route.of("GET /v1/gateways", OPERATOR, _ -> Map.of("gateways", map().gateways())),
                 Route.of("POST /v1/gateways", OPERATOR, this::putGateways).withBodyUpTo(MAX_BODY_BYTES),
-                Route.of("GET /v1/gateways/{id}", APP, this::gateway),
+                Route.of("GET /v1/gateways/{id}", OPERATOR, this::gateway),
                 Route.of(
                         "PUT /v1/gateways/{id}",
                         OPERATOR,
-                        request -> save(request, Bodies.gateway(request.fields(), request.pathValue()))),
+                        request -> save(request, replacement(request.fields(), request.pathValue()))),
                 Route.of("PATCH /v1/gateways/{id}", OPERATOR, this::changeGateway),
                 Route.of(
                         "DELETE /v1/gateways/{id}",
@@ -82,29 +83,41 @@ public final class CatalogRoutes {
 
     private Gateway changeGateway(Request request) {
         Fields fields = request.fields().allowOnly(List.of("paused", "reads_per_s"));
-        Gateway old = gateway(request);
-        return save(
-                request,
-                new Gateway(
-                        old.id(),
-                        old.address(),
-                        fields.number("reads_per_s", old.readsPerSecond()),
-                        fields.flag("paused", old.paused())));
+        String id = request.pathValue();
+        return save(request, map -> {
+            Gateway old = found("gateway", map.gateway(id));
+            return new Gateway(
+                    id,
+                    old.address(),
+                    fields.number("reads_per_s", old.readsPerSecond()),
+                    fields.flag("paused", old.paused()));
+        });
     }
 
-    private Gateway save(Request request, Gateway gateway) {
-        request.write(() -> admin.putGateways(List.of(gateway)));
-        return gateway;
+    /** The gateway in a body. It stays paused unless the body says otherwise. */
+    private static Function<Topology, Gateway> replacement(Fields fields, @Nullable String pathId) {
+        Gateway given = Bodies.gateway(fields, pathId);
+        return map -> {
+            Gateway old = map.gateway(given.id());
+            boolean paused = fields.flag("paused", old != null && old.paused());
+            return new Gateway(given.id(), given.address(), given.readsPerSecond(), paused);
+        };
+    }
+
+    private Gateway save(Request request, Function<Topology, Gateway> change) {
+        return request.write(() -> admin.changeGateways(map -> List.of(change.apply(map))))
+                .getFirst();
     }
 
     private Map<String, Integer> putGateways(Request request) {
-        JsonLines<Gateway> lines = JsonLines.parse(request.body(), fields -> Bodies.gateway(fields, null));
+        JsonLines<Function<Topology, Gateway>> lines =
+                JsonLines.parse(request.body(), fields -> replacement(fields, null));
         if (!lines.refused().isEmpty()) {
             BulkReport.RefusedLine bad = lines.refused().getFirst();
             throw new Refusal(Refusal.Code.INVALID, bad.parameter(), "line " + bad.line() + ": " + bad.detail());
         }
-        request.write(() -> admin.putGateways(
-                lines.rows().stream().map(JsonLines.Row::value).toList()));
+        request.write(() -> admin.changeGateways(
+                map -> lines.rows().stream().map(row -> row.value().apply(map)).toList()));
         return Map.of("saved", lines.rows().size());
     }
 

@@ -12,6 +12,7 @@ import org.harbinger.api.Purpose;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorDraft;
 import org.harbinger.api.WireNames;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.Contact;
@@ -74,7 +75,7 @@ public final class SensorRoutes {
     }
 
     private Written put(Request request) {
-        Sensor sensor = Bodies.sensor(request.fields(), idIn(request));
+        SensorDraft sensor = Bodies.sensor(request.fields(), idIn(request));
         return written(sensor.id(), request.write(() -> registry.put(sensor)));
     }
 

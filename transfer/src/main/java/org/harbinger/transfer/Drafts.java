@@ -1,0 +1,68 @@
+package org.harbinger.transfer;
+
+import java.util.List;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.SensorDraft;
+import org.jspecify.annotations.Nullable;
+
+/** Reads sensors from rows. What a row leaves out is null, and keeps its registered value. */
+final class Drafts {
+    static final List<Column> REQUIRED = List.of(Column.ID, Column.LAT, Column.LON);
+    static final List<Column> OPTIONAL =
+            List.of(Column.KIND, Column.GATEWAY, Column.NAME, Column.CAPACITY, Column.READS_PER_HOUR, Column.PAUSED);
+
+    private Drafts() {}
+
+    /** Throws a {@link Refusal} unless the row makes a valid sensor. */
+    static SensorDraft of(Row row, SensorImport.Options options) {
+        row.requireSound();
+        Refusal.require(
+                !Numbers.isBlank(row.text(Column.LAT)) && !Numbers.isBlank(row.text(Column.LON)),
+                "row",
+                "has no place: lat or lon is blank");
+        double lat = Numbers.degrees(Column.LAT, row.text(Column.LAT));
+        double lon = Numbers.degrees(Column.LON, row.text(Column.LON));
+        Refusal.require(
+                lat != 0 || lon != 0 || options.allowOrigin(),
+                "row",
+                "is at 0,0, which usually means an unknown place; if it is real, give --allow-origin");
+        Refusal.require(
+                Math.abs(lat) <= 90 || Math.abs(lat) > 180 || Math.abs(lon) > 90,
+                "lat",
+                "must be from -90 to 90; lat and lon look swapped");
+        return new SensorDraft(
+                        row.text(Column.ID),
+                        textOr(row, Column.KIND, options.kind()),
+                        textOr(row, Column.GATEWAY, options.gateway()),
+                        lat,
+                        lon,
+                        row.cells().get(Column.NAME),
+                        Numbers.count(Column.CAPACITY, row.text(Column.CAPACITY)),
+                        Numbers.count(Column.READS_PER_HOUR, row.text(Column.READS_PER_HOUR)),
+                        Numbers.flag(Column.PAUSED, row.text(Column.PAUSED)))
+                .checked();
+    }
+
+    static SensorDraft mirrored(SensorDraft draft) {
+        return new SensorDraft(
+                draft.id(),
+                draft.kind(),
+                draft.gateway(),
+                /* lat= */ draft.lon(),
+                /* lon= */ draft.lat(),
+                draft.name(),
+                draft.capacity(),
+                draft.readsPerHour(),
+                draft.paused());
+    }
+
+    private static String textOr(Row row, Column column, @Nullable String fallback) {
+        if (!row.text(column).isEmpty()) {
+            return row.text(column);
+        }
+        if (fallback == null) {
+            throw Refusal.invalid(column.key(), "is missing; give --" + column.key());
+        }
+        return fallback;
+    }
+}
