@@ -48,7 +48,9 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(name = "measure")
 @SuppressWarnings("NullAway.Init") // Set by picocli.
 final class Measure implements Callable<Integer> {
-    private static final int CLIENT_THREADS = 4;
+    /** As many as a trial is given. */
+    private static final int CLIENT_THREADS = 8;
+
     private static final int CHECKED_QUERIES = 500;
     private static final double CLOCK_TICKS_PER_SECOND = 100;
 
