@@ -20,6 +20,8 @@ final class Finder {
     /** A search for the nearest matches starts at this share of its radius, and doubles until it has enough. */
     private static final double FIRST_RING = 1.0 / 4;
 
+    private static final int SCAN_STEP = 1000;
+
     private final Store store;
     private final int sensors;
     /** Counts over the whole city, kept until the next refresh. A scenario has only a few ranges. */
@@ -45,10 +47,11 @@ final class Finder {
             Rows rows = query.mode() == Mode.TOP ? nearest(circle, query) : near(circle, query.range(), false);
             return answer(rows.counts(), query.mode() == Mode.COUNT ? new Rows(0) : rows, null);
         }
-        Refusal.require(
-                query.area() instanceof Area.Everywhere && query.mode() != Mode.TOP,
-                "area",
-                "must be a circle, or the whole city for a count or a listing");
+        Refusal.require(query.area() instanceof Area.Everywhere, "bbox", "is in no scenario, so peers do not take it");
+        if (query.mode() == Mode.TOP) {
+            Rows rows = anyMatches(query);
+            return answer(rows.counts(), rows, null);
+        }
         Counts counts = cityCounts(query.range());
         if (query.mode() == Mode.COUNT) {
             return answer(counts, new Rows(0), null);
@@ -85,6 +88,19 @@ final class Finder {
             nearest.add(matches, order[rank]);
         }
         return nearest;
+    }
+
+    /** With no centre, every match ranks the same. */
+    private Rows anyMatches(Query query) throws Exception {
+        Hits hits = new Hits(Area.EVERYWHERE, query.range(), true);
+        for (int from = 0; from < sensors && hits.rows().size() < query.limit(); from += SCAN_STEP) {
+            store.slice(from, Math.min(sensors, from + SCAN_STEP), hits);
+        }
+        Rows first = new Rows(query.limit());
+        for (int row = 0; row < Math.min(hits.rows().size(), query.limit()); row++) {
+            first.add(hits.rows(), row);
+        }
+        return first;
     }
 
     private Rows near(Area.Circle circle, Range range, boolean matchesOnly) throws Exception {

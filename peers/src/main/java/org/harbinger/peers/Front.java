@@ -47,7 +47,7 @@ final class Front implements Callable<Integer> {
     @Option(names = "--dir", required = true, description = "An empty folder.")
     Path folder;
 
-    @Option(names = "--database", description = "PostgreSQL's address, or a Valkey server's for each kind.")
+    @Option(names = "--database", description = "PostgreSQL's address, or each Valkey server's.")
     List<String> databases = new ArrayList<>();
 
     @Option(names = "--password", defaultValue = "${env:PEERS_PASSWORD}")
@@ -93,7 +93,7 @@ final class Front implements Callable<Integer> {
             Store store = switch (engine) {
                 case LUCENE -> new LuceneStore(folder.resolve("kind" + kind));
                 case POSTGIS -> new PostgisStore(databases.getFirst(), password, kind);
-                case VALKEY -> new ValkeyStore(databases.get(kind), password);
+                case VALKEY -> new ValkeyStore(databases, password, kind);
             };
             store.load(ofKind.getValue().stream()
                     .map(entry -> Map.entry(entry.cell(), entry))

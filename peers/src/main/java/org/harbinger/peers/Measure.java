@@ -140,11 +140,14 @@ final class Measure implements Callable<Integer> {
         }
     }
 
-    /** Checks the traffic's first queries, and a count and a listing of each kind, which are too rare to rely on. */
+    /** Checks the traffic's first circles, and a count and a listing of the whole city for each kind. */
     private int check(Scan scan, Traffic traffic) {
         List<Query> queries = new ArrayList<>();
         while (queries.size() < CHECKED_QUERIES && traffic.hasNext()) {
-            queries.add(traffic.next().query());
+            Query query = traffic.next().query();
+            if (query.area() instanceof Area.Circle) {
+                queries.add(query);
+            }
         }
         for (String kind : scan.byKind().keySet()) {
             queries.add(Query.of(kind, Area.EVERYWHERE, Range.atLeast(1), Mode.COUNT));

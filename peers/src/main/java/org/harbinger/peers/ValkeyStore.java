@@ -4,7 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.harbinger.api.Area;
 import org.harbinger.api.Range;
 import redis.clients.jedis.DefaultJedisClientConfig;
@@ -14,13 +14,11 @@ import redis.clients.jedis.JedisClientConfig;
 import redis.clients.jedis.Protocol;
 
 /**
- * A Valkey server that holds one kind. The members of its geo set are whole entries, so one GEOSEARCH returns the rows
- * with no further look-up. A hash finds the member that an update replaces, and a set sorted by value gives counts.
+ * Valkey servers that each hold a full copy, since one runs its commands on one core. The members of a geo set are whole
+ * entries, so one GEOSEARCH returns the rows with no further look-up. A hash finds the member that an update replaces,
+ * and a set sorted by value gives counts.
  */
 final class ValkeyStore implements Store {
-    private static final byte[] PLACES = utf8("places");
-    private static final byte[] VALUES = utf8("values");
-    private static final List<byte[]> KEYS = List.of(PLACES, VALUES, utf8("members"));
     /** Short, since the server runs nothing else meanwhile. */
     private static final int BATCH = 100;
 
@@ -39,16 +37,27 @@ final class ValkeyStore implements Store {
             end
             """);
 
-    private final Supplier<Jedis> connection;
-    private final byte[] putDigest;
+    private final List<Jedis> writers;
 
-    ValkeyStore(String hostPort, String password) {
+    @SuppressWarnings("ThreadLocalUsage") // There is one store for each kind, for the life of the process.
+    private final ThreadLocal<Jedis> reader;
+
+    private final byte[] places;
+    private final byte[] values;
+    private final List<byte[]> keys;
+
+    ValkeyStore(List<String> hostPorts, String password, int kind) {
         JedisClientConfig config = DefaultJedisClientConfig.builder()
                 .password(password)
                 .timeoutMillis(TIMEOUT_MILLIS)
                 .build();
-        connection = ThreadLocal.withInitial(() -> new Jedis(HostAndPort.from(hostPort), config))::get;
-        putDigest = connection.get().scriptLoad(PUT);
+        List<HostAndPort> servers = hostPorts.stream().map(HostAndPort::from).toList();
+        AtomicInteger turn = new AtomicInteger();
+        writers = servers.stream().map(server -> new Jedis(server, config)).toList();
+        reader = ThreadLocal.withInitial(() -> new Jedis(servers.get(turn.getAndIncrement() % servers.size()), config));
+        places = utf8("places" + kind);
+        values = utf8("values" + kind);
+        keys = List.of(places, values, utf8("members" + kind));
     }
 
     @Override
@@ -69,18 +78,17 @@ final class ValkeyStore implements Store {
                         utf8(entry.lat()),
                         utf8(entry.value()));
             }
-            connection.get().evalsha(putDigest, KEYS, arguments);
+            writers.forEach(writer -> writer.eval(PUT, keys, arguments));
         }
     }
 
     @Override
     public void near(Area.Circle circle, Hits hits) {
         // A raw command, because the typed one makes an object for each member.
-        List<?> members = (List<?>) connection
-                .get()
+        List<?> members = (List<?>) reader.get()
                 .sendCommand(
                         Protocol.Command.GEOSEARCH,
-                        PLACES,
+                        places,
                         utf8("FROMLONLAT"),
                         utf8(circle.lon()),
                         utf8(circle.lat()),
@@ -92,12 +100,12 @@ final class ValkeyStore implements Store {
 
     @Override
     public void slice(int from, int to, Hits hits) {
-        connection.get().zrange(PLACES, from, to - 1L).forEach(hits::addPacked);
+        reader.get().zrange(places, from, to - 1L).forEach(hits::addPacked);
     }
 
     @Override
     public int count(Range range) {
-        return (int) connection.get().zcount(VALUES, range.min(), range.max());
+        return (int) reader.get().zcount(values, range.min(), range.max());
     }
 
     private static byte[] utf8(Object value) {
