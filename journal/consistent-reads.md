@@ -49,7 +49,6 @@ Failing at once whenever there is no leader would have made every handover cost 
 waits 50 ms for a new leader and is asked again, so a handover fails no read. A follower whose leader has been silent
 for three ticks fails reads at once, before the election begins.
 
-## Not tried
+## One round for the whole server
 
-One round for the whole server instead of one for each loop would cut the frames fourfold on four loops, and take the
-leader's loop off the path. It needs the term, the commit index and the machine's stamp to be readable from any thread.
+The rounds later left the groups' loops for the loop that has the connections: see query-path.md.

@@ -68,7 +68,7 @@ public class IndexCommand implements Callable<Integer> {
     @Nullable
     String url;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Event loops; one for each core by default.")
+    @Option(names = "--threads", paramLabel = "N", description = "The cores to plan for; all by default.")
     int threads = Runtime.getRuntime().availableProcessors();
 
     @Option(names = "--tls-cert", paramLabel = "PEM", description = "Serve HTTPS with this certificate chain.")

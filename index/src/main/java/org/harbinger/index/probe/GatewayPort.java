@@ -7,14 +7,13 @@ import java.util.function.Consumer;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
 import org.harbinger.runtime.Endpoint;
-import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Network;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Role;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A server's one way to the gateways. It hands each report to the prober that asked, on that prober's loop. */
+/** A server's one way to the gateways. It hands each report to the prober that asked, on that prober's beat. */
 public final class GatewayPort {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayPort.class);
 
@@ -25,8 +24,8 @@ public final class GatewayPort {
         endpoint = network.dial(this::receive);
     }
 
-    void listen(long sender, Loop loop, Consumer<Report> listener) {
-        listeners.put(sender, report -> loop.execute(() -> listener.accept(report)));
+    void listen(long sender, Beat beat, Consumer<Report> listener) {
+        listeners.put(sender, report -> beat.execute(() -> listener.accept(report)));
     }
 
     void leave(long sender) {

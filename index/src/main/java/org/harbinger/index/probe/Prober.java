@@ -46,7 +46,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Prober implements Reads {
     private static final long PLAN_PERIOD_NANOS = 200_000_000;
-    private static final long BEAT_NANOS = 10_000_000;
     private static final long SETTLE_PERIOD_MILLIS = 1_000;
     /** How long our own probe may take to be answered. */
     private static final long OUTCOME_PATIENCE_MILLIS = 10_000;
@@ -62,7 +61,7 @@ public final class Prober implements Reads {
     /** An open charge being watched since a moment and a request. {@code sent} if its probe is this prober's. */
     private record Watched(long seq, long sinceMillis, long nonce, boolean sent) {}
 
-    private final Group group;
+    private final Beat beat;
     private final Clock clock;
     private final GatewayPort port;
     private final Supplier<Topology> topology;
@@ -86,8 +85,14 @@ public final class Prober implements Reads {
     private boolean stopped;
 
     public Prober(
-            Group group, ShardState state, long reignId, Clock clock, GatewayPort port, Supplier<Topology> topology) {
-        this.group = group;
+            Group group,
+            Beat beat,
+            ShardState state,
+            long reignId,
+            Clock clock,
+            GatewayPort port,
+            Supplier<Topology> topology) {
+        this.beat = beat;
         this.state = state;
         this.table = state.contents().table();
         this.clock = clock;
@@ -97,7 +102,7 @@ public final class Prober implements Reads {
         this.waiters = new Waiters(group.loop());
         this.planning = group.loop().repeat(PLAN_PERIOD_NANOS, this::plan);
         this.settledMillis = monotonicMillis() - SETTLE_PERIOD_MILLIS;
-        port.listen(reignId, group.loop(), this::hear);
+        port.listen(reignId, beat, this::hear);
         state.contents().planner().lead(clock.wallMillis());
         group.loop().execute(this::plan);
     }
@@ -312,11 +317,11 @@ public final class Prober implements Reads {
         queueFlush();
     }
 
-    /** All of a server's shards propose on the same beat, so their entries share frames and fsyncs. */
+    /** Everything decided up to a beat shares an entry. */
     private void queueFlush() {
         if (!flushQueued) {
             flushQueued = true;
-            group.loop().schedule(BEAT_NANOS - Math.floorMod(clock.monotonicNanos(), BEAT_NANOS), this::flush);
+            beat.execute(this::flush);
         }
     }
 

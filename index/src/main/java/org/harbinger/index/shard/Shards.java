@@ -19,6 +19,7 @@ import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.probe.Beat;
 import org.harbinger.index.probe.GatewayPort;
 import org.harbinger.index.probe.Prober;
 import org.harbinger.index.search.Coordinator;
@@ -44,6 +45,7 @@ public final class Shards {
     private final Replicas replicas;
     private final Supplier<Topology> topology;
     private final GatewayPort port;
+    private final List<Beat> beats;
     private final ContactAudit audit;
     private final ContactTotals contactTotals;
     private final Coordinator coordinator;
@@ -56,6 +58,8 @@ public final class Shards {
         this.replicas = replicas;
         this.topology = topology;
         this.port = new GatewayPort(host.network());
+        this.beats =
+                host.loops().stream().map(loop -> new Beat(loop, host.clock())).toList();
         this.audit = new ContactAudit(host, clock, rpc, AUDIT_SERVICE);
         this.contactTotals = new ContactTotals(audit, clock, rpc, TOTALS_SERVICE);
         this.coordinator = new Coordinator(host, clock, rpc, replicas, topology);
@@ -100,7 +104,11 @@ public final class Shards {
     }
 
     Prober newProber(Group group, ShardState state) {
-        return new Prober(group, state, host.newRandom().nextLong() | 1, clock, port, topology);
+        return new Prober(group, beatOf(group), state, host.newRandom().nextLong() | 1, clock, port, topology);
+    }
+
+    private Beat beatOf(Group group) {
+        return beats.get(host.loops().indexOf(group.loop()));
     }
 
     boolean mayTidy() {
@@ -137,7 +145,7 @@ public final class Shards {
         if (group == null) {
             return CompletableFuture.failedFuture(notLeader);
         }
-        group.loop().execute(() -> {
+        beatOf(group).execute(() -> {
             Prober prober = group.machine() instanceof ShardMachine machine ? machine.prober() : null;
             if (prober == null) {
                 reply.completeExceptionally(notLeader);

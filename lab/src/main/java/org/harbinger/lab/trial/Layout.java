@@ -29,8 +29,12 @@ public record Layout(
     public static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
 
     /** What {@code bin/harbinger} gives an index server whose operator names no collector. */
-    public static final List<String> SERVER_FLAGS =
-            List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages", "-XX:+UseCompactObjectHeaders");
+    public static final List<String> SERVER_FLAGS = List.of(
+            "-XX:+UseG1GC",
+            "-XX:+UseTransparentHugePages",
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:InitialRAMPercentage=100",
+            "-XX:MaxHeapFreeRatio=100");
 
     public Layout {
         Refusal.require(servers >= 1 && servers <= 1000, "--servers", "must be from 1 to 1000");
