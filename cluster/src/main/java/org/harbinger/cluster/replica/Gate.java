@@ -131,13 +131,15 @@ final class Gate {
         if (replica.isLeading()) {
             // Only an open replica confirms a leader, so the asker has no part in this.
             int term = replica.core.state.term();
-            replica.confirmRead().thenRun(() -> {
-                if (replica.isLeading() && replica.core.state.term() == term) {
-                    replica.send(
-                            asker,
-                            replica.envelope().setStanding(standing(askersNonce).setVouches(true)));
-                }
-            });
+            replica.confirmRead()
+                    .thenRun(() -> replica.loop().execute(() -> {
+                        if (!replica.isClosed() && replica.isLeading() && replica.core.state.term() == term) {
+                            replica.send(
+                                    asker,
+                                    replica.envelope()
+                                            .setStanding(standing(askersNonce).setVouches(true)));
+                        }
+                    }));
         }
         if (bar == null && !survey.knowsReplicaOn(asker.server()) && askedBack.add(asker.server())) {
             replica.send(asker, replica.envelope().setSurvey(nonce));

@@ -34,6 +34,9 @@ final class Outbox {
     }
 
     void add(String server, Envelope envelope) {
+        if (!loop.inLoop()) {
+            throw new IllegalStateException("a message was sent from outside its loop");
+        }
         Pending waiting = pending.computeIfAbsent(server, _ -> new Pending());
         waiting.batch.addEnvelopes(envelope);
         waiting.sizeBytes += envelope.getSerializedSize();
