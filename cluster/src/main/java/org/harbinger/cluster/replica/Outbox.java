@@ -35,7 +35,12 @@ final class Outbox {
 
     void add(String server, Envelope envelope) {
         if (!loop.inLoop()) {
-            throw new IllegalStateException("a message was sent from outside its loop");
+            // Thrown on the loop, where it halts the process. Here, a future would swallow it.
+            IllegalStateException misuse = new IllegalStateException("a message was sent from outside its loop");
+            loop.execute(() -> {
+                throw misuse;
+            });
+            return;
         }
         Pending waiting = pending.computeIfAbsent(server, _ -> new Pending());
         waiting.batch.addEnvelopes(envelope);
