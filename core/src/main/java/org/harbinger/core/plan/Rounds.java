@@ -14,6 +14,12 @@ import org.harbinger.core.table.SensorTable;
  */
 final class Rounds {
     private static final long ROUND_MILLIS = 4_000;
+    /**
+     * A round takes every twentieth slot, twenty times over. Neighbouring slots share a gateway, so a turn through
+     * consecutive ones could use only one gateway's capacity.
+     */
+    private static final int LANES = 20;
+
     private static final int MOST_ROUNDS_SKIPPED = 12;
     private static final int STORM_ROUNDS_SKIPPED = 4;
     /** Bounds one turn's work when many sensors fall due together. */
@@ -86,7 +92,7 @@ final class Rounds {
         lastTurnMillis = nowMillis;
         owedSlots = Math.min(slots, owedSlots + (double) slots * millis / ROUND_MILLIS);
         for (int looks = 0; owedSlots >= 1 && looks < MOST_LOOKS_PER_TURN; owedSlots--) {
-            cursor = cursor + 1 < slots ? cursor + 1 : 0;
+            cursor = cursor + LANES < slots ? cursor + LANES : (cursor % LANES + 1) % Math.min(LANES, slots);
             if (skips[cursor]-- <= 0) {
                 skips[cursor] = (byte) look(cursor, nowMillis, reads);
                 looks++;

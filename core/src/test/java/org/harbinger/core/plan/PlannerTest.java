@@ -57,6 +57,20 @@ class PlannerTest {
     }
 
     @Test
+    void eachTurnSpreadsItsReadsOverTheWholeShardAndSoOverItsGateways() {
+        Town large = new Town(2000);
+        Query everywhere = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.COUNT);
+        large.pass(900, everywhere);
+
+        for (int second = 0; second < 4; second++) {
+            assertThat(large.pass(1, everywhere).stream()
+                            .map(c -> c.slot() / 500)
+                            .distinct())
+                    .hasSizeGreaterThan(2);
+        }
+    }
+
+    @Test
     void everySensorIsReadWithinADayThoughNobodyAsks() {
         List<Contact> contacts = town.pass(24 * HOUR);
 
