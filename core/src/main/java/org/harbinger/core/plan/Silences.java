@@ -6,11 +6,11 @@ import org.harbinger.core.table.SensorTable;
 /**
  * When each sensor was last contacted, and the chance that it would answer now. One thread writes; any may read.
  *
- * <p>One silence is most likely a lost packet, and is worth a retry at once. Several in a row mean an outage, and the
+ * <p>One silence is most likely a lost packet, and is worth a quick retry. Several in a row mean an outage, and the
  * longer that has lasted, the less likely it is to have ended since the last try.
  */
 final class Silences {
-    /** An answered sensor rests for longer than its reading stays verified. */
+    /** Longer than a reading stays verified. A sensor that seemed silent rests too, as its reply may only be late. */
     private static final long REST_MILLIS = 6_000;
 
     private static final int LASTING_MISSES = 2;
@@ -81,11 +81,11 @@ final class Silences {
     float chanceOfNews(int slot, long ageMillis, long nowMillis) {
         int misses = table.misses(slot);
         float sinceSeconds = secondsSinceContact(slot, nowMillis);
-        if (misses == 0) {
-            return Math.min((float) ageMillis, sinceSeconds * 1000) < REST_MILLIS ? 0 : 1;
+        if (Math.min((float) ageMillis, sinceSeconds * 1000) < REST_MILLIS) {
+            return 0;
         }
-        if (misses == 1) {
-            return 0.7f;
+        if (misses < LASTING_MISSES) {
+            return misses == 0 ? 1 : 0.7f;
         }
         double pauseSeconds = Math.min(LONGEST_PAUSE_SECONDS, 15 << (2 * Math.min(misses - LASTING_MISSES, 4)));
         float chance = chanceOfReturn(slot, ageMillis, nowMillis) * (misses >= OUTAGE_MISSES ? hope : 1);

@@ -62,12 +62,16 @@ class PlannerTest {
         Query everywhere = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.COUNT);
         large.pass(900, everywhere);
 
-        for (int second = 0; second < 4; second++) {
-            assertThat(large.pass(1, everywhere).stream()
-                            .map(c -> c.slot() / 500)
-                            .distinct())
-                    .hasSizeGreaterThan(2);
-        }
+        // A turn here is a quarter of a round, so one through consecutive slots would span 500 at most.
+        int widest = IntStream.range(0, 20)
+                .mapToObj(_ -> large.pass(1, everywhere).stream()
+                        .mapToInt(Contact::slot)
+                        .filter(slot -> slot >= 500)
+                        .summaryStatistics())
+                .mapToInt(slots -> slots.getCount() == 0 ? 0 : slots.getMax() - slots.getMin())
+                .max()
+                .orElseThrow();
+        assertThat(widest).isGreaterThan(1000);
     }
 
     @Test
@@ -116,7 +120,7 @@ class PlannerTest {
     }
 
     @Test
-    void aLostReplyIsRetriedAtOnceAndAnOutageLessAndLessOften() {
+    void aLostReplyIsRetriedSoonAndAnOutageLessAndLessOften() {
         town.pass(600, LISTING);
         town.silent = slot -> slot == 50;
 
@@ -125,7 +129,7 @@ class PlannerTest {
                 .map(Contact::atMillis)
                 .toList();
 
-        assertThat(tries.get(1) - tries.get(0)).isLessThan(140_000);
+        assertThat(tries.get(1) - tries.get(0)).isBetween(5_001L, 140_000L);
         assertThat(tries).hasSizeBetween(5, 20);
         town.silent = _ -> false;
         town.pass(HOUR, LISTING);
