@@ -26,11 +26,17 @@
       <includes>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
         <include>deploy/*</include>
         <include>docs/*</include>
+        <include>journal/*</include>
         <include>scenarios/*</include>
       </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../web/src/main/client</directory>
+      <outputDirectory>javascript-client</outputDirectory>
     </fileSet>
   </fileSets>
 </assembly>

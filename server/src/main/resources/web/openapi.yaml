@@ -274,6 +274,14 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/operator-token/challenge:
+    get:
+      tags: [Access]
+      summary: What `replace-token --credentials` must answer, when the token is lost
+      security: []
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Challenge"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/overview:
     get:
       tags: [Cluster]
@@ -627,6 +635,11 @@ components:
       required: [keys]
       properties:
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+    Challenge:
+      type: object
+      required: [challenge]
+      properties:
+        challenge: {type: string, description: "Changes with the token, and is of no use without the servers' private key"}
     Token:
       type: object
       required: [token]

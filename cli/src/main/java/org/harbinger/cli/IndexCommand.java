@@ -20,6 +20,7 @@ import org.harbinger.runtime.Role;
 import org.harbinger.server.ApiServer;
 import org.harbinger.server.ClusterFolder;
 import org.harbinger.server.Secrets;
+import org.harbinger.server.StandInToken;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -113,7 +114,7 @@ public class IndexCommand implements Callable<Integer> {
                 RealHost.start(threads, Credentials.load(credentials, Role.SERVER), Objects.requireNonNull(data));
         Host host = host(real);
         IndexNode node = IndexNode.start(host, config);
-        int port = new ApiServer(real, host.clock(), node).listen(httpAddress, tls);
+        int port = new ApiServer(real, host.clock(), node, StandInToken.load(credentials)).listen(httpAddress, tls);
         LoggerFactory.getLogger(IndexCommand.class)
                 .info("{} is listening, and waiting for its cluster (seeds: {})", name, seeds.keySet());
         (founding == null ? node.ready() : node.createCluster(founding)).join();

@@ -29,6 +29,7 @@ import org.harbinger.runtime.Role;
 import org.harbinger.server.ApiServer;
 import org.harbinger.server.ClusterFolder;
 import org.harbinger.server.Secrets;
+import org.harbinger.server.StandInToken;
 import org.harbinger.wire.SensorState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -97,7 +98,7 @@ class BackupTest {
             String token = ClusterFolder.token(folder);
             host = RealHost.start(1, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
             IndexNode node = IndexNode.start(host, new NodeConfig("s1", freeAddress(), "", "", Map.of()));
-            api = new ApiServer(host, host.clock(), node);
+            api = new ApiServer(host, host.clock(), node, StandInToken.load(folder));
             client = HarbingerClient.to("http://127.0.0.1:" + api.listen(HostPort.parse("127.0.0.1:0"), null))
                     .build();
             operator = client.operator(token);

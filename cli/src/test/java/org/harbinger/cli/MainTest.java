@@ -28,7 +28,9 @@ class MainTest {
             CommandSpec spec = command.getCommandSpec();
             assertThat(spec.usageMessage().description()).isNotEmpty();
             assertThat(String.join(" ", spec.usageMessage().footer())).contains(spec.qualifiedName());
-            assertThat(command.getUsageMessage()).contains("--help", "Example:");
+            assertThat(command.getUsageMessage())
+                    .contains("--help", "Example:")
+                    .contains(spec.usageMessage().footer());
         });
     }
 

@@ -56,6 +56,10 @@ class OperatorCommandsTest {
             run(0, "replace-token --out new.token");
             assertThat(run(1, "keys")).contains("not the operator's token");
             environment.put("HARBINGER_TOKEN", Files.readString(folder.resolve("new.token")));
+            assertThat(run(0, "settings")).containsPattern("anonymous_queries_per_s +1000\\.0");
+            environment.remove("HARBINGER_TOKEN");
+            run(0, "replace-token --out found.token --credentials credentials");
+            environment.put("HARBINGER_TOKEN", Files.readString(folder.resolve("found.token")));
 
             run(0, "settings anonymous_queries_per_s=0");
             assertThat(run(1, SEARCH)).contains("only apps with a key");

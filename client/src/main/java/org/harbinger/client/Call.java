@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.security.cert.CertPathBuilderException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,7 +27,7 @@ import tools.jackson.core.JacksonException;
  *   <li>A read is also sent elsewhere when its server is down, when it is overdue, or, for a few, when it is just slow. The first reply wins.
  *   <li>A 429 is tried on one other server only, so that clients do not multiply an overload.
  *   <li>An incomplete answer is held while one other server is asked, briefly: the first may be the one cut off.
- *   <li>Any other refusal is final.
+ *   <li>Any other refusal is final, and so is a round in which no server's certificate was trusted.
  * </ul>
  */
 final class Call<T> {
@@ -44,6 +45,8 @@ final class Call<T> {
     private final long startNanos = System.nanoTime();
     private final List<Attempt> attempts = new ArrayList<>(2);
     private final List<Link> tried = new ArrayList<>(2);
+
+    private final List<Link> distrusted = new ArrayList<>(0);
 
     private long lastAttemptNanos;
     private boolean hedged;
@@ -152,6 +155,19 @@ final class Call<T> {
         }
     }
 
+    private void distrust(Link link) {
+        distrusted.add(link);
+        lastProblem =
+                link.server() + ": its certificate is not trusted; name its authority with --trust, or trust() in Java";
+        if (attempts.isEmpty() && incomplete == null && !attempt(true) && distrusted.containsAll(tried)) {
+            fail(new Refusal(Refusal.Code.UNAVAILABLE, lastProblem));
+        }
+    }
+
+    private static boolean isUntrusted(@Nullable Throwable cause) {
+        return cause != null && (cause instanceof CertPathBuilderException || isUntrusted(cause.getCause()));
+    }
+
     private void succeed(T reply) {
         end();
         result.complete(reply);
@@ -213,7 +229,11 @@ final class Call<T> {
         @Override
         public void failed(Throwable cause) {
             leave();
-            moveOn(link, cause);
+            if (isUntrusted(cause)) {
+                distrust(link);
+            } else {
+                moveOn(link, cause);
+            }
         }
 
         private void leave() {

@@ -106,7 +106,8 @@ public final class Credentials {
         throw new SSLPeerUnverifiedException(subject + " is the certificate of neither a server nor a gateway");
     }
 
-    private static String fileOf(Role role) {
+    /** The file in a credentials folder that holds the certificate and private key of {@code role}. */
+    public static String fileOf(Role role) {
         return role.name().toLowerCase(Locale.ROOT) + ".pem";
     }
 

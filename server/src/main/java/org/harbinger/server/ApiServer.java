@@ -29,17 +29,17 @@ public final class ApiServer implements AutoCloseable {
     private final HttpFront front;
 
     /** {@code clock} gives {@code sent_at}. The node must run on {@code host}'s loops. */
-    public ApiServer(RealHost host, Clock clock, IndexNode node) {
+    public ApiServer(RealHost host, Clock clock, IndexNode node, StandInToken standIn) {
         Metrics metrics = new Metrics();
         routes.add(new SearchRoute(node, new SteadyClock(clock)).route());
         routes.addAll(new SensorRoutes(node).routes());
         routes.addAll(new CatalogRoutes(node).routes());
-        routes.addAll(new AccessRoutes(node.admin()).routes());
+        routes.addAll(new AccessRoutes(node, standIn).routes());
         routes.addAll(new ClusterRoutes(node).routes());
         routes.add(new OverviewRoute(node).route());
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
-        front = new HttpFront(host, routes, new Gatekeeper(node::topology), metrics);
+        front = new HttpFront(host, routes, new Gatekeeper(node::topology, standIn), metrics);
 
         metrics.gauge("http.connections", "Open connections from clients", front::connections);
         metrics.gauge("loop.lag.seconds", "How far behind the slowest event loop is", () -> front.lagNanos() / 1e9);

@@ -1,6 +1,7 @@
 package org.harbinger.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -61,6 +62,7 @@ class ApiTest {
     private static RealHost host;
     private static IndexNode node;
     private static ApiServer server;
+    private static StandInToken standIn;
     private static OpenApi openApi;
     private static String url;
     private static String token;
@@ -71,7 +73,8 @@ class ApiTest {
         token = ClusterFolder.token(folder);
         host = RealHost.start(2, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
         node = IndexNode.start(host, new NodeConfig("s1", freeAddress(), "", "", Map.of()));
-        server = new ApiServer(host, host.clock(), node);
+        standIn = StandInToken.load(folder);
+        server = new ApiServer(host, host.clock(), node, standIn);
         url = "http://127.0.0.1:" + server.listen(HostPort.parse("127.0.0.1:0"), null);
         openApi = new OpenApi(fetch("GET", "/openapi.yaml", "", Map.of()).body());
         call(200, "GET", "/healthz", "", Map.of());
@@ -236,6 +239,26 @@ class ApiTest {
     }
 
     @Test
+    void onlyThisClustersServerKeyReplacesALostTokenAndItsProofWorksOnce(@TempDir Path other) throws Exception {
+        ClusterFolder.create(other);
+        String challenge = call(200, "GET", "/v1/operator-token/challenge", "", Map.of())
+                .path("challenge")
+                .asString();
+        String fresh = Secrets.newOperatorToken();
+        String body = "{'token':'" + fresh + "'}";
+        for (String wrong : List.of(challenge, StandInToken.load(other).answer(challenge))) {
+            call(401, "PUT", "/v1/operator-token", body, Map.of("Authorization", "Bearer " + wrong));
+        }
+
+        Map<String, String> proof = Map.of("Authorization", "Bearer " + standIn.answer(challenge));
+        call(200, "PUT", "/v1/operator-token", body, proof);
+        token = fresh;
+
+        ok("GET", "/v1/settings", "");
+        call(401, "PUT", "/v1/operator-token", body, proof);
+    }
+
+    @Test
     void kindsAndGateways() throws Exception {
         JsonNode noise = ok("PUT", "/v1/kinds/noise", "{'unit':'dB','family':'continuous','min':0,'max':140}");
         assertThat(ok("GET", "/v1/kinds/noise", "")).isEqualTo(noise);
@@ -305,12 +328,17 @@ class ApiTest {
                 .buildSelfSigned();
         Path certificate = Files.writeString(folder.resolve("cert.pem"), bundle.getCertificatePEM());
         Path key = Files.writeString(folder.resolve("key.pem"), bundle.getPrivateKeyPEM());
-        try (ApiServer secure = new ApiServer(host, host.clock(), node)) {
+        try (ApiServer secure = new ApiServer(host, host.clock(), node, standIn)) {
             int port = secure.listen(HostPort.parse("127.0.0.1:0"), ApiServer.tls(certificate, key));
             try (HarbingerClient client = HarbingerClient.to("https://127.0.0.1:" + port)
                     .trust(certificate)
                     .build()) {
                 assertThat(client.operator(token).kinds().join()).contains(Kind.BIKE_DOCK);
+            }
+            try (HarbingerClient wary =
+                    HarbingerClient.to("https://127.0.0.1:" + port).build()) {
+                assertThatThrownBy(wary.operator(token).kinds()::join)
+                        .hasMessageContaining("certificate is not trusted");
             }
         }
     }

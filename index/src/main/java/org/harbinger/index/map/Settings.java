@@ -17,7 +17,7 @@ public record Settings(
         double qualityPollSeconds,
         double anonymousQueriesPerSecond,
         int deadAfterSeconds) {
-    public static final Settings DEFAULT = new Settings(25_000, 5_000, 121, 1_000_000, 30);
+    public static final Settings DEFAULT = new Settings(25_000, 5_000, 121, 1_000, 30);
 
     public Settings {
         Refusal.require(shardSensors >= 10 && shardSensors <= 50_000, "shard_sensors", "must be from 10 to 50000");

@@ -74,6 +74,7 @@ public final class Demo {
                 ModelCache models = new ModelCache(world, new Timeline(saved.originUnixMillis()), effort, null);
                 cluster.awaitReady();
                 loader.loadAll(cluster::gatewayAddress, models);
+                http.liftAnonymousQuota();
                 save(true);
             }
             loader.awaitSettled(0, 60);
@@ -85,6 +86,10 @@ public final class Demo {
         out.accept("  Try:    curl '" + url + exampleSearch(world.city()) + "'");
         out.accept("  Map:    " + url + "/#servers=" + String.join(",", cluster.urls()) + "&storm=" + stormUrl);
         out.accept("  Storm:  curl -X POST " + stormUrl);
+        if (cluster.urls().size() >= 3) {
+            long pid = cluster.servers().getLast().child().process().pid();
+            out.accept("  Fault:  kill -9 " + pid + "    # the last server; then try again");
+        }
         out.accept("  Token, servers and their process ids: " + layout.folder().resolve("cluster.json"));
         out.accept("  Ctrl-C stops everything.");
         return cluster;

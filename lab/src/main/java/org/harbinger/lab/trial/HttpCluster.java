@@ -52,6 +52,11 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
         return operator;
     }
 
+    /** Lets a whole city's traffic through without a key, which a new cluster would not. */
+    void liftAnonymousQuota() {
+        await(operator.changeSettings(Map.of("anonymous_queries_per_s", 1_000_000)));
+    }
+
     /** The size of all answers' bodies so far. */
     public long answerBytes() {
         return answerBytes.sum();

@@ -42,6 +42,7 @@ public final class LoadSteps {
         CityLoader loader = new CityLoader(world, cluster);
         long beganNanos = System.nanoTime();
         loader.putGateways(g -> fieldHosts.get((int) ((long) g * fieldHosts.size() / gateways)) + ":" + (basePort + g));
+        cluster.liftAnonymousQuota();
         loader.registerSensors();
         say("Registered " + world.city().initialSensors() + " sensors", beganNanos);
         loader.uploadModels(new ModelCache(world, timeline, options.effort(), null));

@@ -129,6 +129,7 @@ public final class Trial {
     private void loadCity(LocalCluster cluster, HttpCluster http, ModelCache models) {
         CityLoader loader = new CityLoader(world, http);
         loader.putGateways(cluster::gatewayAddress);
+        http.liftAnonymousQuota();
         if (options.queriesWhileLoading()) {
             registerUnderTraffic(loader, http);
         } else {

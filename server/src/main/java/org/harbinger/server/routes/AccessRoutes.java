@@ -1,5 +1,6 @@
 package org.harbinger.server.routes;
 
+import static org.harbinger.server.http.Route.Access.ANYONE;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -7,9 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.map.ApiKey;
 import org.harbinger.server.Secrets;
+import org.harbinger.server.StandInToken;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.Fields;
@@ -29,10 +32,14 @@ public final class AccessRoutes {
             @Nullable String secretHash,
             @Nullable String secret) {}
 
+    private final IndexNode node;
     private final Admin admin;
+    private final StandInToken standIn;
 
-    public AccessRoutes(Admin admin) {
-        this.admin = admin;
+    public AccessRoutes(IndexNode node, StandInToken standIn) {
+        this.node = node;
+        this.admin = node.admin();
+        this.standIn = standIn;
     }
 
     public List<Route> routes() {
@@ -40,6 +47,11 @@ public final class AccessRoutes {
                 Route.of("GET /v1/keys", OPERATOR, this::list).taking("hashes"),
                 Route.of("PUT /v1/keys/{name}", OPERATOR, this::putKey),
                 Route.of("DELETE /v1/keys/{name}", OPERATOR, this::revokeKey),
+                Route.of(
+                        "GET /v1/operator-token/challenge",
+                        ANYONE,
+                        _ -> Map.of(
+                                "challenge", standIn.challenge(node.topology().operatorTokenHash()))),
                 Route.of("PUT /v1/operator-token", OPERATOR, this::replaceToken));
     }
 

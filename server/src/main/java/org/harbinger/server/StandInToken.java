@@ -1,0 +1,55 @@
+package org.harbinger.server;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.HexFormat;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.harbinger.runtime.Credentials;
+import org.harbinger.runtime.Role;
+
+/**
+ * Lets whoever holds the servers' private key stand in for an operator whose token is lost. That grants nothing new,
+ * since the key already lets them join as a server. Thread-safe.
+ *
+ * <p>Anyone may ask for the challenge, an HMAC of the current token's hash under that key. The stand-in is an HMAC of
+ * the challenge. So the key never travels, and a stand-in that was overheard dies with the token that it replaces.
+ */
+public final class StandInToken {
+    private static final String ALGORITHM = "HmacSHA256";
+
+    private final SecretKeySpec key;
+
+    private StandInToken(SecretKeySpec key) {
+        this.key = key;
+    }
+
+    public static StandInToken load(Path credentials) throws IOException {
+        // A copy whose line endings were converted is still the same key.
+        String pem = Files.readString(credentials.resolve(Credentials.fileOf(Role.SERVER)))
+                .replaceAll("\\s", "");
+        return new StandInToken(new SecretKeySpec(pem.getBytes(StandardCharsets.UTF_8), ALGORITHM));
+    }
+
+    public String challenge(String tokenHash) {
+        return sign("challenge " + tokenHash);
+    }
+
+    /** A token that works until the one that {@code challenge} came from is replaced. */
+    public String answer(String challenge) {
+        return sign("answer " + challenge);
+    }
+
+    private String sign(String text) {
+        try {
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(key);
+            return HexFormat.of().formatHex(mac.doFinal(text.getBytes(StandardCharsets.UTF_8)));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has " + ALGORITHM, e);
+        }
+    }
+}
