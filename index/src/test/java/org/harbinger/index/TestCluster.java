@@ -29,13 +29,14 @@ import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.map.Settings;
 import org.harbinger.protocol.Radio;
+import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.Relay;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
 
-/** Whole index servers in a simulation, with small shards and logs, and two gateways whose sensors all read 7. */
+/** Whole index servers in a simulation, with small shards and logs, and two gateways whose sensors read 7 at first. */
 public final class TestCluster {
     public static final String KIND = "bike-dock";
     public static final int SHARD_SENSORS = 50;
@@ -45,6 +46,12 @@ public final class TestCluster {
     /** Every transmission, by sensor. */
     public final Map<String, List<Transmission>> transmissions = new TreeMap<>();
 
+    /** What every sensor answers from now on. */
+    Reply reply = Reply.fresh(7);
+
+    Duration replyDelay = Duration.ofMillis(100);
+
+    private final Map<String, Machine> gateways = new HashMap<>();
     private final Map<String, Machine> machines = new TreeMap<>();
     private final Map<String, Host> hosts = new HashMap<>();
     private final Map<String, IndexNode> nodes = new HashMap<>();
@@ -219,8 +226,13 @@ public final class TestCluster {
         }
     }
 
-    private void startGateway(String id) {
-        Host host = sim.addMachine(id, Role.GATEWAY, 1).boot();
+    Machine gateway(String id) {
+        return gateways.computeIfAbsent(id, _ -> sim.addMachine(id, Role.GATEWAY, 1));
+    }
+
+    /** Starts a gateway, new or stopped. */
+    void startGateway(String id) {
+        Host host = gateway(id).boot();
         Radio radio = new Radio() {
             @Override
             public boolean reaches(String sensor) {
@@ -232,7 +244,8 @@ public final class TestCluster {
                 transmissions
                         .computeIfAbsent(sensor, _ -> new ArrayList<>())
                         .add(new Transmission(sim.nowNanos(), seq));
-                host.loops().getFirst().schedule(100_000_000, () -> done.accept(Reply.fresh(7)));
+                Reply taken = reply;
+                host.loops().getFirst().schedule(replyDelay.toNanos(), () -> done.accept(taken));
             }
         };
         host.network()

@@ -21,6 +21,7 @@ final class GatewayLink {
     private static final long SILENCE_MILLIS = 1_000;
     private static final long ASK_PERIOD_MILLIS = 1_000;
     private static final long STATUS_LIFE_MILLIS = 2_000;
+    private static final long IDLE_MILLIS = 10_000;
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final String id;
@@ -61,13 +62,20 @@ final class GatewayLink {
         return meter;
     }
 
-    /** Whether a probe may be charged now. Asking keeps the status fresh, so an idle link costs nothing. */
+    /** Whether a probe may be charged now. Asking keeps the status fresh. */
     boolean canTake(long nowMillis) {
         if (nowMillis - heardMillis > STATUS_LIFE_MILLIS) {
             ask(nowMillis);
         }
         boolean silent = unansweredSinceMillis != NEVER && nowMillis - unansweredSinceMillis > SILENCE_MILLIS;
         return gateway != null && !gateway.paused() && status.getBootId() != 0 && !silent && meter.hasRoom(nowMillis);
+    }
+
+    /** Learns of an idle gateway's restart or death before a sensor's budget is spent on finding it out. */
+    void keepInTouch(long nowMillis) {
+        if (nowMillis - heardMillis > IDLE_MILLIS) {
+            ask(nowMillis);
+        }
     }
 
     long bootId() {

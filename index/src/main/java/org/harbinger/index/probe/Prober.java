@@ -246,6 +246,7 @@ public final class Prober implements Reads {
         if (nowMillis - settledMillis >= SETTLE_PERIOD_MILLIS) {
             settledMillis = nowMillis;
             settle();
+            links.values().forEach(link -> link.keepInTouch(nowMillis));
         }
         state.contents()
                 .planner()

@@ -1,0 +1,166 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.harbinger.api.Label;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster.Transmission;
+import org.harbinger.protocol.Radio.Reply;
+import org.harbinger.sim.Machine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults of sensors, gateways and clocks that similar systems have had, as an app and the sensor see them. */
+class SensorFaultsTest {
+    private static final int HOUR_SECONDS = 3_600;
+
+    private final TestCluster cluster = new TestCluster(11, 3);
+    private final Sensor dock = cluster.register(1).getFirst();
+
+    @Test
+    void shouldNumberReadingsUpwardsThroughAVeryLateReplyAndAGatewaysReboot() {
+        cluster.replyDelay = Duration.ofSeconds(200);
+        cluster.settle();
+        demand();
+        cluster.replyDelay = Duration.ofMillis(100);
+        cluster.reply = Reply.fresh(9);
+        cluster.runSeconds(140);
+        assertThat(demand().label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(heard())
+                .as("no read can overtake one that the radio still holds")
+                .hasSize(1);
+        cluster.runSeconds(140);
+        Rows before = demand();
+        assertThat(before.value(0)).isEqualTo(9);
+        assertThat(before.seq(0)).isGreaterThan(heard().getFirst().seq());
+
+        cluster.gateway(dock.gateway()).crash();
+        cluster.startGateway(dock.gateway());
+        cluster.reply = Reply.fresh(12);
+        cluster.runSeconds(140);
+        Rows after = demand();
+
+        assertThat(after.label(0)).isEqualTo(Label.VERIFIED_MATCH);
+        assertThat(after.value(0)).isEqualTo(12);
+        assertThat(after.seq(0)).isGreaterThan(before.seq(0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10, 24 * 24 * HOUR_SECONDS})
+    void shouldNeverVerifyAnOldValueThatComesAtOnce(long ageSeconds) {
+        cluster.reply = Reply.aged(7, ageSeconds * 1000);
+        cluster.settle();
+        for (int i = 0; i < 5; i++) {
+            assertThat(demand().label(0)).isEqualTo(Label.UNCHECKED);
+            cluster.runSeconds(1);
+        }
+        assertThat(heard()).isNotEmpty();
+    }
+
+    @Test
+    void shouldNotMatchAFaultCode() {
+        cluster.reply = Reply.fresh(-999);
+        cluster.settle();
+        demand();
+
+        assertThat(heard()).isNotEmpty();
+        assertThat(cluster.await(cluster.registry().get(dock.id())).reading()).isNull();
+    }
+
+    @Test
+    void shouldNeitherRefillABudgetNorKeepAReadingFreshWhenTheClocksChange() {
+        cluster.settle();
+        for (int hours : new int[] {1, -1, -1, 1}) {
+            demandUntilSpent();
+            int spent = heard().size();
+            cluster.running().forEach(server -> cluster.machine(server).clock().jump(Duration.ofHours(hours)));
+            cluster.gateway(dock.gateway()).clock().jump(Duration.ofHours(hours));
+            cluster.runSeconds(6);
+
+            assertThat(demand().label(0)).isEqualTo(Label.UNCHECKED);
+            assertThat(heard()).hasSize(spent);
+            cluster.runSeconds(130);
+            assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+        }
+    }
+
+    @Test
+    void shouldReadAgainAfterAProbeWasLostInAPartition() {
+        cluster.settle();
+        assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+        cluster.runSeconds(140);
+        int before = heard().size();
+
+        cluster.sim.network().isolate(cluster.gateway(dock.gateway()));
+        assertThat(demand().label(0)).isEqualTo(Label.UNCHECKED);
+        cluster.runSeconds(60);
+        assertThat(heard()).hasSize(before);
+        cluster.sim.network().heal();
+        cluster.runSeconds(140);
+
+        assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    @Test
+    void shouldDropAProbeThatExpiredOnItsWayAndSendANewOne() {
+        cluster.settle();
+        assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+        cluster.runSeconds(140);
+        int before = heard().size();
+        long lastSeq = heard().getLast().seq();
+        Machine gateway = cluster.gateway(dock.gateway());
+
+        gateway.pause();
+        assertThat(demand().label(0)).isEqualTo(Label.UNCHECKED);
+        cluster.runSeconds(2);
+        gateway.resume();
+        cluster.sim.runFor(Duration.ofMillis(1));
+        assertThat(heard()).hasSize(before);
+
+        cluster.runSeconds(140);
+        assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+        assertThat(heard().get(before).seq())
+                .as("the expired probe's number is skipped")
+                .isGreaterThan(lastSeq + 1);
+    }
+
+    @Test
+    void shouldKeepTheBudgetOfASensorThatTakesSixSecondsToReply() {
+        cluster.replyDelay = Duration.ofSeconds(6);
+        cluster.settle();
+        for (int second = 0; second < HOUR_SECONDS + 600; second += 10) {
+            assertThat(demand().label(0)).isNotEqualTo(Label.VERIFIED_MATCH);
+            cluster.runSeconds(10);
+        }
+
+        List<Transmission> heard = heard();
+        assertThat(heard)
+                .hasSizeGreaterThan(Sensor.MAX_READS_PER_HOUR)
+                .extracting(Transmission::seq)
+                .doesNotHaveDuplicates();
+        for (int i = Sensor.MAX_READS_PER_HOUR; i < heard.size(); i++) {
+            long spanNanos = heard.get(i).nanos()
+                    - heard.get(i - Sensor.MAX_READS_PER_HOUR).nanos();
+            assertThat(Duration.ofNanos(spanNanos)).isGreaterThan(Duration.ofHours(1));
+        }
+    }
+
+    private void demandUntilSpent() {
+        while (cluster.await(cluster.registry().get(dock.id())).readsLeft() > 0) {
+            cluster.runSeconds(6);
+            demand();
+        }
+    }
+
+    private Rows demand() {
+        return cluster.demand(dock).rows();
+    }
+
+    private List<Transmission> heard() {
+        return cluster.transmissions.getOrDefault(dock.id(), List.of());
+    }
+}
