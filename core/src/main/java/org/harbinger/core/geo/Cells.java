@@ -112,8 +112,11 @@ public final class Cells {
                 S2Cap.fromAxisAngle(
                         S2LatLng.fromDegrees(lat, lon).toPoint(),
                         S1Angle.radians(Math.min(Math.PI, radiusMeters / Area.EARTH_RADIUS_METERS + marginRadians)));
+            // To S2, from 180 to -180 is no longitude at all. To us it is the antimeridian.
             case Area.Box(double west, double south, double east, double north) ->
-                new S2LatLngRect(S2LatLng.fromDegrees(south, west), S2LatLng.fromDegrees(north, east))
+                new S2LatLngRect(
+                                S2LatLng.fromDegrees(south, west),
+                                S2LatLng.fromDegrees(north, west - east == 360 ? west : east))
                         .expanded(S2LatLng.fromRadians(marginRadians, marginRadians))
                         .polarClosure();
             case Area.Everywhere _ -> S2LatLngRect.full();

@@ -52,6 +52,17 @@ class GeometryTest {
     }
 
     @Test
+    void aBoxMayBeNoWiderThanTheAntimeridian() {
+        for (double west : new double[] {180, -180}) {
+            for (double east : new double[] {180, -180}) {
+                Area.Box box = new Area.Box(west, -10, east, 10);
+                assertThat(new Shape(box).contains(5, west)).isTrue();
+                assertHolds(new Cells.Footprint(box), 5, west);
+            }
+        }
+    }
+
+    @Test
     void aSmallAreaTouchesNoDistantRange() {
         long far = Cells.of(51.55, -0.12);
         assertThat(new Cells.Footprint(new Area.Circle(51.5, -0.12, 2000)).touches(far, far + 1000))
