@@ -5,6 +5,8 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.eclipse.californium.core.coap.MediaTypeRegistry;
+import org.eclipse.californium.core.coap.OptionSet;
 import org.eclipse.californium.core.coap.Request;
 import org.eclipse.californium.core.coap.Response;
 import org.eclipse.californium.core.config.CoapConfig;
@@ -34,16 +36,18 @@ final class CoapLink implements Link, AutoCloseable {
         request.setConfirmable(false);
         try {
             Response response = request.send(endpoint).waitForResponse(patience.toMillis());
-            boolean whole = response != null
-                    && response.isSuccess()
-                    && !(response.getOptions().hasBlock2()
-                            && response.getOptions().getBlock2().isM());
-            return response != null && whole
+            return response != null && response.isSuccess() && isWholeText(response.getOptions())
                     ? Optional.of(new Answer(response.getPayload(), OptionalLong.empty()))
                     : Optional.empty();
         } finally {
             request.cancel();
         }
+    }
+
+    /** A binary format must not be read as text, or the byte for 53 would pass for the digit 5. */
+    private static boolean isWholeText(OptionSet options) {
+        boolean more = options.hasBlock2() && options.getBlock2().isM();
+        return !more && (!options.hasContentFormat() || MediaTypeRegistry.isPrintable(options.getContentFormat()));
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,10 +14,18 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import org.eclipse.californium.core.coap.CoAP;
+import org.eclipse.californium.core.coap.MediaTypeRegistry;
+import org.eclipse.californium.core.coap.Message;
+import org.eclipse.californium.core.coap.Response;
+import org.eclipse.californium.core.network.serialization.UdpDataParser;
+import org.eclipse.californium.core.network.serialization.UdpDataSerializer;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Transport;
@@ -70,6 +79,32 @@ class DeviceRadioTest {
         }
         assertThat(Files.readAllLines(log, StandardCharsets.ISO_8859_1).stream().filter(line -> line.contains("c:GET")))
                 .hasSize(4);
+    }
+
+    @Test
+    void aCoapAnswerInABinaryFormatIsNotReadAsText() throws Exception {
+        assertThat(readCoapByte('5', MediaTypeRegistry.TEXT_PLAIN)).isEqualTo(Reply.fresh(5));
+        assertThat(readCoapByte('5', MediaTypeRegistry.APPLICATION_JSON)).isEqualTo(Reply.fresh(5));
+        assertThat(readCoapByte('5', MediaTypeRegistry.APPLICATION_CBOR)).isEqualTo(Reply.NONE);
+        assertThat(readCoapByte('5', MediaTypeRegistry.APPLICATION_OCTET_STREAM))
+                .isEqualTo(Reply.NONE);
+    }
+
+    private Reply readCoapByte(char payload, int format) throws Exception {
+        try (DatagramSocket device = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+            FutureTask<Reply> reply =
+                    new FutureTask<>(() -> read("coap://127.0.0.1:" + device.getLocalPort() + "/bikes"));
+            Thread.startVirtualThread(reply);
+            DatagramPacket packet = new DatagramPacket(new byte[256], 256);
+            device.receive(packet);
+            Message request = new UdpDataParser().parseMessage(Arrays.copyOf(packet.getData(), packet.getLength()));
+            Response response = new Response(CoAP.ResponseCode.CONTENT);
+            response.setType(CoAP.Type.NON).setMID(1).setToken(request.getToken());
+            response.setPayload(new byte[] {(byte) payload}).getOptions().setContentFormat(format);
+            packet.setData(new UdpDataSerializer().getByteArray(response));
+            device.send(packet);
+            return reply.get();
+        }
     }
 
     @Test
