@@ -106,18 +106,18 @@ public final class Export {
         return feature.set("properties", properties.remove(List.of("lat", "lon")));
     }
 
-    /** GBFS reserves names that start with an underscore for extensions. */
+    /** GBFS reserves names that start with an underscore for extensions, and takes a capacity of 0 to mean no docks. */
     private static ObjectNode station(Sensor sensor) {
-        return Json.MAPPER
+        ObjectNode station = Json.MAPPER
                 .createObjectNode()
                 .put("station_id", sensor.id())
                 .put("name", sensor.name())
                 .put("lat", sensor.lat())
                 .put("lon", sensor.lon())
-                .put("capacity", sensor.capacity())
                 .put("_kind", sensor.kind())
                 .put("_gateway", sensor.gateway())
                 .put("_reads_per_hour", sensor.readsPerHour())
                 .put("_paused", sensor.paused());
+        return sensor.capacity() == 0 ? station : station.put("capacity", sensor.capacity());
     }
 }
