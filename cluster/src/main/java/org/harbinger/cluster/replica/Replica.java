@@ -80,8 +80,12 @@ final class Replica implements Group, Transport {
         publishStatus();
     }
 
-    /** Runs {@code action} unless the replica is closed. Steps must not nest. */
+    /** Runs {@code action} unless the replica is closed. Only on the group's loop, and steps must not nest. */
     void step(Runnable action) {
+        if (!loop().inLoop()) {
+            // The caller is probably a future's continuation, which would swallow an exception.
+            server.host().halt("group " + id() + " was changed from outside its loop", new IllegalStateException());
+        }
         if (!closed) {
             action.run();
             conclude();
