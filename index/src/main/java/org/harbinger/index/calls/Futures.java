@@ -13,12 +13,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /** Combinators for futures that use no thread or clock of their own. */
 public final class Futures {
@@ -97,6 +99,26 @@ public final class Futures {
     /** Calls {@code call} now, and turns what it throws into a failure of the future. */
     public static <T> CompletableFuture<T> attempt(Supplier<CompletableFuture<T>> call) {
         return done().thenCompose(now -> call.get());
+    }
+
+    /**
+     * Gives {@code step} the outcome of {@code source}, on {@code loop}. What it throws fails {@code result}, which would
+     * otherwise never complete.
+     */
+    public static <T> void continueOn(
+            Loop loop,
+            CompletableFuture<T> source,
+            CompletableFuture<?> result,
+            BiConsumer<T, @Nullable Throwable> step) {
+        source.whenCompleteAsync(
+                (value, failure) -> {
+                    try {
+                        step.accept(value, failure);
+                    } catch (RuntimeException bug) {
+                        result.completeExceptionally(bug);
+                    }
+                },
+                loop);
     }
 
     public static CompletableFuture<Void> discard(CompletableFuture<?> future) {

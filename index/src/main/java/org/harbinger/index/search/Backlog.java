@@ -6,13 +6,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.harbinger.cluster.ClusterException;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 
 /**
  * The parts that other servers have asked of one loop. A herd on one place arrives from every coordinator at once, none
  * of which sees an overload. So requests, which are small, wait here, and parts, which are large, are made only as fast
- * as they can be sent, in short turns that leave the loop free for Raft. Confined to its loop.
+ * as they can be sent, in short turns that leave the loop free for its own clients. Confined to its loop.
  */
 final class Backlog implements Executor {
     private static final long TURN_NANOS = 2_000_000;
@@ -47,7 +48,7 @@ final class Backlog implements Executor {
                     new ClusterException(ClusterException.Reason.BUSY, "too many queries are waiting"));
         }
         underWay++;
-        return request.get().whenComplete((_, _) -> underWay--);
+        return Futures.attempt(request).whenComplete((_, _) -> underWay--);
     }
 
     @Override

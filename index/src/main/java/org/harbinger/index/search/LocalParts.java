@@ -3,6 +3,7 @@ package org.harbinger.index.search;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
@@ -10,6 +11,7 @@ import org.harbinger.cluster.Group;
 import org.harbinger.cluster.ReadPoint;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.core.search.Vouch;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.runtime.Cancellable;
@@ -92,20 +94,18 @@ final class LocalParts {
                 return;
             }
             confirming = group.confirmRead();
-            confirming.whenCompleteAsync(
-                    (point, failure) -> {
-                        if (failure == null) {
-                            answer(point);
-                        } else if (!decided) {
-                            loop.schedule(RETRY_NANOS, this::confirm);
-                        }
-                    },
-                    loop);
+            Futures.continueOn(loop, confirming, result, (point, failure) -> {
+                if (failure == null) {
+                    answer(point);
+                } else if (!decided) {
+                    loop.schedule(RETRY_NANOS, this::confirm);
+                }
+            });
         }
 
         /** On a busy loop the confirmation may be in, but queued behind this. */
         private void giveUp() {
-            boolean confirmed = confirming != null && confirming.state() == java.util.concurrent.Future.State.SUCCESS;
+            boolean confirmed = confirming != null && confirming.state() == Future.State.SUCCESS;
             if (!confirmed) {
                 answer(null);
             }

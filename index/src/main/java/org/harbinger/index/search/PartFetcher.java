@@ -146,14 +146,12 @@ final class PartFetcher {
             int index = asked++;
             long askedAtNanos = clock.monotonicNanos();
             Duration timeout = Duration.ofMillis(LocalParts.patienceMillis(request) + REPLY_MILLIS);
-            rpc.call(servers.get(index), Coordinator.PART_SERVICE, message, timeout)
-                    .whenCompleteAsync(
-                            (reply, failure) -> {
-                                busy |= failure != null
-                                        && ClusterException.of(failure).reason() == ClusterException.Reason.BUSY;
-                                hear(index, reply, askedAtNanos);
-                            },
-                            loop);
+            CompletableFuture<ByteString> call =
+                    rpc.call(servers.get(index), Coordinator.PART_SERVICE, message, timeout);
+            Futures.continueOn(loop, call, result, (reply, failure) -> {
+                busy |= failure != null && ClusterException.of(failure).reason() == ClusterException.Reason.BUSY;
+                hear(index, reply, askedAtNanos);
+            });
             boolean large = !(request.query().area() instanceof Area.Circle);
             hedge = loop.schedule(large ? LARGE_HEDGE_NANOS : HEDGE_NANOS, this::askNext);
         }

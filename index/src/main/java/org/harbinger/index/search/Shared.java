@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 
@@ -31,7 +32,7 @@ final class Shared<K, V> {
         Work<V> fresh = new Work<>(nowNanos, new CompletableFuture<>());
         Work<V> work = recent.merge(key, fresh, (old, _) -> nowNanos - old.startedNanos < lifeNanos ? old : fresh);
         if (work.equals(fresh)) {
-            var _ = start.get().whenComplete((value, failure) -> {
+            var _ = Futures.attempt(start).whenComplete((value, failure) -> {
                 if (failure == null) {
                     fresh.result.complete(value);
                 } else {

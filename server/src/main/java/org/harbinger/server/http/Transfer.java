@@ -99,6 +99,9 @@ final class Transfer {
                     .schedule(this::writeNext, 0, TimeUnit.NANOSECONDS)
                     .addListener(done -> {
                         if (!done.isSuccess()) {
+                            if (!done.isCancelled()) {
+                                HttpFront.logBroken(done.cause());
+                            }
                             cut();
                         }
                     });

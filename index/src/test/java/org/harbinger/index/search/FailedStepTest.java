@@ -1,0 +1,58 @@
+package org.harbinger.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.RealHost;
+import org.junit.jupiter.api.Test;
+
+/** A step that throws must fail its query. One that is left waiting holds its place on the server for ever. */
+class FailedStepTest {
+    private final Loop inline = new Loop() {
+        @Override
+        public void execute(Runnable task) {
+            task.run();
+        }
+
+        @Override
+        public Cancellable schedule(long delayNanos, Runnable task) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean inLoop() {
+            return true;
+        }
+    };
+
+    @Test
+    void aContinuationFailsItsResult() {
+        CompletableFuture<String> result = new CompletableFuture<>();
+        Futures.continueOn(inline, Futures.done(), result, (_, _) -> broken());
+        assertThat(result).isCompletedExceptionally();
+    }
+
+    @Test
+    void sharedWorkFailsEveryoneWhoSharesIt() {
+        Shared<String, String> shared = new Shared<>(RealHost.CLOCK, Long.MAX_VALUE, 10);
+        assertThat(shared.get("key", inline, FailedStepTest::broken)).isCompletedExceptionally();
+        assertThat(shared.get("key", inline, CompletableFuture::new)).isCompletedExceptionally();
+    }
+
+    @Test
+    void aRequestGivesBackItsPlaceInTheBacklog() {
+        Backlog backlog = new Backlog(inline, RealHost.CLOCK);
+        for (int i = 0; i < 10_000; i++) {
+            assertThat(backlog.admit(false, FailedStepTest::broken)).isCompletedExceptionally();
+        }
+        assertThat(backlog.admit(false, () -> CompletableFuture.completedFuture("part")))
+                .isCompletedWithValue("part");
+    }
+
+    private static CompletableFuture<String> broken() {
+        throw new IllegalStateException("broken");
+    }
+}
