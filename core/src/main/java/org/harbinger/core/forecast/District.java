@@ -124,12 +124,17 @@ final class District {
         long ageMillis = Math.abs(nowMillis - arrival.middleMillis());
         boolean drift = ageMillis > SHARPEN_MILLIS && arrival.slackMillis() > MOST_SLACK_MILLIS;
         if (settled || drift || ageMillis > LONGEST_STORM_MILLIS) {
-            past = new Past(settled ? next : new Storm(next.direction(), arrival, Front.NONE), nowMillis);
-            storm = null;
-            evidence.clear();
+            end(settled ? next : next.lasting(), nowMillis);
         } else {
             storm = next;
         }
+    }
+
+    /** Makes the district calm again. */
+    void end(Storm ended, long nowMillis) {
+        past = new Past(ended, nowMillis);
+        storm = null;
+        evidence.clear();
     }
 
     private Front front(int direction, long nowMillis, float usualPerHour, Warning warning, float rivalLogOdds) {

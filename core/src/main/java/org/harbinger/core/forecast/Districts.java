@@ -30,6 +30,9 @@ final class Districts {
 
     private static final float WIDE_UNRESTS_PER_HOUR = 0.1f;
 
+    /** The warning that about four neighbours give. */
+    private static final float OVERTAKING_ODDS = 2;
+
     private final ShiftStudy[] studies;
     private final Int2ObjectLinkedOpenHashMap<District> byKey = new Int2ObjectLinkedOpenHashMap<>();
     private final Evidence wide = new Evidence();
@@ -105,6 +108,8 @@ final class Districts {
         Storm storm = district.confirmed();
         if (storm == null) {
             district.watchForArrival(nowMillis, wideUnrestChance, direction -> arrivalWarning(district, direction));
+        } else if (isOvertaken(district, storm)) {
+            district.end(storm.lasting(), nowMillis);
         } else {
             int direction = storm.direction();
             Warning departures = warning(district, direction, Storm::departure, wideDepartures[direction]);
@@ -115,6 +120,15 @@ final class Districts {
         if (justConfirmed || (!shapesForecasts(before) && shapesForecasts(district.storm))) {
             alarms.add(district);
         }
+    }
+
+    /** An old local shift must not hide a new front that has reached the districts all around it. */
+    private boolean isOvertaken(District district, Storm storm) {
+        return sweptMillis - storm.arrival().middleMillis() > 2 * Onset.WINDOW_MILLIS
+                && Math.max(
+                                arrivalWarning(district, UP).odds(),
+                                arrivalWarning(district, DOWN).odds())
+                        > OVERTAKING_ODDS;
     }
 
     private static boolean shapesForecasts(@Nullable Storm storm) {

@@ -87,7 +87,11 @@ final class Outlook {
 
     private static float strength(Storm storm, Shift shift, boolean departed, int scenario, long timeMillis) {
         float riseMillis = (float) shift.riseMillis() * (1 + 0.08f * draw(scenario, 7));
-        float gone = departed ? Shift.risen(since(storm.departure(), draw(scenario, 19), timeMillis), riseMillis) : 0;
+        // A gradual departure shows only once it has moved things a little, so it began earlier than it seems.
+        float unseenMillis = 0.06f * riseMillis * (1 + draw(scenario, 11));
+        float gone = departed
+                ? Shift.risen(since(storm.departure(), draw(scenario, 19), timeMillis) + unseenMillis, riseMillis)
+                : 0;
         return Shift.risen(since(storm.arrival(), draw(scenario, 13), timeMillis), riseMillis) - gone;
     }
 

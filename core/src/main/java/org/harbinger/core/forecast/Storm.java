@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 record Storm(int direction, Front arrival, Front departure) {
     static final int BYTES = 1 + 2 * Front.BYTES;
 
+    /** This storm taken as the new normal, with no departure. */
+    Storm lasting() {
+        return new Storm(direction, arrival, Front.NONE);
+    }
+
     /** Whether two readings lie on either side of the arrival, with no sign yet of a departure. */
     boolean arrivedBetween(long earlierMillis, long laterMillis) {
         return arrival.chance() > 0.9f && earlierMillis < arrival.earliestMillis() && isOn(laterMillis);

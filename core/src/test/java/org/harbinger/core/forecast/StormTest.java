@@ -134,6 +134,18 @@ class StormTest {
     }
 
     @Test
+    void anOldLocalShiftDoesNotHideANewFront() {
+        Town town = calmTown(Kind.RIVER_GAUGE);
+        IntPredicate local = slot -> slot / 402 == 2 && Math.abs(town.table.lat(slot) - 45.0225) < 0.0075;
+        town.weather = (slot, calm) -> local.test(slot) ? calm - 1 : calm;
+        town.run(20 * MINUTE, 10);
+        assertThat(inStorm(town, local)).isPositive();
+        blow(town, (slot, calm) -> calm + (local.test(slot) ? 7 : 8));
+        town.run(90_000, 3);
+        assertThat(town.mark(town.usualRange(), local).bias()).isCloseTo(0, within(0.05));
+    }
+
+    @Test
     void unrestWithNoSharedDirectionIsNoStorm() {
         Town town = calmTown(Kind.RIVER_GAUGE);
         town.liveliness = 10;
