@@ -6,7 +6,7 @@ and the second remembers only the rows whose hash repeats, and compares those ex
 
 **A rerun must not undo the operator.** A bulk write replaces the whole sensor, so importing a GBFS feed again would
 have raised a lowered budget to 30 and ended a pause. Rows that lack those fields are now laid over the registered
-sensor. The look-up and the write are two calls; closing the gap between them needs a partial bulk write in the registry.
+sensor. The look-up and the write were two calls, until [a first use](first-use.md) moved the merge into the registry.
 
 **Swapped coordinates.** The wrong guess was that a range check and named columns were enough. Printing the span of
 places showed latitude 8.8 in a real file of German car parks: one row of its 88 with a place was swapped, and in range.

@@ -31,6 +31,7 @@
         <include>deploy/*</include>
         <include>docs/*</include>
         <include>journal/*</include>
+        <include>protocol/src/main/protobuf/gateway.proto</include>
         <include>scenarios/*</include>
       </includes>
     </fileSet>
