@@ -18,7 +18,7 @@ shards in between is met twice or not at all. Neither may happen in an answer th
 
 **Between pages:** a slot has a fixed place, and is never reused, so the table already is a multi-version store. A slot
 records the change that added it and the change that removed it. The first page pins each shard's change in the cursor,
-and later pages list as of those. A split's child goes on counting from its parent, so pins survive splits. The same
+and later pages list as of those. A split's child counts on from well ahead of its parent, so pins survive splits. The same
 numbers give lock-free readers an atomic view of a move within one shard.
 
 **Within one round:** each part names its *movers*. A departure with no matching arrival makes the coordinator look
@@ -34,3 +34,7 @@ again, and a later round cannot miss that move. Ids that may be in two parts are
   16 and 17). Counts now take the same census as listings.
 - A replica that cannot confirm that it is current may hold a sensor that left long ago, and names no mover (seed 18).
   An incomplete answer now looks for repeats among all its ids.
+- The child first counted on from the parent's change at the seal. But the parent goes on changing its lower range until
+  the drop, so the two used the same numbers. A pin taken in between was refused by the child as expired or, once the child
+  had caught up, showed the wrong moment. The moving-sensors property met the first: a count of 301 for 300. The child now
+  starts 65,536 changes ahead. A parent that makes more than that between seal and drop would bring the fault back.

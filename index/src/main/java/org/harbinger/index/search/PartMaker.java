@@ -59,7 +59,8 @@ final class PartMaker {
     private Part make(String leader) {
         long fromCell = request.fromCell();
         long toCell = Math.clamp(contents.toCell(), fromCell, request.toCell());
-        boolean pinned = request.asOfChange() != PartRequest.NOW;
+        // A pin on a range that has all been given away is in the successor's numbers, and for it to judge.
+        boolean pinned = request.asOfChange() != PartRequest.NOW && toCell > fromCell;
         int change = pinned ? request.asOfChange() : table.change();
         if (fromCell < contents.fromCell() || (pinned && change > table.change() && vouch == null)) {
             return Part.without(Part.Standing.MISSING, fromCell, request.toCell());

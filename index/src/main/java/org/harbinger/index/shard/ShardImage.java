@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 record ShardImage(StateHeader header, List<StoredSensor> rows) {
     private static final int FORMAT = 1;
 
+    /**
+     * A sealed parent goes on making changes, which listings pin for its whole range. The child numbers its own from
+     * this far ahead, so that each such pin shows the child's range as it was sealed.
+     */
+    private static final int CHANGES_LEFT_TO_PARENT = 1 << 16;
+
     static ShardImage empty(Open open) {
         ShardInfo.Builder range = ShardInfo.newBuilder()
                 .setFromCell(open.getFromCell())
@@ -70,6 +76,20 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
             List<StoredSensor> rows = frozen.stored(range.getFromCell(), range.getToCell(), oldestChange);
             return new ShardImage(header.setRows(rows.size()).build(), rows);
         };
+    }
+
+    /** What a split's child adopts: the range from {@code atCell} up, which the parent has sealed. */
+    static ShardImage childOf(ShardState parent, long atCell) {
+        ShardInfo range = ShardInfo.newBuilder()
+                .setFromCell(atCell)
+                .setToCell(parent.contents.toCell())
+                .setWritableToCell(atCell)
+                .build();
+        ShardImage image =
+                capture(parent, range, parent.contents.oldestChange()).get();
+        return image.with(image.header.toBuilder()
+                .setAwaitsActivation(true)
+                .setChange(parent.table.change() + CHANGES_LEFT_TO_PARENT));
     }
 
     private static boolean holds(ShardInfo range, long cell) {

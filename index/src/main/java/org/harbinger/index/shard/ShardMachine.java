@@ -238,16 +238,9 @@ public final class ShardMachine implements StateMachine {
         if (!leading || current.awaitsActivation || current.writableToCell != atCell || atCell == toCell) {
             return ByteString.EMPTY;
         }
-        ShardInfo range = ShardInfo.newBuilder()
-                .setFromCell(atCell)
-                .setToCell(toCell)
-                .setWritableToCell(atCell)
-                .build();
-        ShardImage image = ShardImage.capture(current, range, current.contents.oldestChange())
-                .get();
         ByteString.Output out = ByteString.newOutput();
         try {
-            image.with(image.header().toBuilder().setAwaitsActivation(true)).writeTo(out);
+            ShardImage.childOf(current, atCell).writeTo(out);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

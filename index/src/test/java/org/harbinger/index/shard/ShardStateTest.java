@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.harbinger.api.Area;
 import org.harbinger.api.Family;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.core.geo.Shape;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.Close;
@@ -136,6 +139,23 @@ class ShardStateTest {
         assertThat(state.fences).containsKey("gone");
         close(20, open, Ending.ENDING_NO_REPLY, 0);
         assertThat(read(100_000)).isZero();
+    }
+
+    @Test
+    void aChangePinnedAtASealedParentShowsItsChildAsItWasSealed() {
+        place(1, null);
+        ShardState child = ShardImage.childOf(state, CELL).toState(new SplittableRandom(1), 0);
+        new Registrar(state, 0).place(Place.getDefaultInstance());
+        int pinned = state.table.change();
+        assertThat(child.table.change()).isGreaterThanOrEqualTo(pinned);
+
+        child.writableToCell = Cells.END;
+        new Registrar(child, 0).depart(Depart.newBuilder().addRows(leaver(2)).build());
+
+        List<String> listed = new ArrayList<>();
+        child.table.find(new Shape(Area.EVERYWHERE), pinned, (slot, _) -> listed.add(child.table.id(slot)));
+        assertThat(child.table.size()).isZero();
+        assertThat(listed).containsExactly("s");
     }
 
     private static ShardState opened() {
