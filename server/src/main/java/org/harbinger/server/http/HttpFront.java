@@ -1,8 +1,11 @@
 package org.harbinger.server.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -18,6 +21,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -84,11 +88,23 @@ public final class HttpFront implements AutoCloseable {
 
     /** Starts to serve, over TLS unless {@code tls} is null, and returns the port. */
     public int listen(HostPort address, @Nullable SslContext tls) throws IOException {
+        return listen(address, tls, connectionLimit());
+    }
+
+    /** Clients may take three quarters of the process's descriptors. The rest are for the log, snapshots and peers. */
+    private static int connectionLimit() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? (int) Math.min(MAX_CONNECTIONS, system.getMaxFileDescriptorCount() / 4 * 3)
+                : MAX_CONNECTIONS;
+    }
+
+    int listen(HostPort address, @Nullable SslContext tls, int maxConnections) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(acceptor, host.eventLoops())
                 .channel(Transport.serverChannel())
                 .option(ChannelOption.SO_BACKLOG, 4096)
                 .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
+                .handler(new Door(maxConnections))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -105,12 +121,27 @@ public final class HttpFront implements AutoCloseable {
         return ((InetSocketAddress) bound.channel().localAddress()).getPort();
     }
 
-    private void accept(Channel channel, @Nullable SslContext tls) {
-        if (channels.size() > MAX_CONNECTIONS) {
-            channel.close();
-            return;
+    /** Counts connections on the accepting thread. A busy loop would let them pile up before it closed any. */
+    private final class Door extends ChannelInboundHandlerAdapter {
+        private final int maxConnections;
+
+        Door(int maxConnections) {
+            this.maxConnections = maxConnections;
         }
-        channels.add(channel);
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object accepted) {
+            Channel channel = (Channel) accepted;
+            if (connections() >= maxConnections) {
+                channel.unsafe().closeForcibly(); // It has no loop yet, which close() needs.
+            } else {
+                context.fireChannelRead(channel);
+                channels.add(channel);
+            }
+        }
+    }
+
+    private void accept(Channel channel, @Nullable SslContext tls) {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }

@@ -279,6 +279,20 @@ class HttpFrontTest {
         }
     }
 
+    @Test
+    void closesConnectionsPastItsLimitAndServesTheRest() throws IOException {
+        try (HttpFront small = new HttpFront(host, List.of(), (_, _) -> {}, (_, _, _) -> {})) {
+            int smallPort = small.listen(HostPort.parse("127.0.0.1:0"), null, 1);
+            try (Socket first = new Socket(InetAddress.getLoopbackAddress(), smallPort);
+                    Socket second = new Socket(InetAddress.getLoopbackAddress(), smallPort)) {
+                assertThat(second.getInputStream().read()).isEqualTo(-1);
+                first.getOutputStream().write(("GET / HTTP/1.1\r\n" + CLOSE).getBytes(ISO_8859_1));
+                assertThat(new String(first.getInputStream().readAllBytes(), ISO_8859_1))
+                        .startsWith("HTTP/1.1 404");
+            }
+        }
+    }
+
     private static Socket send(String request) throws IOException {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.getOutputStream().write(request.getBytes(ISO_8859_1));
