@@ -160,6 +160,15 @@ final class ReplicaStore implements RaftStore {
 
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
+        try {
+            append(entries);
+        } catch (Error failure) {
+            // MicroRaft stops for an exception, but would only log this, and give the tail the same entries again.
+            replica.server.host().halt("group " + replica.id() + " could not store its entries", failure);
+        }
+    }
+
+    private void append(List<LogEntry> entries) {
         EntryRun.Builder run =
                 EntryRun.newBuilder().setFirstIndex(entries.getFirst().getIndex());
         entries.forEach(entry -> run.addEntries(Models.entry(entry)));

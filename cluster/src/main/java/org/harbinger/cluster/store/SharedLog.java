@@ -140,17 +140,24 @@ public final class SharedLog {
                 }
                 byte[] bytes = Blocks.encode(block, segment, offset);
                 file.write(bytes);
-                file.sync().whenComplete((_, failure) -> {
-                    if (failure == null) {
-                        written(block, bytes.length);
-                        publish(ticket);
-                    } else {
-                        retry(block, ticket, failure);
-                    }
-                });
+                file.sync().whenComplete((_, failure) -> synced(block, bytes.length, ticket, failure));
             } catch (IOException failure) {
                 retry(block, ticket, failure);
             }
+        }
+    }
+
+    /** Runs in a future, where an exception would go unseen and leave the log waiting for ever. */
+    private void synced(LogBlock block, int sizeBytes, long ticket, @Nullable Throwable failure) {
+        try {
+            if (failure == null) {
+                written(block, sizeBytes);
+                publish(ticket);
+            } else {
+                retry(block, ticket, failure);
+            }
+        } catch (RuntimeException | Error bug) {
+            host.halt("the log's writer failed", bug);
         }
     }
 
