@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -16,20 +14,6 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
-import org.harbinger.client.HarbingerClient;
-import org.harbinger.client.Operator;
-import org.harbinger.index.Founding;
-import org.harbinger.index.IndexNode;
-import org.harbinger.index.NodeConfig;
-import org.harbinger.index.map.Settings;
-import org.harbinger.runtime.Credentials;
-import org.harbinger.runtime.HostPort;
-import org.harbinger.runtime.RealHost;
-import org.harbinger.runtime.Role;
-import org.harbinger.server.ApiServer;
-import org.harbinger.server.ClusterFolder;
-import org.harbinger.server.Secrets;
-import org.harbinger.server.StandInToken;
 import org.harbinger.wire.SensorState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,7 +35,7 @@ class BackupTest {
                     .putKind(new Kind("noise", "dB", Family.CONTINUOUS, 0, 140))
                     .join();
             old.operator
-                    .putGateways(List.of(new Gateway("g", freeAddress(), 5, true)))
+                    .putGateways(List.of(new Gateway("g", OneServer.freeAddress(), 5, true)))
                     .join();
             old.operator.putSensors(SENSORS, false).join();
             old.operator.changeSettings(Map.of("dead_after_s", 77)).join();
@@ -78,39 +62,6 @@ class BackupTest {
             fresh.operator.deleteSensor("é/2").join();
             assertThat(RestoreCommand.restore(fresh.operator, file)).isOne();
             assertThat(fresh.operator.sensor("é/1").join().sensor()).isEqualTo(moved);
-        }
-    }
-
-    private static String freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
-    }
-
-    private static final class OneServer implements AutoCloseable {
-        final RealHost host;
-        final ApiServer api;
-        final HarbingerClient client;
-        final Operator operator;
-
-        OneServer(Path folder) throws IOException {
-            ClusterFolder.create(folder);
-            String token = ClusterFolder.token(folder);
-            host = RealHost.start(1, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
-            IndexNode node = IndexNode.start(host, new NodeConfig("s1", freeAddress(), "", "", Map.of()));
-            api = new ApiServer(host, host.clock(), node, StandInToken.load(folder));
-            client = HarbingerClient.to("http://127.0.0.1:" + api.listen(HostPort.parse("127.0.0.1:0"), null))
-                    .build();
-            operator = client.operator(token);
-            node.createCluster(new Founding(Secrets.hash(token), Settings.DEFAULT, 2))
-                    .join();
-        }
-
-        @Override
-        public void close() throws IOException {
-            client.close();
-            api.close();
-            host.close();
         }
     }
 }

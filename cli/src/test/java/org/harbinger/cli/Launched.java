@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 
 /** The {@code harbinger} command in a process of its own, with all that it has printed. */
 final class Launched implements AutoCloseable {
@@ -14,12 +15,18 @@ final class Launched implements AutoCloseable {
     private final StringBuilder output = new StringBuilder();
 
     Launched(String... arguments) throws IOException {
+        this(Map.of(), arguments);
+    }
+
+    Launched(Map<String, String> environment, String... arguments) throws IOException {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         List<String> command = new ArrayList<>(List.of(java, "-Xmx512m", "--sun-misc-unsafe-memory-access=allow"));
         command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-cp", System.getProperty("java.class.path")));
         command.add(Main.class.getName());
         command.addAll(List.of(arguments));
-        process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment().putAll(environment);
+        process = builder.start();
         lines = process.inputReader(StandardCharsets.UTF_8).lines().iterator();
     }
 

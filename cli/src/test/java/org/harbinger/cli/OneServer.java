@@ -1,0 +1,63 @@
+package org.harbinger.cli;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Map;
+import org.harbinger.client.HarbingerClient;
+import org.harbinger.client.Operator;
+import org.harbinger.index.Founding;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.NodeConfig;
+import org.harbinger.index.map.Settings;
+import org.harbinger.runtime.Credentials;
+import org.harbinger.runtime.HostPort;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.Role;
+import org.harbinger.server.ApiServer;
+import org.harbinger.server.ClusterFolder;
+import org.harbinger.server.Secrets;
+import org.harbinger.server.StandInToken;
+
+/** A cluster of one in this process, with new credentials. It keeps its data in {@code folder/data}. */
+final class OneServer implements AutoCloseable {
+    private final RealHost host;
+    private final ApiServer api;
+    final HarbingerClient client;
+    final Operator operator;
+    final String url;
+    final String token;
+
+    /** Creates a cluster. */
+    OneServer(Path folder) throws IOException {
+        this(folder, null);
+    }
+
+    /** Opens the data of a cluster whose operator has {@code knownToken}, or creates one if that is null. */
+    OneServer(Path folder, String knownToken) throws IOException {
+        ClusterFolder.create(folder);
+        token = knownToken == null ? ClusterFolder.token(folder) : knownToken;
+        host = RealHost.start(1, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
+        IndexNode node = IndexNode.start(host, new NodeConfig("s1", freeAddress(), "", "", Map.of()));
+        api = new ApiServer(host, host.clock(), node, StandInToken.load(folder));
+        url = "http://127.0.0.1:" + api.listen(HostPort.parse("127.0.0.1:0"), null);
+        client = HarbingerClient.to(url).build();
+        operator = client.operator(token);
+        (knownToken == null ? node.createCluster(new Founding(Secrets.hash(token), Settings.DEFAULT, 2)) : node.ready())
+                .join();
+    }
+
+    static String freeAddress() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return "127.0.0.1:" + socket.getLocalPort();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        client.close();
+        api.close();
+        host.close();
+    }
+}
