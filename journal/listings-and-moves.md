@@ -37,4 +37,5 @@ again, and a later round cannot miss that move. Ids that may be in two parts are
 - The child first counted on from the parent's change at the seal. But the parent goes on changing its lower range until
   the drop, so the two used the same numbers. A pin taken in between was refused by the child as expired or, once the child
   had caught up, showed the wrong moment. The moving-sensors property met the first: a count of 301 for 300. The child now
-  starts 65,536 changes ahead. A parent that makes more than that between seal and drop would bring the fault back.
+  starts 65,536 changes ahead. On activation it also jumps to the parent's last change, so even a split that is stuck for
+  longer can only expire a cursor.

@@ -215,7 +215,7 @@ final class Recovery {
                 topology.shardAt(group.getShard().getKind(), group.getShard().getToCell());
         GroupEntry upper = next.fromCell() == group.getShard().getToCell() ? topology.group(next.group()) : null;
         List<Command.Builder> steps =
-                new ArrayList<>(List.of(GroupTasks.open(topology, group.getShard()), Split.activate()));
+                new ArrayList<>(List.of(GroupTasks.open(topology, group.getShard()), Split.activate(0)));
         if (upper != null) {
             steps.addAll(List.of(Split.seal(upper), Split.drop(upper)));
         }

@@ -66,8 +66,8 @@ public final class Split {
                                 .addAllServers(child.getMembersList())));
     }
 
-    public static Command.Builder activate() {
-        return Command.newBuilder().setActivate(Activate.getDefaultInstance());
+    public static Command.Builder activate(int parentChange) {
+        return Command.newBuilder().setActivate(Activate.newBuilder().setParentChange(parentChange));
     }
 
     /** Does the first step, or abandons the child and gives false if the parent's sensors are all in one cell. */
@@ -95,7 +95,8 @@ public final class Split {
         return shards.submit(parent, seal(child))
                 .thenCompose(atParent -> shards.submit(child.getId(), fill(child, atParent)))
                 .thenCompose(_ -> shards.submit(parent, drop(child)))
-                .thenCompose(_ -> shards.submit(child.getId(), activate()))
+                .thenCompose(dropped ->
+                        shards.submit(child.getId(), activate(dropped.getInfo().getChange())))
                 .thenCompose(active -> map.edit(seen -> handOver(seen, child.getId()))
                         .thenApply(topology -> {
                             LOG.info(

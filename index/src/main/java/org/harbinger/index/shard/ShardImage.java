@@ -26,8 +26,8 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
     private static final int FORMAT = 1;
 
     /**
-     * A sealed parent goes on making changes, which listings pin for its whole range. The child numbers its own from
-     * this far ahead, so that each such pin shows the child's range as it was sealed.
+     * A sealed parent goes on making changes, which listings pin for its whole range. The child starts this far ahead,
+     * so that it can serve such pins before it is activated and told the parent's last change.
      */
     private static final int CHANGES_LEFT_TO_PARENT = 1 << 16;
 

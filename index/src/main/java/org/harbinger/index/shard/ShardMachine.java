@@ -197,6 +197,8 @@ public final class ShardMachine implements StateMachine {
             case DROP -> drop(current, command.getDrop().getSuccessor());
             case ACTIVATE -> {
                 if (current.awaitsActivation) {
+                    current.table.publish(Math.max(
+                            current.table.change(), command.getActivate().getParentChange()));
                     current.awaitsActivation = false;
                     current.writableToCell = current.contents.toCell();
                 }

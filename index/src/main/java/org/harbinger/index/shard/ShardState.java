@@ -123,6 +123,7 @@ public final class ShardState {
                 .setWritableToCell(writableToCell)
                 .addAllSuccessors(contents.successors())
                 .setSensors(table.size())
+                .setChange(table.change())
                 .build();
     }
 
