@@ -5,7 +5,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * The framing inside TLS. Numbers are big-endian.
@@ -34,7 +33,7 @@ final class FrameCodec extends ByteToMessageDecoder {
         out.writeByte(VERSION)
                 .writeByte(DATA)
                 .writeInt(payload.length)
-                .writeInt(checksum(payload))
+                .writeInt(Checksum.crc32c(payload))
                 .writeBytes(payload);
     }
 
@@ -63,7 +62,7 @@ final class FrameCodec extends ByteToMessageDecoder {
         byte[] payload = new byte[(int) length];
         int statedChecksum = in.getInt(start + 6);
         in.skipBytes(HEADER_BYTES).readBytes(payload);
-        if (checksum(payload) != statedChecksum) {
+        if (Checksum.crc32c(payload) != statedChecksum) {
             throw corrupt(in, "a frame fails its checksum");
         }
         if (type == DATA) {
@@ -76,11 +75,5 @@ final class FrameCodec extends ByteToMessageDecoder {
     private static CorruptedFrameException corrupt(ByteBuf in, String why) {
         in.skipBytes(in.readableBytes());
         return new CorruptedFrameException(why);
-    }
-
-    private static int checksum(byte[] payload) {
-        CRC32C crc = new CRC32C();
-        crc.update(payload);
-        return (int) crc.getValue();
     }
 }

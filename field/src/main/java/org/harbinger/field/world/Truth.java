@@ -122,16 +122,6 @@ public final class Truth {
         return List.of(storms);
     }
 
-    /** Whether any storm ever reaches this sensor. */
-    public boolean isStormSensor(int sensor) {
-        for (Storm storm : storms) {
-            if (storm.covers(sensor)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /**
      * Fills {@code out} with what a poll every 121 s, over the scenario's lossy radio, saw of the sensor before the
      * warm-up. It takes time in proportion to the trace's changes, not to the polls. The history is cut short where it

@@ -24,11 +24,12 @@ import org.harbinger.cluster.Rpc;
 import org.harbinger.index.audit.wire.AuditBlock;
 import org.harbinger.index.audit.wire.AuditRecord;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.shard.Checksum;
+import org.harbinger.index.calls.Service;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.runtime.AppendFile;
+import org.harbinger.runtime.Checksum;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Host;
 import org.slf4j.Logger;
@@ -55,7 +56,6 @@ public final class ContactAudit {
     private final Host host;
     private final Clock clock;
     private final Rpc rpc;
-    private final int service;
     /** In each file's name, so that nothing is appended after the torn end of an earlier run. */
     private final String run;
 
@@ -66,13 +66,12 @@ public final class ContactAudit {
     private List<AuditRecord> buffer = new ArrayList<>();
     private long prunedPeriod;
 
-    public ContactAudit(Host host, Clock clock, Rpc rpc, int service) {
+    public ContactAudit(Host host, Clock clock, Rpc rpc) {
         this.host = host;
         this.clock = clock;
         this.rpc = rpc;
-        this.service = service;
         this.run = Long.toHexString(host.newRandom().nextLong());
-        rpc.register(service, (_, id) -> lookUpHere(id.toStringUtf8()));
+        rpc.register(Service.CONTACT_AUDIT.number(), (_, id) -> lookUpHere(id.toStringUtf8()));
         host.loops().getFirst().repeat(FLUSH_NANOS, () -> host.background().execute(this::flush));
     }
 
@@ -105,7 +104,8 @@ public final class ContactAudit {
     /** Asks every server, since a sensor may have changed shards, and its shard servers, within the hour. */
     public CompletableFuture<Contact.History> pastHour(String id) {
         List<CompletableFuture<Optional<ByteString>>> replies = rpc.addresses().keySet().stream()
-                .map(server -> rpc.call(server, service, ByteString.copyFromUtf8(id), LOOKUP_TIMEOUT)
+                .map(server -> rpc.call(
+                                server, Service.CONTACT_AUDIT.number(), ByteString.copyFromUtf8(id), LOOKUP_TIMEOUT)
                         .handle((reply, _) -> Optional.ofNullable(reply)))
                 .toList();
         return Futures.each(replies, Function.identity()).thenApply(all -> {

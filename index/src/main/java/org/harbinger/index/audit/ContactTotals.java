@@ -10,6 +10,7 @@ import org.harbinger.api.Purpose;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.audit.wire.ContactCounts;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
 import org.harbinger.runtime.Clock;
 
 /** Gathers every server's count of the contacts that it has made. Thread-safe. */
@@ -20,13 +21,11 @@ public final class ContactTotals {
     public record Total(String server, long upMillis, List<Long> byPurpose) {}
 
     private final Rpc rpc;
-    private final int service;
 
-    public ContactTotals(ContactAudit audit, Clock clock, Rpc rpc, int service) {
+    public ContactTotals(ContactAudit audit, Clock clock, Rpc rpc) {
         this.rpc = rpc;
-        this.service = service;
         long startNanos = clock.monotonicNanos();
-        rpc.register(service, (_, _) -> {
+        rpc.register(Service.CONTACT_TOTALS.number(), (_, _) -> {
             ContactCounts.Builder counts =
                     ContactCounts.newBuilder().setUpMs((clock.monotonicNanos() - startNanos) / 1_000_000);
             for (Purpose purpose : Purpose.values()) {
@@ -45,7 +44,7 @@ public final class ContactTotals {
     }
 
     private CompletableFuture<Optional<Total>> ask(String server) {
-        return rpc.call(server, service, ByteString.EMPTY, TIMEOUT)
+        return rpc.call(server, Service.CONTACT_TOTALS.number(), ByteString.EMPTY, TIMEOUT)
                 .thenApply(reply -> Futures.parse(ContactCounts.parser(), reply))
                 .thenApply(counts -> Optional.of(new Total(server, counts.getUpMs(), counts.getByPurposeList())))
                 .exceptionally(_ -> Optional.empty());

@@ -2,17 +2,31 @@ package org.harbinger.index.calls;
 
 import org.harbinger.cluster.Rpc;
 
-/** The control plane's calls between servers. The order is part of the wire format: add at the end, up to 16. */
+/** Every call between index servers, apart from replication's own. The numbers are part of the wire format. */
 public enum Service {
-    READ_MAP,
-    READ_DIRECTORY,
-    READ_SHARD,
-    WATCH_MAP,
-    HEARTBEAT,
-    REPORT,
-    SPLIT_BUSIEST;
+    READ_MAP(0),
+    READ_DIRECTORY(1),
+    READ_SHARD(2),
+    WATCH_MAP(3),
+    HEARTBEAT(4),
+    REPORT(5),
+    SPLIT_BUSIEST(6),
+    /** A coordinator asks a replica for its part of an answer. */
+    PART(16),
+    /** A waiting query asks a shard's leader to read sensors. */
+    READ_SENSORS(17),
+    /** The planners of one shard exchange demand and advice. */
+    DEMAND(18),
+    CONTACT_AUDIT(19),
+    CONTACT_TOTALS(24);
+
+    private final int offset;
+
+    Service(int offset) {
+        this.offset = offset;
+    }
 
     public int number() {
-        return Rpc.FIRST_FREE_SERVICE + ordinal();
+        return Rpc.FIRST_FREE_SERVICE + offset;
     }
 }

@@ -21,7 +21,7 @@ import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Rows;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.shard.Checksum;
+import org.harbinger.runtime.Checksum;
 
 /** Reads and changes directory rows in batches, whichever partitions they are in. Results arrive in the background. */
 final class DirectoryCalls {

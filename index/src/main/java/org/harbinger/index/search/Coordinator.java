@@ -18,6 +18,7 @@ import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.search.wire.AskPart;
@@ -28,10 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers any query on any server, and serves other coordinators from this server's replicas. Thread-safe. */
 public final class Coordinator {
-    static final int PART_SERVICE = 32;
-    /** Served by each shard's leader. */
-    public static final int READS_SERVICE = 33;
-
     private static final long COUNT_LIFE_NANOS = 450_000_000;
     private static final int MOST_SHARED_COUNTS = 1_024;
 
@@ -56,7 +53,7 @@ public final class Coordinator {
         this.counts = new Shared<>(clock, COUNT_LIFE_NANOS, MOST_SHARED_COUNTS);
         this.backlogs =
                 host.queryLoops().stream().map(loop -> new Backlog(loop, clock)).toList();
-        rpc.register(PART_SERVICE, (_, request) -> serve(request));
+        rpc.register(Service.PART.number(), (_, request) -> serve(request));
     }
 
     /**

@@ -10,7 +10,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.search.wire.Cursor;
 import org.harbinger.index.search.wire.Pin;
-import org.harbinger.index.shard.Checksum;
+import org.harbinger.runtime.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link Cursor} into text for apps, and back. Apps can send anything, so decoding checks it all. */

@@ -13,6 +13,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.search.wire.PagePosition;
 import org.harbinger.index.search.wire.ReadsReply;
@@ -141,7 +142,7 @@ final class Gathering {
         ByteString ask = part.wants().toBuilder().setWaitMs(waveMillis).build().toByteString();
         return coordinator
                 .rpc()
-                .call(part.leader(), Coordinator.READS_SERVICE, ask, Duration.ofMillis(leftMillis))
+                .call(part.leader(), Service.READ_SENSORS.number(), ask, Duration.ofMillis(leftMillis))
                 .handleAsync(
                         (bytes, failure) -> {
                             if (failure != null) {

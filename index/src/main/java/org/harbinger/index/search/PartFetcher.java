@@ -18,6 +18,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.search.wire.AskPart;
 import org.harbinger.index.search.wire.PartReply;
@@ -146,8 +147,7 @@ final class PartFetcher {
             int index = asked++;
             long askedAtNanos = clock.monotonicNanos();
             Duration timeout = Duration.ofMillis(LocalParts.patienceMillis(request) + REPLY_MILLIS);
-            CompletableFuture<ByteString> call =
-                    rpc.call(servers.get(index), Coordinator.PART_SERVICE, message, timeout);
+            CompletableFuture<ByteString> call = rpc.call(servers.get(index), Service.PART.number(), message, timeout);
             Futures.continueOn(loop, call, result, (reply, failure) -> {
                 busy |= failure != null && ClusterException.of(failure).reason() == ClusterException.Reason.BUSY;
                 hear(index, reply, askedAtNanos);

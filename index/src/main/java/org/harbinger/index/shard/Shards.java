@@ -18,6 +18,7 @@ import org.harbinger.core.plan.Planner;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.probe.Beat;
 import org.harbinger.index.probe.GatewayPort;
@@ -33,9 +34,6 @@ import org.harbinger.runtime.SteadyClock;
 
 /** All of one server's work on shards: it makes their replicas, gives them what they share, and answers queries. */
 public final class Shards {
-    private static final int DEMAND_SERVICE = 34;
-    private static final int AUDIT_SERVICE = 35;
-    private static final int TOTALS_SERVICE = 40;
     /** A shard being tidied is in memory twice, so a server spaces them out. */
     private static final long TIDY_GAP_NANOS = 200_000_000;
 
@@ -60,15 +58,15 @@ public final class Shards {
         this.port = new GatewayPort(host.network());
         this.beats =
                 host.loops().stream().map(loop -> new Beat(loop, host.clock())).toList();
-        this.audit = new ContactAudit(host, clock, rpc, AUDIT_SERVICE);
-        this.contactTotals = new ContactTotals(audit, clock, rpc, TOTALS_SERVICE);
+        this.audit = new ContactAudit(host, clock, rpc);
+        this.contactTotals = new ContactTotals(audit, clock, rpc);
         this.coordinator = new Coordinator(host, clock, rpc, replicas, topology);
         this.tidiedNanos = new AtomicLong(clock.monotonicNanos());
-        rpc.register(Coordinator.READS_SERVICE, (_, message) -> {
+        rpc.register(Service.READ_SENSORS.number(), (_, message) -> {
             AskReads ask = Futures.parse(AskReads.parser(), message);
             return onLeader(ask.getGroup(), prober -> prober.request(ask).thenApply(ReadsReply::toByteString));
         });
-        rpc.register(DEMAND_SERVICE, (_, message) -> {
+        rpc.register(Service.DEMAND.number(), (_, message) -> {
             DemandNews news = Futures.parse(DemandNews.parser(), message);
             Group group = replicas.local(news.getGroup());
             if (group != null && group.machine() instanceof ShardMachine machine) {
@@ -132,7 +130,7 @@ public final class Shards {
                 .toByteString();
         for (String server : leading ? topology.get().membersOf(group.id()) : List.of(leader)) {
             if (!server.equals(rpc.self())) {
-                rpc.send(server, DEMAND_SERVICE, news);
+                rpc.send(server, Service.DEMAND.number(), news);
             }
         }
     }

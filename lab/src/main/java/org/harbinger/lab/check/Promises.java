@@ -28,8 +28,4 @@ public record Promises(
         verdicts.put("monotonic", monotonic);
         return verdicts;
     }
-
-    public boolean allKept() {
-        return byName().values().stream().allMatch(verdict -> verdict.violations() == 0);
-    }
 }

@@ -1,8 +1,8 @@
-package org.harbinger.index.shard;
+package org.harbinger.runtime;
 
 import java.util.zip.CRC32C;
 
-/** The checksum of cursors and audit blocks. */
+/** The checksum of frames, cursors and small files. */
 public final class Checksum {
     private Checksum() {}
 
