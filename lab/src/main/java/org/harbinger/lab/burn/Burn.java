@@ -21,13 +21,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * One seed of random faults: seventy minutes of a small town on five or six servers.
  *
- * <p>It passes if no promise is broken, no server halts, the sensors are kept busy, queries are answered
- * whole between episodes, every write is acknowledged in the end, and the cluster is healthy again after each episode.
+ * <p>It passes if no promise is broken, no contact outruns its {@link Pace}, no server halts,
+ * the sensors are kept busy, queries are answered whole between episodes, every write is acknowledged in the end, and
+ * the cluster is healthy again after each episode.
  */
 public final class Burn {
 
     /** Half the legal limit. Ledgers stand still while a shard has no leader, so a seed with long outages gets no closer. */
     private static final double LEAST_CONTACTS_A_SENSOR_HOUR = 15;
+
+    /** How long a forced recovery rests sensors, by counting their budgets as spent. */
+    private static final double REST_MILLIS = 260_000;
 
     private static final Duration LAST_RECOVERY = Duration.ofMinutes(5);
 
@@ -52,6 +56,7 @@ public final class Burn {
     private final Simulation simulation;
     private final Operator operator;
     private final Chaos chaos;
+    private final Pace pace = new Pace();
     private final Consumer<String> trace;
 
     private Burn(long seed, Consumer<String> trace) {
@@ -63,6 +68,7 @@ public final class Burn {
         this.simulation = replay.rig().simulation();
         this.operator = new Operator(replay, this::log);
         this.chaos = new Chaos(replay.rig(), operator, random.split());
+        replay.judge().onContact(pace::check);
         replay.client().onTrouble(trouble -> {
             if (operator.hasSeenHealth()) {
                 log(trouble);
@@ -133,10 +139,11 @@ public final class Burn {
     private List<String> failuresIn(Report report) {
         List<String> failures = new ArrayList<>(report.failures());
         failures.addAll(operator.overdue());
+        failures.addAll(pace.overdrafts());
         failures.addAll(violationsIn(report));
-        // A forced recovery counts budgets as spent, and so rests their sensors for the remainder of the run.
         double contacts = report.contacts().perSensorHour();
-        if (contacts < LEAST_CONTACTS_A_SENSOR_HOUR && operator.forcedRecoveries() == 0) {
+        double restedShare = operator.forcedRecoveries() * REST_MILLIS / Workload.DURATION_MILLIS;
+        if (contacts < LEAST_CONTACTS_A_SENSOR_HOUR * (1 - restedShare)) {
             failures.add("sensors were not driven hard: " + contacts + " contacts a sensor-hour");
         }
         return failures;

@@ -2,6 +2,7 @@ package org.harbinger.lab.burn;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,6 +34,7 @@ final class Operator {
     private boolean repaired = true;
     private boolean healthy = true;
     private int forcedRecoveries;
+    private boolean forcedSinceEpisode;
     private long dueMillis;
     private final List<String> overdue = new ArrayList<>();
 
@@ -100,6 +102,7 @@ final class Operator {
             overdue.add("the cluster had not recovered by " + nowMillis + ": " + problems());
         }
         watch++;
+        forcedSinceEpisode = false;
         healthy = false;
     }
 
@@ -126,9 +129,7 @@ final class Operator {
                                         && lostServers.isEmpty()
                                         && drainsToCallOff.isEmpty();
                                 long nowNanos = replay.rig().simulation().nowNanos();
-                                if (status.health() == Health.IMPAIRED
-                                        && !lostServers.isEmpty()
-                                        && nowNanos >= stepInNanos) {
+                                if (waitsForLostServer(status) && nowNanos >= stepInNanos) {
                                     forceRecovery(status);
                                     nextStepInNanos = nowNanos + PATIENCE.toNanos();
                                 }
@@ -165,16 +166,27 @@ final class Operator {
 
     private void forceRecovery(ClusterStatus status) {
         forcedRecoveries++;
-        // The cluster was waiting for this step, so its time to recover starts again.
-        long nowMillis = replay.rig().simulation().nowMillis();
-        dueMillis = nowMillis + Plan.RECOVERY_MILLIS;
-        replay.judge().fault(new FaultLog.Entry("forced recovery", "any", nowMillis, dueMillis));
+        if (!forcedSinceEpisode) {
+            // The cluster was waiting for this step, so its time to recover starts again. Repeating it buys no more.
+            forcedSinceEpisode = true;
+            long nowMillis = replay.rig().simulation().nowMillis();
+            dueMillis = nowMillis + Plan.RECOVERY_MILLIS;
+            replay.judge().fault(new FaultLog.Entry("forced recovery", "any", nowMillis, dueMillis));
+        }
         log.accept("the operator forces recovery without " + lostServers + ", seeing " + problems());
         List<String> lost = status.servers().stream()
                 .map(ClusterStatus.ServerStatus::name)
                 .filter(lostServers::contains)
                 .toList();
         attempt(node -> node.admin().forceRecovery(lost), () -> log.accept("recovery was forced"));
+    }
+
+    /** Force revives every stuck group, so taken for any other cause it would cover up a failure to heal. */
+    private boolean waitsForLostServer(ClusterStatus status) {
+        return status.health() == Health.IMPAIRED
+                && status.groups().stream()
+                        .anyMatch(group ->
+                                group.leader().isEmpty() && !Collections.disjoint(group.members(), lostServers));
     }
 
     /** Tries once. The next look at the cluster shows whether to try again. */

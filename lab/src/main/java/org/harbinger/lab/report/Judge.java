@@ -1,5 +1,6 @@
 package org.harbinger.lab.report;
 
+import java.util.function.Consumer;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.check.Checker;
@@ -29,6 +30,7 @@ public final class Judge implements Witness {
     private final Checker checker;
     private final Scorer scorer;
     private final ContactBook contacts;
+    private Consumer<Contact> contactWatcher = _ -> {};
     private final QueryBook queries = new QueryBook(faults);
 
     public Judge(World world, Timeline timeline) {
@@ -42,7 +44,13 @@ public final class Judge implements Witness {
         contacts = new ContactBook(world, timeline);
     }
 
+    /** Shows each later contact to {@code watcher} too. */
+    public void onContact(Consumer<Contact> watcher) {
+        contactWatcher = watcher;
+    }
+
     public void contact(Contact contact) {
+        contactWatcher.accept(contact);
         checker.contact(contact);
         contacts.add(contact);
     }
