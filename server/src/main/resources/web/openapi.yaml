@@ -527,7 +527,7 @@ components:
       required: [contacts, complete]
       properties:
         contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: "Oldest first"}
-        complete: {type: boolean, description: "False if a server did not answer"}
+        complete: {type: boolean, description: "False if some may be missing: a server did not answer, or three (or all) started within the hour"}
     Contact:
       type: object
       required: [seq, at, gateway, purpose, result, value]

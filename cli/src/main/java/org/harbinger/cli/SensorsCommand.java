@@ -68,7 +68,8 @@ final class SensorsCommand {
         Table.of(pastHour.path("contacts"), "at", "seq", "purpose", "gateway", "result", "value")
                 .print();
         if (!pastHour.path("complete").asBoolean()) {
-            System.err.println("A server did not answer, so contacts that only it recorded are missing.");
+            System.err.println(
+                    "Some contacts may be missing: a server did not answer, or several started within the hour.");
         }
     }
 

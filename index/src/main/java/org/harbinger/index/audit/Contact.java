@@ -19,6 +19,6 @@ public record Contact(long seq, long atMillis, String gateway, Purpose purpose, 
         UNKNOWN
     }
 
-    /** A sensor's contacts, oldest first. {@code complete} is false if some server did not answer. */
+    /** A sensor's contacts, oldest first. {@code complete} is false if some may be missing. */
     public record History(List<Contact> contacts, boolean complete) {}
 }

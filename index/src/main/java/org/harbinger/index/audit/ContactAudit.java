@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.harbinger.api.Purpose;
 import org.harbinger.cluster.ClusterException;
+import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.audit.wire.AuditBlock;
 import org.harbinger.index.audit.wire.AuditRecord;
@@ -56,6 +57,7 @@ public final class ContactAudit {
     private final Host host;
     private final Clock clock;
     private final Rpc rpc;
+    private final long startedMillis;
     /** In each file's name, so that nothing is appended after the torn end of an earlier run. */
     private final String run;
 
@@ -70,6 +72,7 @@ public final class ContactAudit {
         this.host = host;
         this.clock = clock;
         this.rpc = rpc;
+        this.startedMillis = clock.wallMillis();
         this.run = Long.toHexString(host.newRandom().nextLong());
         rpc.register(Service.CONTACT_AUDIT.number(), (_, id) -> lookUpHere(id.toStringUtf8()));
         host.loops().getFirst().repeat(FLUSH_NANOS, () -> host.background().execute(this::flush));
@@ -110,11 +113,19 @@ public final class ContactAudit {
                 .toList();
         return Futures.each(replies, Function.identity()).thenApply(all -> {
             Map<Long, Contact> bySeq = new TreeMap<>();
-            all.stream()
+            List<AuditBlock> blocks = all.stream()
                     .flatMap(Optional::stream)
-                    .flatMap(reply -> Futures.parse(AuditBlock.parser(), reply).getRecordsList().stream())
+                    .map(reply -> Futures.parse(AuditBlock.parser(), reply))
+                    .toList();
+            blocks.stream()
+                    .flatMap(block -> block.getRecordsList().stream())
                     .forEach(record -> bySeq.put(record.getClose().getSeq(), contactOf(record)));
-            return new Contact.History(List.copyOf(bySeq.values()), all.stream().allMatch(Optional::isPresent));
+            // A record is missing only if every server that had it is in doubt.
+            long inDoubt = all.size()
+                    - blocks.stream().filter(block -> !block.getYoung()).count();
+            return new Contact.History(
+                    List.copyOf(bySeq.values()),
+                    blocks.size() == all.size() && inDoubt < Math.min(Replicas.MAX_VOTERS, all.size()));
         });
     }
 
@@ -149,7 +160,7 @@ public final class ContactAudit {
     private ByteString scan(String id) {
         flush();
         long sinceMillis = clock.wallMillis() - HOUR_MILLIS;
-        AuditBlock.Builder found = AuditBlock.newBuilder().setFormat(FORMAT);
+        AuditBlock.Builder found = AuditBlock.newBuilder().setFormat(FORMAT).setYoung(startedMillis > sinceMillis);
         try {
             for (String name : host.disk().list()) {
                 if (name.startsWith(PREFIX) && name.endsWith("-" + bucketOf(id))) {

@@ -110,10 +110,14 @@ final class Listing {
                 .thenApplyAsync(
                         all -> {
                             if (all.stream().anyMatch(part -> part.standing() == Part.Standing.EXPIRED)) {
-                                throw new Refusal(
-                                        Refusal.Code.EXPIRED,
-                                        "cursor",
-                                        "cursor has expired: start again from the first page");
+                                throw query.cursor() == null
+                                        ? new Refusal(
+                                                Refusal.Code.UNAVAILABLE,
+                                                "a shard changed during the listing; try again")
+                                        : new Refusal(
+                                                Refusal.Code.EXPIRED,
+                                                "cursor",
+                                                "cursor has expired: start again from the first page");
                             }
                             Parts parts = new Parts(all);
                             List<Area.Box> missing = Stream.concat(
