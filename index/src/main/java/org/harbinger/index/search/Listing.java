@@ -92,6 +92,9 @@ final class Listing {
 
     private CompletableFuture<Answer> laterPage(Cursor cursor, List<Area.Box> missingSoFar) {
         List<Pin> pins = cursor.getPinsList();
+        // Each pin costs a scan, and a real cursor has one for each shard. The slack is for a stale map.
+        Refusal.require(
+                pins.size() <= 2 * topology.shardsOf(query.kind()).size() + 16, "cursor", "names too many shards");
         int needed = inCellOrder ? pinsForOnePage(cursor) : pins.size();
         Pin firstUnasked = needed < pins.size() ? pins.get(needed) : null;
         PagePosition after = cursor.hasAfter() ? cursor.getAfter() : null;
