@@ -45,6 +45,11 @@ seed 15, the rim's cure, with five more minutes of attention after the end, took
 Rivers stay near the gate: 0.023 to 0.036 over seeds 13 to 16. Leaning toward a longer rise time missed fewer matches
 and was calibrated worse (0.030 to 0.040). The rise is hard to know until it has ended.
 
+**Those last two cures did not carry over to the large replay.** There river calibration was 0.046 before them (49b2091)
+and 0.051 after (447934a, which also has planner changes), so it misses the gate. The cause was not traced. A straight
+ramp with one rise time for a whole shard is the first thing to doubt. The tolerances and priors here were chosen while
+looking at the lab's storms, which are the only ones that we have.
+
 Two more came from tests. Values that all grow livelier, each its own way, raised storms in whichever direction was
 luckier; unrest is now a rival hypothesis. And we assumed that counts shift by a share of their size, as the lab's do.
 A test that took 8 bikes from every dock was off by 4 points, so the basis is now chosen from the data.
