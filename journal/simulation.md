@@ -68,6 +68,9 @@ We had assumed that power loss aimed at writes would be enough. With a 1 ms fsyn
 
 None was in the ledger or in the vouching for readings. Most need a move, a server that never returns, or the operator.
 
+The first 10,000 seeds, at `37feb17`, had 17 failures, after 250 had passed cleanly: the loss of a shard showed in about one
+seed in 900. All 10,000 passed at `3ada307`. The burn was then made stricter, and docs/testing.md has its result.
+
 A seed names a schedule only on one commit: a fix changes the frames, and so everything after. Old seeds are kept and rerun,
 but what guards a cause is its directed test.
 
