@@ -48,7 +48,7 @@ These are from run A, on commit 08c3fcf: 28,642 searches, 3,454 writes, 387 mode
 
 Each of these 23 checks was also given a record doctored to break it. All 23 were caught.
 
-Not covered: network cuts, power loss, full disks, clock jumps, storms, keys and quotas, HTTPS, the GeoJSON and binary
+Not covered in run A: network cuts, power loss, full disks, clock jumps, storms, keys and quotas, HTTPS, the GeoJSON and binary
 forms, whether `top` finds the nearest matches, and the quality of forecasts. No run lasted an hour, so the hourly limit
 could fail only on the doctored record, and the bucket is the real evidence. In run A no sensor had more than five
 contacts. Scopes are not checked after the restore. An answer with `complete: false` is held only to what its sensors
@@ -67,6 +67,71 @@ then had no leader for the 75 s that the check waits. Run B was stopped there, s
 
 A first attempt had no violations and proved little: the driver started the wrong process as the field, and there were
 17 contacts. A check that was never exercised, or whose doctored record is missed, fails the run.
+
+## A second check, on the final product
+
+Another model that had written none of the product added ten checks for what the manual had since come to promise, and
+ran the whole again with 300 MB heaps. These runs end about 10 s after the restore. No server stopped unasked.
+
+| Run | Commit | Seed | Searches | Writes | Models | Contacts | Violations |
+|---|---|---|---|---|---|---|---|
+| C | 717a629 | 2, as in run B | 9,214 | 4,042 | 431 | 6,093 | 161, none of the five promises |
+| D | e62942b | 7 | 9,755 | 4,751 | 477 | 5,938 | 0 |
+| E | e62942b | 2 | 9,239 | 3,899 | 422 | 6,017 | 0 |
+
+Run D checked 8,483 verified entries, 5,905 whole listings, 3,959 spans of contacts, 13,164 cases of durability and
+134,937 sequence numbers. These are the new checks:
+
+| Promise | Checks in D | Violations in C | In D and E |
+|---|---|---|---|
+| Strangers and apps reach only what the manual allows, on every server | 95 | 0 | 0 |
+| New, revoked and replaced keys and tokens hold: a second later, after the faults and after a recovery; keys after a restore too | 31 | 0 | 0 |
+| A key gets no more than its quota | 1 | 0 | 0 |
+| No log, data file or backup holds a key or token | 178 | 0 | 0 |
+| Left-out fields stay; dry runs and bad bulk loads change nothing; a live server cannot be named lost | 6 | 0 | 0 |
+| Oversized and deeply nested requests are refused | 4 | 0 | 0 |
+| JSON, GeoJSON and binary list the same sensors, and the checksum is as documented | 48 | 0 | 0 |
+| A paused gateway's sensors are not read | 2,760 | 0 | 0 |
+| Each reading in a sensor's list of contacts is in the contact log | 1,503 | 0 | 0 |
+| A list of contacts that says `complete` has them all | 0 | 158 of 1,516 | Not exercised |
+
+In run C all 33 doctored records were caught. In D and E 32 were, and the last check was never exercised, so by its own
+rule the checker failed those two runs. The tutorial's steps worked on e62942b, on other ports. Run A's gaps remain, but
+for keys, quotas and the two forms.
+
+| Finding | Outcome |
+|---|---|
+| After crashes and wipes, a sensor's list of contacts lacked entries and said `complete: true`. | Since 56a79b0 it says `false` once three servers have started within the hour. That is every cluster's first hour, so these runs cannot see a `true`. |
+| Three searches in run C got "cursor has expired" amid splits and restarts. One was a first page, with no cursor. | 56a79b0 covers first pages, and c1f7464 changed how a split numbers its changes. D and E had no 410. |
+| In burn seed 146, with no fault in force, a forced recovery left one group stuck and timed out after 35 s. A second run revived it, and nothing was lost. | Open. It was 1 of 91 forced steps. Our guess is that the revived map changed the group's entry between the two surveys. |
+| Just after a failover, `confidence=1` left a sensor unchecked as `not-worth-a-read`, though it had two reads left. The next search verified it. | Open. The label is safe, and the reason misleads. |
+
+## Were the fault tests weakened?
+
+**The burn was too weak, and is now stricter (015cab4).** It had gone from 100 sensors at 25 contacts an hour in every seed
+to an average of 15, with no floor at all after a forced recovery. We measured seeds 1 to 150:
+
+| Seeds | Number | Mean contacts a sensor-hour | Least | Under 100 sensors at 25 | Some sensor reached 30 |
+|---|---|---|---|---|---|
+| No forced recovery | 98 | 26.5 | 19.5 | 20 | 5 |
+| With one | 52 | 24.0 | 16.8 | 23 | 3 |
+
+- The old floor was wrong: outages alone fail it in 43 seeds. But the exemption dated from when a recovery rested sensors
+  for an hour. It is gone, and each forced recovery now excuses its 260 s.
+- Neither floor makes the hourly count sharp, since outages leave room under 30. Every contact is now held to the bucket too.
+  With the ledger left behind in a move, the hourly count failed 10 of 20 seeds, and the bucket all 20.
+- A forced recovery cannot hide the loss of an acknowledged write: the read-back and the sequence check make no exception for it.
+- It could hide a failure to heal. The operator forced whenever any group was stuck while any server was lost, and every
+  50 s restarted the 90 s. It now forces only if a stuck group has a lost member, and restarts the time once an episode.
+
+Seeds 1 to 200 pass with the bucket, the new operator and a flat floor of 15. One gap is left: a justified recovery also
+revives any other group that is stuck. We tried to forbid that, and one repeat of the step, and 21 of 150 seeds failed. One
+was seed 146 above. In one the other group was a split's unfinished child, and in the rest the map had no leader, and
+restarted groups wait for it by design. So we dropped both rules. Seeds with no lost server still have to heal unaided.
+
+**`RestartGateTest` was not weakened.** When a takeover began to need every named server's answer, the test stopped naming
+dead ones. It kept every assertion, and gained one that a silent server refuses the takeover. With the old tolerance put
+back in `Takeover`, that assertion fails.
 
 ## Is 260 s enough for a lost ledger?
 
