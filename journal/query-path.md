@@ -48,7 +48,7 @@ whatever the rate. Shenandoah deserves a run of the whole rising rate.
 
 | Bytes a replica of a sensor, at two million | |
 |---|---|
-| At first, less the collector's filler | 493 |
+| At first, less the collector's filler: after ten minutes, and after 40 s | 493, 543 |
 | Columns as narrow as their values, less slack, fewer log entries, and no answers kept by idle connections | 443 |
 | With the forecaster's two-hour profile, and other changes of the same hour | 405 to 412 |
 
