@@ -28,8 +28,8 @@ final class Gathering {
     private static final int WAVE_MILLIS = 350;
     /** A busy gateway soon has room again. */
     private static final int BUSY_PAUSE_MILLIS = 100;
-    /** A wait with less left than this could not bring a reading. */
-    private static final int LEAST_WAIT_MILLIS = 20;
+    /** A wait with less left could not bring a reading. Half is kept for the leader, who hears requests on a beat. */
+    private static final int LEAST_WAIT_MILLIS = 40;
 
     private static final Reason[] REASONS = Reason.values();
 
