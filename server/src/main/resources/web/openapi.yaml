@@ -527,15 +527,16 @@ components:
       required: [contacts, complete]
       properties:
         contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: "Oldest first"}
-        complete: {type: boolean, description: "False if some may be missing: a server did not answer, or three (or all) started within the hour"}
+        complete: {type: boolean, description: "False if some may be missing: the records found have a gap, and a server did not answer or three (or all) started within the hour"}
     Contact:
       type: object
-      required: [seq, at, gateway, purpose, result, value]
+      required: [seq, at, gateway, purpose, app, result, value]
       properties:
         seq: {type: integer}
         at: {type: string, format: date-time}
         gateway: {type: string}
         purpose: {enum: [query, verify, ahead, audit, learn, sentinel, retry]}
+        app: {type: [string, "null"], description: "The key whose query first asked for it, or (anonymous) or (operator). Null if no query waited."}
         result: {enum: [reading, stale-reading, no-reply, unknown]}
         value: {type: [number, "null"]}
     Ids:

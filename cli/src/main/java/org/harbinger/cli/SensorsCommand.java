@@ -61,15 +61,15 @@ final class SensorsCommand {
     }
 
     @Command(
-            description = "Lists a sensor's contacts in the past hour, and why each was made.",
+            description = "Lists a sensor's contacts in the past hour, and why and for which app each was made.",
             footer = "  harbinger sensors contacts d17")
     void contacts(@Parameters(paramLabel = "ID") String id) {
         JsonNode pastHour = cluster.call("GET", pathOf(id) + "/contacts", null);
-        Table.of(pastHour.path("contacts"), "at", "seq", "purpose", "gateway", "result", "value")
+        Table.of(pastHour.path("contacts"), "at", "seq", "purpose", "app", "gateway", "result", "value")
                 .print();
         if (!pastHour.path("complete").asBoolean()) {
             System.err.println(
-                    "Some contacts may be missing: a server did not answer, or several started within the hour.");
+                    "Some contacts may be missing: their numbers have a gap, and servers are silent or were restarted.");
         }
     }
 

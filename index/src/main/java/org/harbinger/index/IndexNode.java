@@ -51,8 +51,8 @@ public interface IndexNode {
     /** Whether it is {@link #ready} and every replica here has caught up, so that another server may be stopped. */
     boolean isCaughtUp();
 
-    /** Answers a query; the future completes on {@code loop}. */
-    CompletableFuture<Answer> search(Query query, Loop loop);
+    /** Answers a query, and charges the reads that it waits for to {@code app}. The future completes on {@code loop}. */
+    CompletableFuture<Answer> search(Query query, String app, Loop loop);
 
     /** The URLs of the servers that hold the centre of a query's area; empty if this one does, or there is none. */
     List<String> betterServersFor(Query query);

@@ -104,8 +104,8 @@ final class IndexServer implements IndexNode {
     }
 
     @Override
-    public CompletableFuture<Answer> search(Query query, Loop loop) {
-        return shards.search(query, loop);
+    public CompletableFuture<Answer> search(Query query, String app, Loop loop) {
+        return shards.search(query, app, loop);
     }
 
     @Override

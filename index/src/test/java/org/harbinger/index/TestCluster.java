@@ -27,6 +27,7 @@ import org.harbinger.index.admin.Admin;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.map.ApiKey;
 import org.harbinger.index.map.Settings;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.Radio.Reply;
@@ -180,7 +181,7 @@ public final class TestCluster {
 
     public CompletableFuture<Answer> startSearch(String server, Query query) {
         var loop = hosts.get(server).loops().getFirst();
-        return CompletableFuture.supplyAsync(() -> node(server).search(query, loop), loop)
+        return CompletableFuture.supplyAsync(() -> node(server).search(query, ApiKey.ANONYMOUS, loop), loop)
                 .thenCompose(Function.identity());
     }
 

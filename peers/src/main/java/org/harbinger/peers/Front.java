@@ -67,7 +67,7 @@ final class Front implements Callable<Integer> {
         // Lucene answers on the loop. A database's calls block, so they get threads of their own.
         Executor callers = engine == Engine.LUCENE ? Runnable::run : Executors.newFixedThreadPool(2 * cores);
         SearchRoute.Index index =
-                (query, loop) -> search(Objects.requireNonNull(finders.get(query.kind())), query, callers, loop);
+                (query, _, loop) -> search(Objects.requireNonNull(finders.get(query.kind())), query, callers, loop);
         List<Route> routes = List.of(
                 new SearchRoute(index, _ -> List.of(), RealHost.CLOCK).route(),
                 Route.onLoop(
@@ -78,7 +78,7 @@ final class Front implements Callable<Integer> {
         Path credentials = folder.resolve("credentials");
         Credentials.create(credentials);
         try (RealHost host = RealHost.startWithoutDisk(cores, Credentials.load(credentials, Role.SERVER));
-                HttpFront front = new HttpFront(host, routes, (_, _) -> {}, (_, _, _) -> {})) {
+                HttpFront front = new HttpFront(host, routes, (_, _) -> "", (_, _, _) -> {})) {
             System.out.println("ready http://127.0.0.1:" + front.listen(new HostPort("127.0.0.1", 0), null));
             feed.run(updatesPerSecond);
             Thread.currentThread().join(); // Serves until it is killed.

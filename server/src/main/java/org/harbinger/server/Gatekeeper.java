@@ -29,9 +29,9 @@ final class Gatekeeper implements HttpFront.Guard {
     }
 
     @Override
-    public void check(Route.Access access, HttpHeaders headers) {
+    public String check(Route.Access access, HttpHeaders headers) {
         if (access == Route.Access.ANYONE) {
-            return;
+            return ApiKey.ANONYMOUS;
         }
         Topology map = topology.get();
         if (map.operatorTokenHash().isEmpty()) {
@@ -40,9 +40,9 @@ final class Gatekeeper implements HttpFront.Guard {
         String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
         if (access == Route.Access.OPERATOR || authorization != null) {
             checkOperator(map, authorization);
-        } else {
-            checkApp(map, headers.get(API_KEY));
+            return ApiKey.OPERATOR;
         }
+        return checkApp(map, headers.get(API_KEY));
     }
 
     private void checkOperator(Topology map, @Nullable String authorization) {
@@ -57,14 +57,14 @@ final class Gatekeeper implements HttpFront.Guard {
         }
     }
 
-    private void checkApp(Topology map, @Nullable String secret) {
+    private String checkApp(Topology map, @Nullable String secret) {
         if (secret == null) {
             double perSecond = map.settings().anonymousQueriesPerSecond();
             if (perSecond == 0) {
                 throw unauthorized(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
             }
             take(anonymous, perSecond, "requests without a key have used their shared quota (anonymous_queries_per_s)");
-            return;
+            return ApiKey.ANONYMOUS;
         }
         ApiKey key = map.keyWithHash(Secrets.hash(secret));
         if (key == null) {
@@ -72,6 +72,7 @@ final class Gatekeeper implements HttpFront.Guard {
         }
         Quota quota = quotas.computeIfAbsent(key.name(), _ -> new Quota(System.nanoTime()));
         take(quota, key.queriesPerSecond(), "this key has used its quota");
+        return key.name();
     }
 
     private static void take(Quota quota, double perSecond, String problem) {

@@ -137,6 +137,8 @@ class ApiTest {
         assertThat(ok("GET", SEARCH + "&format=geojson", "").path("features").findValuesAsString("id"))
                 .contains("a/b é");
         assertThat(ok("GET", path + "/contacts", "").path("contacts")).isEmpty();
+        assertThat(ok("GET", path + "/contacts", "").path("complete").asBoolean())
+                .isTrue();
 
         String model = "{'id':'a/b é','model':" + ok("GET", path + "/model", "").path("model") + "}";
         long version = ok("PUT", path + "/model", model).path("version").asLong();

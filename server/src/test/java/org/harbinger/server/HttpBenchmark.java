@@ -126,12 +126,12 @@ final class HttpBenchmark {
         IndexNode node = (IndexNode) Proxy.newProxyInstance(
                 HttpBenchmark.class.getClassLoader(),
                 new Class<?>[] {IndexNode.class},
-                (_, _, args) -> CompletableFuture.supplyAsync(() -> work(workMicros), (Loop) args[1]));
+                (_, _, args) -> CompletableFuture.supplyAsync(() -> work(workMicros), (Loop) args[2]));
         Route health = Route.onLoop(
                 "GET /healthz",
                 Route.Access.ANYONE,
                 _ -> CompletableFuture.completedFuture(Reply.json(HttpResponseStatus.OK, "ok")));
-        new HttpFront(host, List.of(new SearchRoute(node, host.clock()).route(), health), (_, _) -> {}, new Metrics())
+        new HttpFront(host, List.of(new SearchRoute(node, host.clock()).route(), health), (_, _) -> "", new Metrics())
                 .listen(new HostPort("127.0.0.1", port), null);
         Thread.currentThread().join();
     }

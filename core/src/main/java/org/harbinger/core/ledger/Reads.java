@@ -19,6 +19,11 @@ public interface Reads {
     /** How busy its gateway is, from 0 to 1. */
     double gatewayLoad(int slot);
 
+    /** The app whose query wants the read that is being weighed. Empty for the planner's own reads. */
+    default String askingApp() {
+        return "";
+    }
+
     /** Charges and sends one probe. False, and nothing happens, if it is refused or one is in flight. */
     boolean read(int slot, Purpose purpose);
 }

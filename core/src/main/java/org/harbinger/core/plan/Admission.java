@@ -13,26 +13,21 @@ final class Admission {
     private static final double LAST_READ_OVER_USUAL = 1.5;
     private static final double USUAL_VALUE_GAIN = 0.1;
     private static final double FULL_GATEWAY_SURCHARGE = 10;
-    /** Verification may spend a tenth of a shard's legal budget, and in a small shard that of a few hundred sensors. */
-    private static final double VERIFY_READS_PER_SENSOR_SECOND = 3.0 / 3600;
-
-    private static final double FEWEST_VERIFY_READS_PER_SECOND = 2;
-    private static final double VERIFY_SAVINGS_SECONDS = 120;
 
     private final SensorTable table;
     private final Silences silences;
     private final Valuation valuation;
     private final Prices prices;
+    private final Verification verification;
     /** The geometric mean value of each sensor's recent reads, or 0. */
     private float[] usualValues = new float[0];
-
-    private double verifyPaidUntilMillis;
 
     Admission(SensorTable table, Silences silences, Valuation valuation, Prices prices) {
         this.table = table;
         this.silences = silences;
         this.valuation = valuation;
         this.prices = prices;
+        this.verification = new Verification(table);
     }
 
     /** Returns null if a probe is now on its way, and otherwise why not. */
@@ -50,7 +45,7 @@ final class Admission {
         }
         refusal = switch (purpose) {
             case QUERY, AHEAD -> overpriced(slot, value, reads);
-            case VERIFY -> payForVerification(nowMillis);
+            case VERIFY -> verification.pay(slot, nowMillis, reads);
             case AUDIT, LEARN, RETRY -> reads.gatewayLoad(slot) > 0.7 ? Reason.GATEWAY_BUSY : null;
             case SENTINEL -> null;
         };
@@ -82,16 +77,5 @@ final class Admission {
             return Reason.NOT_WORTH_A_READ;
         }
         return gateway > sensor ? Reason.GATEWAY_BUSY : Reason.BUDGET;
-    }
-
-    /** A bucket for the whole shard, kept as the moment up to which its refill has been spent. */
-    private @Nullable Reason payForVerification(long nowMillis) {
-        double perSecond = Math.max(FEWEST_VERIFY_READS_PER_SECOND, VERIFY_READS_PER_SENSOR_SECOND * table.size());
-        double paidUntilMillis = Math.max(verifyPaidUntilMillis, nowMillis - VERIFY_SAVINGS_SECONDS * 1000);
-        if (paidUntilMillis > nowMillis) {
-            return Reason.BUDGET;
-        }
-        verifyPaidUntilMillis = paidUntilMillis + 1000 / perSecond;
-        return null;
     }
 }

@@ -37,6 +37,7 @@ final class Town implements Reads {
     Planner follower;
     IntPredicate silent = _ -> false;
     double gatewayLoad;
+    String app = "";
     long nowMillis = 1_799_020_800_000L;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -149,6 +150,11 @@ final class Town implements Reads {
     @Override
     public double gatewayLoad(int slot) {
         return gatewayLoad;
+    }
+
+    @Override
+    public String askingApp() {
+        return app;
     }
 
     @Override

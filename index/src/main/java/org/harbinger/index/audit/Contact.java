@@ -6,9 +6,11 @@ import org.harbinger.api.Purpose;
 /**
  * One charge against a sensor's budget.
  *
+ * @param app whose query waited for it; empty if none did
  * @param value NaN unless the sensor answered
  */
-public record Contact(long seq, long atMillis, String gateway, Purpose purpose, Result result, double value) {
+public record Contact(
+        long seq, long atMillis, String gateway, Purpose purpose, String app, Result result, double value) {
     /** What came of a charge. */
     public enum Result {
         READING,

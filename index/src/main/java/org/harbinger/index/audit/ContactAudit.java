@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -80,16 +81,14 @@ public final class ContactAudit {
 
     /** {@code led} if this server's replica leads, so that each contact is counted once in the cluster. */
     public void record(Close close, OpenCharge charge, boolean led) {
-        if (close.getEnding() == Ending.ENDING_NOT_SENT) {
-            return;
-        }
-        if (led) {
+        if (led && close.getEnding() != Ending.ENDING_NOT_SENT) {
             byPurpose[charge.getPurpose()].increment();
         }
         AuditRecord record = AuditRecord.newBuilder()
                 .setClose(close)
                 .setGateway(charge.getGateway())
                 .setPurpose(charge.getPurpose())
+                .setApp(charge.getApp())
                 .setChargedAtMs(charge.getChargedAtMs())
                 .build();
         synchronized (this) {
@@ -104,29 +103,51 @@ public final class ContactAudit {
         return byPurpose[purpose.ordinal()].sum();
     }
 
-    /** Asks every server, since a sensor may have changed shards, and its shard servers, within the hour. */
-    public CompletableFuture<Contact.History> pastHour(String id) {
+    /**
+     * Asks every server, since a sensor may have changed shards, and its shard servers, within the hour.
+     *
+     * @param settledSeq the number of the sensor's last closed charge, unless the sensor is gone or cannot be reached
+     */
+    public CompletableFuture<Contact.History> pastHour(String id, OptionalLong settledSeq) {
+        long sinceMillis = clock.wallMillis() - HOUR_MILLIS;
         List<CompletableFuture<Optional<ByteString>>> replies = rpc.addresses().keySet().stream()
                 .map(server -> rpc.call(
                                 server, Service.CONTACT_AUDIT.number(), ByteString.copyFromUtf8(id), LOOKUP_TIMEOUT)
                         .handle((reply, _) -> Optional.ofNullable(reply)))
                 .toList();
         return Futures.each(replies, Function.identity()).thenApply(all -> {
-            Map<Long, Contact> bySeq = new TreeMap<>();
+            Map<Long, AuditRecord> bySeq = new TreeMap<>();
             List<AuditBlock> blocks = all.stream()
                     .flatMap(Optional::stream)
                     .map(reply -> Futures.parse(AuditBlock.parser(), reply))
                     .toList();
             blocks.stream()
                     .flatMap(block -> block.getRecordsList().stream())
-                    .forEach(record -> bySeq.put(record.getClose().getSeq(), contactOf(record)));
+                    .forEach(record -> bySeq.put(record.getClose().getSeq(), record));
             // A record is missing only if every server that had it is in doubt.
             long inDoubt = all.size()
                     - blocks.stream().filter(block -> !block.getYoung()).count();
+            boolean witnessed = blocks.size() == all.size() && inDoubt < Math.min(Replicas.MAX_VOTERS, all.size());
+            List<Contact> contacts = bySeq.values().stream()
+                    .filter(record -> record.getChargedAtMs() >= sinceMillis
+                            && record.getClose().getEnding() != Ending.ENDING_NOT_SENT)
+                    .map(ContactAudit::contactOf)
+                    .toList();
             return new Contact.History(
-                    List.copyOf(bySeq.values()),
-                    blocks.size() == all.size() && inDoubt < Math.min(Replicas.MAX_VOTERS, all.size()));
+                    contacts,
+                    witnessed || (settledSeq.isPresent() && isUnbroken(bySeq, settledSeq.getAsLong(), sinceMillis)));
         });
+    }
+
+    /** Charges are numbered one by one, so a run back to the first, or to one older than the hour, leaves none out. */
+    private static boolean isUnbroken(Map<Long, AuditRecord> bySeq, long lastSeq, long sinceMillis) {
+        for (long seq = lastSeq; seq > 0; seq--) {
+            AuditRecord record = bySeq.get(seq);
+            if (record == null || record.getChargedAtMs() < sinceMillis) {
+                return record != null;
+            }
+        }
+        return true;
     }
 
     private static Contact contactOf(AuditRecord record) {
@@ -143,6 +164,7 @@ public final class ContactAudit {
                 record.getChargedAtMs(),
                 record.getGateway(),
                 Purpose.values()[record.getPurpose()],
+                record.getApp(),
                 result,
                 answered ? close.getValue() : Double.NaN);
     }
@@ -165,8 +187,7 @@ public final class ContactAudit {
             for (String name : host.disk().list()) {
                 if (name.startsWith(PREFIX) && name.endsWith("-" + bucketOf(id))) {
                     read(name, record -> {
-                        if (record.getChargedAtMs() >= sinceMillis
-                                && record.getClose().getId().equals(id)) {
+                        if (record.getClose().getId().equals(id)) {
                             found.addRecords(record);
                         }
                     });

@@ -51,6 +51,7 @@ final class Registrations {
                 held.getVersion(),
                 state.hasReading() ? new Reading(last.getValue(), last.getSeq(), last.getTakenAtMs()) : null,
                 detail.getReadsAvailable(),
+                state.getLastSeq() - (state.hasOpenCharge() ? 1 : 0),
                 state.getMisses(),
                 state.getModelVersion(),
                 state.getModel());

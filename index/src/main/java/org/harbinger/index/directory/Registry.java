@@ -45,6 +45,7 @@ public interface Registry {
      * A sensor as the index holds it.
      *
      * @param readsLeft how many contacts its budget allows right now
+     * @param settledSeq the number of its last charge that is no longer open, or 0
      * @param misses how many contacts in a row it has left unanswered
      * @param model empty unless it was asked for
      */
@@ -53,6 +54,7 @@ public interface Registry {
             long version,
             @Nullable Reading reading,
             int readsLeft,
+            long settledSeq,
             int misses,
             long modelVersion,
             ByteString model) {}

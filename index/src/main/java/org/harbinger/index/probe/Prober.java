@@ -81,6 +81,7 @@ public final class Prober implements Reads {
     private long nowMillis;
 
     private long tickMillis;
+    private String askingApp = "";
     private boolean flushQueued;
     private boolean stopped;
 
@@ -146,6 +147,7 @@ public final class Prober implements Reads {
     public CompletableFuture<ReadsReply> request(AskReads ask) {
         ReadsReply.Builder reply = ReadsReply.newBuilder();
         Set<String> awaited = new LinkedHashSet<>();
+        askingApp = ask.getApp();
         for (WantedRead read : beginTask() ? ask.getReadsList() : List.<WantedRead>of()) {
             int slot = table.slotOf(read.getId());
             if (slot == SensorTable.NO_SLOT) {
@@ -164,6 +166,7 @@ public final class Prober implements Reads {
                 reply.addRefused(RefusedRead.newBuilder().setId(read.getId()).setReason(reason.ordinal()));
             }
         }
+        askingApp = "";
         ReadsReply result = reply.setAnyRead(!awaited.isEmpty()).build();
         return awaited.isEmpty()
                 ? CompletableFuture.completedFuture(result)
@@ -199,6 +202,11 @@ public final class Prober implements Reads {
     }
 
     @Override
+    public String askingApp() {
+        return askingApp;
+    }
+
+    @Override
     public boolean read(int slot, Purpose purpose) {
         if (inFlight(slot) || refusal(slot) != null) {
             return false;
@@ -214,6 +222,7 @@ public final class Prober implements Reads {
                         .setBootId(link.bootId())
                         .setDeadlineMs(link.deadlineMillis(nowMillis))
                         .setPurpose(purpose.ordinal())
+                        .setApp(askingApp)
                         .setChargedAtMs(clock.wallMillis())));
         queueFlush();
         return true;

@@ -60,20 +60,20 @@ public final class Coordinator {
      * Completes on {@code loop}, or fails with a {@link Refusal}. Verified rows carry their expiry on this process's
      * monotonic clock, and whoever sends them must check it last of all.
      */
-    public CompletableFuture<Answer> search(Query query, Loop loop) {
+    public CompletableFuture<Answer> search(Query query, String app, Loop loop) {
         CompletableFuture<Query> given = CompletableFuture.completedFuture(query);
         return loop.inLoop()
-                ? given.thenCompose(_ -> start(query, loop))
-                : given.thenComposeAsync(_ -> start(query, loop), loop);
+                ? given.thenCompose(_ -> start(query, app, loop))
+                : given.thenComposeAsync(_ -> start(query, app, loop), loop);
     }
 
-    private CompletableFuture<Answer> start(Query query, Loop loop) {
+    private CompletableFuture<Answer> start(Query query, String app, Loop loop) {
         Topology map = topology.get();
         map.requireKind(query.kind());
         if (map.shardsOf(query.kind()).isEmpty()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "the kind " + query.kind() + " is still being set up");
         }
-        Gathering gathering = new Gathering(this, query, loop);
+        Gathering gathering = new Gathering(this, query, app, loop);
         return switch (query.mode()) {
             case TOP -> new Ranking(this, query, map, gathering).answer();
             case COUNT ->

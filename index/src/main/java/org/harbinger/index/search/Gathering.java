@@ -39,6 +39,7 @@ final class Gathering {
     }
 
     private final Coordinator coordinator;
+    private final String app;
     private final Loop loop;
     private final long deadlineNanos;
     /** Parts of earlier rounds that had nothing to wait for, and so have counted the demand, by their first cell. */
@@ -47,8 +48,9 @@ final class Gathering {
     private final Map<String, Reason> refused = new HashMap<>();
     private boolean waitIsOver;
 
-    Gathering(Coordinator coordinator, Query query, Loop loop) {
+    Gathering(Coordinator coordinator, Query query, String app, Loop loop) {
         this.coordinator = coordinator;
+        this.app = app;
         this.loop = loop;
         this.deadlineNanos = coordinator.clock().monotonicNanos() + query.waitMillis() * 1_000_000L;
         this.waitIsOver = query.waitMillis() == 0;
@@ -139,7 +141,11 @@ final class Gathering {
             return CompletableFuture.completedFuture(false);
         }
         int waveMillis = Math.min(WAVE_MILLIS, leftMillis - LEAST_WAIT_MILLIS / 2);
-        ByteString ask = part.wants().toBuilder().setWaitMs(waveMillis).build().toByteString();
+        ByteString ask = part.wants().toBuilder()
+                .setWaitMs(waveMillis)
+                .setApp(app)
+                .build()
+                .toByteString();
         return coordinator
                 .rpc()
                 .call(part.leader(), Service.READ_SENSORS.number(), ask, Duration.ofMillis(leftMillis))

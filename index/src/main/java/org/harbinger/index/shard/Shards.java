@@ -81,8 +81,8 @@ public final class Shards {
     }
 
     /** See {@link Coordinator#search}. */
-    public CompletableFuture<Answer> search(Query query, Loop loop) {
-        return coordinator.search(query, loop);
+    public CompletableFuture<Answer> search(Query query, String app, Loop loop) {
+        return coordinator.search(query, app, loop);
     }
 
     public ContactAudit audit() {

@@ -6,6 +6,7 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
+import org.harbinger.index.map.ApiKey;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
@@ -63,7 +64,7 @@ final class SimSearch {
     private CompletableFuture<Answer> serve(SimServer.Life life, Loop loop, long sentNanos) {
         Clock clock = life.host().clock();
         long arrivedNanos = clock.monotonicNanos();
-        return life.node().search(query, loop).thenApply(found -> {
+        return life.node().search(query, ApiKey.ANONYMOUS, loop).thenApply(found -> {
             Answer answer = found.demoteExpired(query, clock.monotonicNanos());
             Rows rows = answer.rows();
             for (int row = 0; row < rows.size(); row++) {

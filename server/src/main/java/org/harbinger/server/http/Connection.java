@@ -167,7 +167,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     refuse(Cors.replyToOtherMethod(head.method(), match));
                     return;
                 }
-                front.guard().check(route.access(), head.headers());
+                String caller = front.guard().check(route.access(), head.headers());
                 requireBodyFits(route, HttpUtil.getContentLength(head, 0L));
                 Parameters parameters = url.parameters();
                 if (route.access() != Route.Access.ANYONE
@@ -175,7 +175,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     parameters.allowOnly(route.parameters());
                 }
                 request = new Request(
-                        head.headers(), parameters, match.pathValue(), context.channel(), lane.loop(), arrivedNanos);
+                        caller,
+                        head.headers(),
+                        parameters,
+                        match.pathValue(),
+                        context.channel(),
+                        lane.loop(),
+                        arrivedNanos);
                 if (HttpUtil.is100ContinueExpected(head)) {
                     context.writeAndFlush(
                             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));

@@ -56,9 +56,9 @@ public final class HttpFront implements AutoCloseable {
     /** Left to itself the kernel would take a whole page, and hide a slow reader. */
     private static final int SEND_BUFFER_BYTES = 192 << 10;
 
-    /** Lets a request in, or throws a {@link Refusal}. Called on every loop. */
+    /** Lets a request in and names its caller, or throws a {@link Refusal}. Called on every loop. */
     public interface Guard {
-        void check(Route.Access access, HttpHeaders headers);
+        String check(Route.Access access, HttpHeaders headers);
     }
 
     /** Told of each reply once it is sent. Called on every loop. */

@@ -16,6 +16,7 @@ import org.harbinger.wire.Parameters;
 
 /** A request that has been matched to a {@link Route} and let in. */
 public final class Request {
+    private final String caller;
     private final HttpHeaders headers;
     private final Parameters parameters;
     private final String pathValue;
@@ -25,18 +26,25 @@ public final class Request {
     private final List<byte[]> bodyParts = new ArrayList<>();
 
     Request(
+            String caller,
             HttpHeaders headers,
             Parameters parameters,
             String pathValue,
             Channel channel,
             Loop loop,
             long arrivedNanos) {
+        this.caller = caller;
         this.headers = headers;
         this.parameters = parameters;
         this.pathValue = pathValue;
         this.channel = channel;
         this.loop = loop;
         this.arrivedNanos = arrivedNanos;
+    }
+
+    /** Who sent it, as the {@link HttpFront.Guard} named them. */
+    public String caller() {
+        return caller;
     }
 
     public HttpHeaders headers() {

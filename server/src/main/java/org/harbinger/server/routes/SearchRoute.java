@@ -30,7 +30,7 @@ public final class SearchRoute {
 
     /** What answers a query. It is called on a loop, must not block, and completes its future on that loop. */
     public interface Index {
-        CompletableFuture<Answer> search(Query query, Loop loop);
+        CompletableFuture<Answer> search(Query query, String app, Loop loop);
     }
 
     private final Index index;
@@ -59,7 +59,7 @@ public final class SearchRoute {
         Format format = named == null
                 ? Format.accepted(request.headers().get(HttpHeaderNames.ACCEPT, ""))
                 : WireNames.parse(Format.class, "format", named);
-        return index.search(query, request.loop()).thenApply(answer -> {
+        return index.search(query, request.caller(), request.loop()).thenApply(answer -> {
             AnswerEncoder encoder = new AnswerEncoder(format, query, answer, request.arrivedNanos());
             Reply reply = Reply.of(HttpResponseStatus.OK, format.mediaType(), new AnswerContent(encoder));
             List<String> holders = betterServers.apply(query);

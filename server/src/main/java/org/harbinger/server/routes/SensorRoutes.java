@@ -6,6 +6,9 @@ import static org.harbinger.server.http.Route.Access.OPERATOR;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Names;
 import org.harbinger.api.Purpose;
@@ -39,6 +42,7 @@ public final class SensorRoutes {
             Instant at,
             String gateway,
             Purpose purpose,
+            @Nullable String app,
             Contact.Result result,
             @Nullable Double value) {}
 
@@ -127,9 +131,14 @@ public final class SensorRoutes {
 
     /** A sensor that was removed within the hour still has its contacts. */
     private PastHour contacts(Request request) {
-        Contact.History history = audit.pastHour(idIn(request)).join();
+        CompletableFuture<Registry.Registered> sensor = registry.get(idIn(request));
+        OptionalLong settledSeq = sensor.handle(
+                        (found, _) -> found == null ? OptionalLong.empty() : OptionalLong.of(found.settledSeq()))
+                .completeOnTimeout(OptionalLong.empty(), 1, TimeUnit.SECONDS)
+                .join();
+        Contact.History history = audit.pastHour(idIn(request), settledSeq).join();
         if (history.contacts().isEmpty()) {
-            registry.get(idIn(request)).join(); // A mistyped id must not look like a sensor left in peace.
+            sensor.join(); // A mistyped id must not look like a sensor left in peace.
         }
         List<ContactView> contacts = history.contacts().stream()
                 .map(contact -> new ContactView(
@@ -137,6 +146,7 @@ public final class SensorRoutes {
                         Instant.ofEpochMilli(contact.atMillis()),
                         contact.gateway(),
                         contact.purpose(),
+                        contact.app().isEmpty() ? null : contact.app(),
                         contact.result(),
                         Double.isNaN(contact.value()) ? null : contact.value()))
                 .toList();

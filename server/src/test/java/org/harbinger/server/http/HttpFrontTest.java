@@ -78,6 +78,7 @@ class HttpFrontTest {
             if (access == OPERATOR) {
                 throw new Refusal(Refusal.Code.UNAUTHORIZED, "no");
             }
+            return "";
         };
         front = new HttpFront(host, routes, guard, (_, status, _) -> SERVED.add(status));
         port = front.listen(HostPort.parse("127.0.0.1:0"), null);
@@ -272,7 +273,7 @@ class HttpFrontTest {
 
     @Test
     void saysWhenItsPortIsTaken() {
-        try (HttpFront second = new HttpFront(host, List.of(), (_, _) -> {}, (_, _, _) -> {})) {
+        try (HttpFront second = new HttpFront(host, List.of(), (_, _) -> "", (_, _, _) -> {})) {
             assertThatIOException()
                     .isThrownBy(() -> second.listen(new HostPort("127.0.0.1", port), null))
                     .withMessageContainingAll("127.0.0.1:" + port, "in use");
@@ -281,7 +282,7 @@ class HttpFrontTest {
 
     @Test
     void closesConnectionsPastItsLimitAndServesTheRest() throws IOException {
-        try (HttpFront small = new HttpFront(host, List.of(), (_, _) -> {}, (_, _, _) -> {})) {
+        try (HttpFront small = new HttpFront(host, List.of(), (_, _) -> "", (_, _, _) -> {})) {
             int smallPort = small.listen(HostPort.parse("127.0.0.1:0"), null, 1);
             try (Socket first = new Socket(InetAddress.getLoopbackAddress(), smallPort);
                     Socket second = new Socket(InetAddress.getLoopbackAddress(), smallPort)) {
