@@ -58,7 +58,7 @@ final class CompareCommand implements Callable<Integer> {
         CompletableFuture<Report> product = CompletableFuture.supplyAsync(
                 replay::run, task -> Thread.ofPlatform().daemon().start(task));
         Baselines baselines = new Baselines(new Harness(world, setup.sampleShare()), models::models);
-        var tuned = Tuning.inParallel(baselines, wanted, progress::println);
+        var tuned = Tuning.inParallel(baselines, options.cache, wanted, progress::println);
         progress.println("The baselines are tuned. Waiting for the replay.");
         Report report = product.join();
         PrintWriter console = spec.commandLine().getOut();

@@ -56,7 +56,10 @@ final class ReplayCommand implements Callable<Integer> {
             Baselines baselines =
                     new Baselines(new Harness(world, setup.sampleShare()), () -> Objects.requireNonNull(models));
             var tuned = Tuning.inParallel(
-                    baselines, List.of(baseline), spec.commandLine().getErr()::println);
+                    baselines,
+                    options.cache,
+                    List.of(baseline),
+                    spec.commandLine().getErr()::println);
             console.print(BaselineReport.write(world, baseline, tuned, options.out));
             console.flush();
             return ExitCode.OK;

@@ -37,11 +37,12 @@ final class ReplayOptions {
     Double sampleShare;
 
     @Option(
-            names = "--model-cache",
+            names = {"--cache", "--model-cache"},
             paramLabel = "DIR",
-            description = "Keeps the models fitted from history, for later runs.")
+            description =
+                    "Keeps the models fitted from history, and the runs of baselines that use no forecast, for later.")
     @Nullable
-    Path modelCache;
+    Path cache;
 
     @Option(names = "--effort", description = "How long to train each kind's model: quick or thorough.")
     Fitter.Effort effort = Fitter.Effort.THOROUGH;
@@ -54,6 +55,6 @@ final class ReplayOptions {
 
     /** Fits the city's models, or finds them in the cache. */
     ModelCache models(World world) {
-        return new ModelCache(world, Timeline.virtual(world.scenario()), effort, modelCache);
+        return new ModelCache(world, Timeline.virtual(world.scenario()), effort, cache);
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.harbinger.lab.report.ReportFiles;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,30 @@ class CompareCommandTest {
                 .newDocumentBuilder()
                 .parse(folder.resolve("all/comparison.svg").toFile());
         assertThat(plot.getDocumentElement().getTextContent()).contains("<bays & docks>", "bike-dock", "never");
+    }
+
+    @Test
+    void reusesABaselinesRunsForTheSameCaseAlone() throws IOException {
+        String cache = "--cache=" + folder.resolve("kept");
+        run("replay", "first", "--policy=cache", cache);
+        List<Path> kept = keptRuns();
+        run("replay", "again", "--policy=cache", cache);
+        assertThat(report("again")).isEqualTo(report("first"));
+        assertThat(keptRuns()).isNotEmpty().isEqualTo(kept);
+
+        for (Path run : kept) {
+            Files.writeString(run, Files.readString(run).replaceAll("\"total\" : \\d+", "\"total\" : 0"));
+        }
+        run("replay", "altered", "--policy=cache", cache);
+        run("replay", "other", "--policy=cache", "--seed=4", cache);
+        assertThat(report("altered").at("/contacts/per_sensor_hour").asDouble()).isZero();
+        assertThat(report("other").at("/contacts/per_sensor_hour").asDouble()).isPositive();
+    }
+
+    private List<Path> keptRuns() throws IOException {
+        try (Stream<Path> files = Files.walk(folder.resolve("kept"))) {
+            return files.filter(Files::isRegularFile).sorted().toList();
+        }
     }
 
     @Test

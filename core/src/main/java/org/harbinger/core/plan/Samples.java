@@ -46,6 +46,7 @@ final class Samples {
                 .setMin(query.range().min())
                 .setMax(query.range().max())
                 .setTop(top)
+                .setSensors(scope.size())
                 .setMayWait(query.waitMillis() > 0)
                 .setCounts(query.mode() == Mode.COUNT)
                 .setMatches(matches)

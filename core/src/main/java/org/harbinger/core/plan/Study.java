@@ -22,6 +22,13 @@ final class Study {
     /** About a millisecond of work. */
     private static final int VISITS_PER_TURN = 40_000;
 
+    /**
+     * A follower studies only one in n of the samples that are n times this large. Their stakes are small and overlap
+     * widely, and it is the leader who reads ahead for them.
+     */
+    private static final int FOLLOWER_SENSORS = 100;
+
+    private static final int MOST_THINNING = 8;
     private static final float COUNT_WEIGHT = 12;
     private static final Standing[] STANDINGS = Standing.values();
     private static final int SENSORS_PER_DRAW = 128;
@@ -80,8 +87,12 @@ final class Study {
         for (int visits = 0; visits < VISITS_PER_TURN && !waiting.isEmpty(); ) {
             Sample sample = waiting.remove();
             Query query = Samples.query(kind, sample);
-            study(sample, query, leading, nowMillis);
-            visits += Sampler.visits(scope);
+            places.count(query.area(), sample.getWeight());
+            int standsFor = leading ? 1 : Math.clamp(sample.getSensors() / FOLLOWER_SENSORS, 1, MOST_THINNING);
+            if (standsFor == 1 || random.nextInt(standsFor) == 0) {
+                study(sample, query, standsFor, leading, nowMillis);
+                visits += Sampler.visits(scope);
+            }
             if (leading && studied.size() < MOST_WAITING) {
                 studied.add(sample);
             }
@@ -101,19 +112,18 @@ final class Study {
         }
     }
 
-    private void study(Sample sample, Query query, boolean leading, long nowMillis) {
+    private void study(Sample sample, Query query, int standsFor, boolean leading, long nowMillis) {
         if (query.mode() == Mode.TOP) {
             search.scope(query, nowMillis, scope);
         } else {
             search.find(query.area(), table.change(), scope);
         }
         Standing standing = STANDINGS[sample.getStanding()];
-        places.count(query.area(), sample.getWeight());
         boolean patient = sample.getMayWait() && Waiting.isWorthwhile(query, scope, standing, prices);
         byte range = demand.name(query.range());
         // A count must be right in itself, however few are asked for, and the errors in it add up when they share a
         // cause.
-        float weight = sample.getWeight() * (sample.getCounts() ? COUNT_WEIGHT : 1);
+        float weight = standsFor * sample.getWeight() * (sample.getCounts() ? COUNT_WEIGHT : 1);
         float luck = random.nextFloat();
         Stakes stakes = new Stakes(query, scope, table);
         // The poller's errors are costly to forecast, so a few sensors, evenly spaced, stand for all.

@@ -1,5 +1,6 @@
 package org.harbinger.lab.compare;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -14,18 +15,20 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.DoubleFunction;
 import java.util.stream.IntStream;
 import org.harbinger.field.world.City;
 import org.harbinger.lab.baseline.Baseline;
 import org.harbinger.lab.baseline.Baselines;
 import org.harbinger.lab.harness.Result;
+import org.jspecify.annotations.Nullable;
 
 /** Tunes baselines kind by kind, many at once. The outcome does not depend on the number of threads. */
 public final class Tuning {
     private static final long BYTES_A_RUN = 100L << 20;
     private static final long BYTES_A_SENSOR = 2_000;
 
-    private final Baselines baselines;
+    private final RunCache cache;
     private final Executor executor;
     private final Consumer<String> progress;
     private final Map<String, CompletableFuture<Result>> polls = new LinkedHashMap<>();
@@ -39,8 +42,8 @@ public final class Tuning {
     public record Tuned(Map<String, Curve> curves, Result result) {}
 
     /** Starts the runs of {@code poll}, which every other is judged by. {@code progress} gets a line for each run. */
-    public Tuning(Baselines baselines, Executor executor, Consumer<String> progress) {
-        this.baselines = baselines;
+    public Tuning(Baselines baselines, @Nullable Path cacheFolder, Executor executor, Consumer<String> progress) {
+        this.cache = new RunCache(baselines, cacheFolder);
         this.executor = executor;
         this.progress = progress;
         City city = baselines.harness().field().city();
@@ -52,16 +55,20 @@ public final class Tuning {
         }
     }
 
-    /** Tunes on threads of its own: one for each core, or as many as the heap has room for. */
+    /**
+     * Tunes on threads of its own: one for each core, or as many as the heap has room for.
+     *
+     * @param cacheFolder keeps the runs for later calls; null to keep none
+     */
     public static Map<Baseline, Tuned> inParallel(
-            Baselines baselines, Collection<Baseline> wanted, Consumer<String> progress) {
+            Baselines baselines, @Nullable Path cacheFolder, Collection<Baseline> wanted, Consumer<String> progress) {
         Runtime runtime = Runtime.getRuntime();
         long runBytes = BYTES_A_RUN
                 + BYTES_A_SENSOR * baselines.harness().field().city().sensors();
         int threads = Math.clamp(runtime.maxMemory() / runBytes, 1, runtime.availableProcessors());
         ExecutorService pool = Executors.newFixedThreadPool(threads);
         try {
-            return new Tuning(baselines, pool, progress).tune(wanted);
+            return new Tuning(baselines, cacheFolder, pool, progress).tune(wanted);
         } finally {
             pool.shutdownNow();
         }
@@ -87,8 +94,9 @@ public final class Tuning {
 
     private Tuned tune(Baseline baseline, String kind, Result poll) {
         Map<Point, Result> results = new HashMap<>();
+        DoubleFunction<Result> runs = cache.runs(baseline, kind, poll);
         Curve curve = Tuner.tune(baseline.knob(), setting -> {
-            Result result = baseline == Baseline.POLL ? poll : baselines.run(baseline, kind, setting);
+            Result result = runs.apply(setting);
             Point point = Point.of(setting, result.perSensorHour(), kind, result.score(), poll.score());
             results.put(point, result);
             progress.accept(String.format(

@@ -15,7 +15,8 @@ final class Geometry {
     /** How far outside the area a point lies, in metres; negative inside. For a box it is exact only in sign. */
     static double metersOutside(Area area, double lat, double lon) {
         return switch (area) {
-            case Area.Circle circle -> haversineMeters(circle.lat(), circle.lon(), lat, lon) - circle.radiusMeters();
+            case Area.Circle circle ->
+                Point.at(circle.lat(), circle.lon()).metersTo(Point.at(lat, lon)) - circle.radiusMeters();
             case Area.Box box -> {
                 double width = box.east() - box.west() + (box.west() > box.east() ? 360 : 0);
                 double beyondSide = width >= 360 ? -180 : degreesApart(lon, box.west() + width / 2) - width / 2;
@@ -31,10 +32,23 @@ final class Geometry {
         return apart > 180 ? Math.abs(360 - apart) : apart;
     }
 
-    private static double haversineMeters(double lat, double lon, double otherLat, double otherLon) {
-        double north = Math.sin(Math.toRadians(otherLat - lat) / 2);
-        double east = Math.sin(Math.toRadians(otherLon - lon) / 2);
-        double shrink = Math.cos(Math.toRadians(lat)) * Math.cos(Math.toRadians(otherLat));
-        return 2 * RADIUS_METERS * Math.asin(Math.min(1, Math.sqrt(north * north + shrink * east * east)));
+    /** A place on the unit sphere. */
+    record Point(double x, double y, double z) {
+        static Point at(double lat, double lon) {
+            double ring = Math.cos(Math.toRadians(lat));
+            return new Point(
+                    ring * Math.cos(Math.toRadians(lon)),
+                    ring * Math.sin(Math.toRadians(lon)),
+                    Math.sin(Math.toRadians(lat)));
+        }
+
+        /** The great circle's length, from its chord. */
+        double metersTo(Point other) {
+            double squared =
+                    (x - other.x) * (x - other.x) + (y - other.y) * (y - other.y) + (z - other.z) * (z - other.z);
+            double half = Math.min(1, Math.sqrt(squared) / 2);
+            // Within 12 km, two terms of the arcsine are right to a nanometre.
+            return 2 * RADIUS_METERS * (half < 1e-3 ? half * (1 + squared * (1.0 / 24)) : Math.asin(half));
+        }
     }
 }

@@ -1,8 +1,8 @@
 package org.harbinger.lab.evidence;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.stream.IntStream;
 
 /** The sensors in one query's scope, by brute force. */
@@ -30,7 +30,7 @@ public final class Members {
     /** The same sensors, nearest to a circle's centre first. */
     public int[] certainByDistance() {
         int[] order = IntStream.range(0, certain.size()).toArray();
-        IntArrays.unstableSort(order, (a, b) -> Double.compare(metersOutside.getDouble(a), metersOutside.getDouble(b)));
+        DoubleArrays.quickSortIndirect(order, metersOutside.elements(), 0, order.length);
         for (int at = 0; at < order.length; at++) {
             order[at] = certain.getInt(order[at]);
         }

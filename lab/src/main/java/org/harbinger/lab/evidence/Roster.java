@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import org.harbinger.api.Area;
 import org.harbinger.api.Rows;
 
@@ -20,7 +21,7 @@ import org.harbinger.api.Rows;
  */
 public final class Roster {
     /** One kind's initial sensors, from south to north. */
-    private record Band(int[] sensors, double[] lats, double[] lons) {}
+    private record Band(int[] sensors, double[] lats, double[] lons, Geometry.Point[] points) {}
 
     private record Question(String kind, Area area, long fromMillis, long toMillis) {}
 
@@ -81,11 +82,14 @@ public final class Roster {
         double north = 90;
         double centreLon = 0;
         double reachLon = 180;
+        IntToDoubleFunction metersOutside = at -> Geometry.metersOutside(area, band.lats()[at], band.lons()[at]);
         if (area instanceof Area.Circle circle) {
             double reachLat = (circle.radiusMeters() + 1) / Geometry.METERS_PER_DEGREE;
             south = circle.lat() - reachLat;
             north = circle.lat() + reachLat;
             double poleward = Math.abs(circle.lat()) + reachLat;
+            Geometry.Point centre = Geometry.Point.at(circle.lat(), circle.lon());
+            metersOutside = at -> centre.metersTo(band.points()[at]) - circle.radiusMeters();
             centreLon = circle.lon();
             reachLon = poleward < 89 ? reachLat / Math.cos(Math.toRadians(poleward)) : 180;
         }
@@ -94,7 +98,7 @@ public final class Roster {
         for (int at = found < 0 ? -found - 1 : found; at < lats.length && lats[at] <= north; at++) {
             double lon = band.lons()[at];
             if (Geometry.degreesApart(lon, centreLon) <= reachLon && !written.get(band.sensors()[at])) {
-                double outside = Geometry.metersOutside(area, lats[at], lon);
+                double outside = metersOutside.applyAsDouble(at);
                 classify(band.sensors()[at], outside, outside, members);
             }
         }
@@ -149,6 +153,9 @@ public final class Roster {
         return new Band(
                 sorted,
                 Arrays.stream(sorted).mapToDouble(sensors::lat).toArray(),
-                Arrays.stream(sorted).mapToDouble(sensors::lon).toArray());
+                Arrays.stream(sorted).mapToDouble(sensors::lon).toArray(),
+                Arrays.stream(sorted)
+                        .mapToObj(sensor -> Geometry.Point.at(sensors.lat(sensor), sensors.lon(sensor)))
+                        .toArray(Geometry.Point[]::new));
     }
 }

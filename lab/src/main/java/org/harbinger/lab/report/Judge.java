@@ -20,7 +20,8 @@ import org.harbinger.lab.score.Scorer;
 
 /**
  * Checks, scores and counts one run of a scenario, from evidence in the order that {@link Checker} needs. Promises
- * are checked in the warm-up too; everything else counts from the start of measuring. Not thread-safe.
+ * are checked in the warm-up too; everything else counts from the start of measuring. One thread may call it at a time.
+ * The work is done on another, beside whatever makes the evidence, so evidence must not change once it is handed in.
  */
 public final class Judge implements Witness {
     private final World world;
@@ -30,6 +31,7 @@ public final class Judge implements Witness {
     private final Checker checker;
     private final Scorer scorer;
     private final ContactBook contacts;
+    private final Conveyor conveyor = new Conveyor();
     private Consumer<Contact> contactWatcher = _ -> {};
     private final QueryBook queries = new QueryBook(faults);
 
@@ -51,38 +53,40 @@ public final class Judge implements Witness {
 
     public void contact(Contact contact) {
         contactWatcher.accept(contact);
-        checker.contact(contact);
-        contacts.add(contact);
+        conveyor.add(() -> {
+            checker.contact(contact);
+            contacts.add(contact);
+        });
     }
 
     @Override
     public void outcome(Outcome outcome) {
         if (isMeasured(outcome.plannedMillis())) {
-            queries.add(outcome);
+            conveyor.add(() -> queries.add(outcome));
         }
     }
 
     @Override
     public void exchange(Exchange exchange) {
-        checker.exchange(exchange);
+        conveyor.add(() -> checker.exchange(exchange));
         if (isMeasured(exchange.plannedMillis())) {
-            scorer.add(exchange);
+            conveyor.add(() -> scorer.add(exchange));
         }
     }
 
     @Override
     public void write(Write write) {
-        roster.record(write);
+        conveyor.add(() -> roster.record(write));
     }
 
     @Override
     public void fault(FaultLog.Entry fault) {
-        faults.add(fault);
+        conveyor.add(() -> faults.add(fault));
     }
 
     @Override
     public void readBack(ReadBack readBack) {
-        checker.readBack(readBack);
+        conveyor.add(() -> checker.readBack(readBack));
     }
 
     private boolean isMeasured(long unixMillis) {
@@ -92,6 +96,7 @@ public final class Judge implements Witness {
 
     /** The report on the evidence so far. */
     public Report report() {
+        conveyor.finish();
         Promises promises = checker.promises();
         return new Report(
                 world.scenario(),

@@ -72,7 +72,7 @@ class BaselinesTest {
     void tunedBaselinesPassTheGateAndEachIdeaSavesContacts() {
         List<Baseline> byCost =
                 List.of(Baseline.ORACLE, Baseline.DEMAND_CACHE, Baseline.CACHE, Baseline.POLL_TUNED, Baseline.POLL);
-        Map<Baseline, Tuning.Tuned> tuned = new Tuning(BASELINES, Runnable::run, _ -> {}).tune(byCost);
+        Map<Baseline, Tuning.Tuned> tuned = new Tuning(BASELINES, null, Runnable::run, _ -> {}).tune(byCost);
         List<Result> results =
                 byCost.stream().map(baseline -> tuned.get(baseline).result()).toList();
 
