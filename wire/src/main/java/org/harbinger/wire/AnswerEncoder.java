@@ -49,7 +49,7 @@ public final class AnswerEncoder {
      * @return true if that is a full piece to be sent; false if the body is done and {@link #appendTail} comes next
      */
     public boolean nextPiece(Bytes out, int pieceBytes) {
-        out.truncate(0);
+        out.resize(0);
         int size = rows.size();
         if (step < 0) {
             syntax.open(out, rows);
@@ -100,7 +100,7 @@ public final class AnswerEncoder {
     public void appendTail(Bytes out, LongSupplier monotonicNanos, LongSupplier unixMillis) {
         int bodyBytes = out.size();
         do {
-            out.truncate(bodyBytes);
+            out.resize(bodyBytes);
             answer = answer.sentAt(unixMillis.getAsLong());
             if (firstTailRow < rows.size()) {
                 answer = answer.demoteExpired(query, monotonicNanos.getAsLong() + MARGIN_NANOS);

@@ -12,8 +12,8 @@ import java.util.Arrays;
  * little-endian.
  */
 public final class Bytes {
-    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] array = new byte[4096];
     private int size;
@@ -27,8 +27,8 @@ public final class Bytes {
         return size;
     }
 
-    /** Drops everything after the first {@code newSize} bytes. */
-    public void truncate(int newSize) {
+    /** Drops everything after the first {@code newSize} bytes, or takes in what was written to the array up to there. */
+    public void resize(int newSize) {
         size = newSize;
     }
 
@@ -38,8 +38,7 @@ public final class Bytes {
         }
     }
 
-    /** Steps over {@code count} bytes for the caller to fill, and returns where they start. */
-    int skip(int count) {
+    private int skip(int count) {
         size += count;
         return size - count;
     }
@@ -58,11 +57,6 @@ public final class Bytes {
 
     void putLong(long value) {
         LONGS.set(array, skip(Long.BYTES), value);
-    }
-
-    /** Puts the low {@code count} bytes of a word, and needs room for all eight. */
-    void putFirst(long word, int count) {
-        LONGS.set(array, skip(count), word);
     }
 
     void putFloat(float value) {

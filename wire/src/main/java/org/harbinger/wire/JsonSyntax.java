@@ -1,10 +1,11 @@
 package org.harbinger.wire;
 
 import static org.harbinger.wire.JsonText.ascii;
+import static org.harbinger.wire.JsonText.character;
 
 import java.util.Arrays;
+import java.util.stream.Collectors;
 import org.harbinger.api.Answer;
-import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
@@ -21,10 +22,11 @@ final class JsonSyntax implements AnswerSyntax {
     private static final byte[] OPEN_COLLECTION = ascii("{\"type\":\"FeatureCollection\",\"rejected\":[");
     private static final byte[] CANDIDATES = ascii("],\"candidates\":[");
     private static final byte[] FEATURES = ascii("],\"features\":[");
-    private static final Literal FEATURE = Literal.of("{\"type\":\"Feature\",\"id\":");
-    private static final byte[] GEOMETRY = ascii(",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
+    private static final Literal FEATURE = Literal.of("{\"type\":\"Feature\",\"id\":\"");
+    private static final byte[] GEOMETRY = ascii("\",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
     private static final Literal PROPERTIES = Literal.of("]},\"properties\":");
-    private static final Literal ID = Literal.of("{\"id\":");
+    private static final Literal ID = Literal.of("{\"id\":\"");
+    private static final Literal NULL = Literal.of("null");
     private static final Literal[] LABELS = members("label", Label.values());
     private static final Literal[] REASONS = members("reason", Reason.values());
     private static final Literal VERIFIED_FOR = Literal.of(",\"verified_for_ms\":");
@@ -35,6 +37,7 @@ final class JsonSyntax implements AnswerSyntax {
     private static final Literal VALUE = Literal.of(",\"reading\":{\"value\":");
     private static final Literal SEQ = Literal.of(",\"seq\":");
     private static final Literal TAKEN_AT = Literal.of(",\"taken_at\":");
+    private static final Literal SENT_AT = Literal.of(",\"sent_at\":");
 
     private final boolean geo;
     private final Query query;
@@ -58,11 +61,11 @@ final class JsonSyntax implements AnswerSyntax {
 
     @Override
     public void rejected(Bytes out, Rows rows, int row, boolean first) {
-        startRow(out, first);
-        ID.writeTo(out);
-        JsonText.string(out, rows.idUtf8(row));
-        probability(out, rows.probability(row));
-        out.putByte('}');
+        int at = startRow(out, first);
+        byte[] text = out.array();
+        at = id(text, at, rows, row);
+        at = probability(text, at, rows.probability(row));
+        out.resize(character(text, at, '}'));
     }
 
     @Override
@@ -73,103 +76,98 @@ final class JsonSyntax implements AnswerSyntax {
 
     @Override
     public void candidate(Bytes out, Rows rows, int row, long verifiedForMillis, boolean first) {
-        startRow(out, first);
-        if (geo) {
-            FEATURE.writeTo(out);
-            JsonText.string(out, rows.idUtf8(row));
-            out.put(GEOMETRY);
-            degrees(out, rows.lon(row));
-            out.putByte(',');
-            degrees(out, rows.lat(row));
-            PROPERTIES.writeTo(out);
-        }
-        properties(out, rows, row, verifiedForMillis);
-        if (geo) {
-            out.putByte('}');
-        }
-    }
-
-    private void properties(Bytes out, Rows rows, int row, long verifiedForMillis) {
-        Label label = rows.label(row);
-        ID.writeTo(out);
-        JsonText.string(out, rows.idUtf8(row));
-        LABELS[label.ordinal()].writeTo(out);
-        if (label == Label.UNCHECKED) {
-            REASONS[rows.reason(row).ordinal()].writeTo(out);
-        } else if (label == Label.VERIFIED_MATCH) {
-            VERIFIED_FOR.writeTo(out);
-            JsonText.integer(out, verifiedForMillis);
-        }
-        probability(out, rows.probability(row));
+        int at = startRow(out, first);
+        byte[] text = out.array();
+        at = geo ? feature(text, at, rows, row) : at;
+        at = id(text, at, rows, row);
+        at = label(text, at, rows, row, verifiedForMillis);
+        at = probability(text, at, rows.probability(row));
         if (!geo) {
-            LAT.writeTo(out);
-            degrees(out, rows.lat(row));
-            LON.writeTo(out);
-            degrees(out, rows.lon(row));
+            at = degrees(text, LAT.write(text, at), rows.lat(row));
+            at = degrees(text, LON.write(text, at), rows.lon(row));
         }
-        if (!Double.isNaN(rows.distanceMeters(row))) {
-            DISTANCE.writeTo(out);
-            JsonText.decimal(out, (long) (rows.distanceMeters(row) * 100), 100);
+        double distanceMeters = rows.distanceMeters(row);
+        if (!Double.isNaN(distanceMeters)) {
+            at = JsonText.fourPlaces(text, DISTANCE.write(text, at), 100 * (long) (distanceMeters * 100));
         }
-        if (rows.hasReading(row)) {
-            VALUE.writeTo(out);
-            JsonText.exact(out, rows.value(row));
-            SEQ.writeTo(out);
-            JsonText.integer(out, rows.seq(row));
-            TAKEN_AT.writeTo(out);
-            JsonText.time(out, rows.takenAtMillis(row));
-            out.putByte('}');
-        }
-        out.putByte('}');
+        at = rows.hasReading(row) ? reading(text, at, rows, row) : at;
+        at = character(text, at, '}');
+        out.resize(geo ? character(text, at, '}') : at);
     }
 
-    private static void startRow(Bytes out, boolean first) {
+    private static int startRow(Bytes out, boolean first) {
         out.reserve(MAX_ROW_BYTES);
-        if (!first) {
-            out.putByte(',');
-        }
+        return first ? out.size() : character(out.array(), out.size(), ',');
     }
 
-    private static void degrees(Bytes out, double degrees) {
-        JsonText.decimal(out, (long) Math.rint(degrees * 1e9), 1_000_000_000);
+    /** A feature, up to its properties. */
+    private static int feature(byte[] text, int start, Rows rows, int row) {
+        int at = JsonText.escaped(text, FEATURE.write(text, start), rows.idUtf8(row));
+        at = degrees(text, JsonText.raw(text, at, GEOMETRY), rows.lon(row));
+        at = degrees(text, character(text, at, ','), rows.lat(row));
+        return PROPERTIES.write(text, at);
+    }
+
+    private static int id(byte[] text, int at, Rows rows, int row) {
+        return character(text, JsonText.escaped(text, ID.write(text, at), rows.idUtf8(row)), '"');
+    }
+
+    private static int label(byte[] text, int start, Rows rows, int row, long verifiedForMillis) {
+        Label label = rows.label(row);
+        int at = LABELS[label.ordinal()].write(text, start);
+        if (label == Label.UNCHECKED) {
+            return REASONS[rows.reason(row).ordinal()].write(text, at);
+        }
+        return label == Label.VERIFIED_MATCH
+                ? JsonText.integer(text, VERIFIED_FOR.write(text, at), verifiedForMillis)
+                : at;
+    }
+
+    private static int reading(byte[] text, int start, Rows rows, int row) {
+        int at = JsonText.exact(text, VALUE.write(text, start), rows.value(row));
+        at = JsonText.integer(text, SEQ.write(text, at), rows.seq(row));
+        at = JsonText.time(text, TAKEN_AT.write(text, at), rows.takenAtMillis(row));
+        return character(text, at, '}');
+    }
+
+    private static int degrees(byte[] text, int at, double degrees) {
+        return JsonText.ninePlaces(text, at, (long) Math.rint(degrees * 1e9));
     }
 
     /**
      * Rounds down to four places, so that a printed probability lies on the same side of a threshold as its label says.
      * The small addition undoes the float's own error: 0.9f is a little under 0.9.
      */
-    private static void probability(Bytes out, float probability) {
-        PROBABILITY.writeTo(out);
-        if (Float.isNaN(probability)) {
-            out.put(JsonText.NULL);
-        } else {
-            JsonText.decimal(out, (long) (probability * 1e4 + 3e-4), 10_000);
-        }
+    private static int probability(byte[] text, int start, float probability) {
+        int at = PROBABILITY.write(text, start);
+        return Float.isNaN(probability)
+                ? NULL.write(text, at)
+                : JsonText.fourPlaces(text, at, (long) (probability * 1e4 + 3e-4));
     }
 
     @Override
     public void close(Bytes out, Answer answer) {
         Counts counts = answer.counts();
-        StringBuilder text = new StringBuilder(256)
-                .append("],\"counts\":{\"in_scope\":" + counts.inScope())
-                .append(",\"verified_match\":" + counts.verifiedMatch())
-                .append(",\"predicted_match\":" + counts.predictedMatch())
-                .append(",\"unchecked\":" + counts.unchecked())
-                .append(",\"rejected\":" + counts.rejected())
-                .append("},\"complete\":" + answer.complete() + ",\"missing\":[");
-        String separator = "";
-        for (Area.Box box : answer.missing()) {
-            text.append(separator + "[" + box.west() + "," + box.south() + "," + box.east() + "," + box.north() + "]");
-            separator = ",";
-        }
-        text.append("],\"next\":" + next(answer) + ",\"expected_matches\":");
-        out.reserve(text.length() + 128);
-        out.put(ascii(text.toString()));
-        JsonText.decimal(out, Math.round(answer.expectedMatches() * 1e3), 1000);
-        out.put(ascii(",\"sent_at\":"));
-        JsonText.time(out, answer.sentAtMillis());
-        out.putByte('}');
-        out.putByte('\n');
+        String missing = answer.missing().isEmpty()
+                ? ""
+                : answer.missing().stream()
+                        .map(box -> "[" + box.west() + "," + box.south() + "," + box.east() + "," + box.north() + "]")
+                        .collect(Collectors.joining(","));
+        byte[] summary = ascii("],\"counts\":{\"in_scope\":" + counts.inScope()
+                + ",\"verified_match\":" + counts.verifiedMatch()
+                + ",\"predicted_match\":" + counts.predictedMatch()
+                + ",\"unchecked\":" + counts.unchecked()
+                + ",\"rejected\":" + counts.rejected()
+                + "},\"complete\":" + answer.complete()
+                + ",\"missing\":[" + missing
+                + "],\"next\":" + next(answer)
+                + ",\"expected_matches\":");
+        out.reserve(summary.length + 128);
+        byte[] text = out.array();
+        int at = JsonText.raw(text, out.size(), summary);
+        at = JsonText.fourPlaces(text, at, Math.round(answer.expectedMatches() * 1e3) * 10);
+        at = JsonText.time(text, SENT_AT.write(text, at), answer.sentAtMillis());
+        out.resize(character(text, character(text, at, '}'), '\n'));
     }
 
     /** A percent-encoded address holds nothing that JSON would escape. */

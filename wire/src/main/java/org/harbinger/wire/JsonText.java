@@ -1,28 +1,42 @@
 package org.harbinger.wire;
 
+import static org.harbinger.wire.Bytes.INTS;
+import static org.harbinger.wire.Bytes.LONGS;
+
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
+import java.util.Arrays;
 
 /**
- * Writes JSON values straight into {@link Bytes}, without allocating. Only answers use it: they hold millions of numbers
- * a second, and journal/http-and-formats.md has what a general-purpose generator costs. The caller reserves the room,
- * and {@link Literal#MOST_BYTES} to spare.
+ * Writes JSON values straight into an array, without allocating. Only answers use it: they hold millions of numbers
+ * a second, and journal/http-and-formats.md has what a general-purpose generator costs.
+ *
+ * <p>Each method writes at a position and returns the next, which so stays in a register for a whole row. Text is
+ * stored a word at a time and cut by arithmetic, since a branch on a number's length is mispredicted. The caller
+ * reserves the room, and {@link Literal#MOST_BYTES} to spare.
  */
 final class JsonText {
     /** The most bytes that one byte of a string can become. */
     static final int MAX_ESCAPE_BYTES = 6;
 
-    static final byte[] NULL = ascii("null");
-
+    private static final int FOUR_DIGITS = 10_000;
     private static final int EIGHT_DIGITS = 100_000_000;
     private static final int BILLION = 1_000_000_000;
     private static final long MILLIS_PER_DAY = 86_400_000;
     private static final long LAST_MILLI_OF_9999 = 253_402_300_799_999L;
+    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
     // Forms for eight digits, which fill the places of the zeros.
     private static final long ZEROS = Literal.of("00000000").first();
     private static final long CLOCK = Literal.of("00:00:00").first();
     private static final long MILLIS = Literal.of(".000Z\"").first();
+
+    /** The four digits of each number, one in each byte, the first lowest. */
+    private static final int[] DIGITS = new int[FOUR_DIGITS];
+
+    static {
+        Arrays.setAll(DIGITS, n -> n / 1000 | n / 100 % 10 << 8 | n / 10 % 10 << 16 | n % 10 << 24);
+    }
 
     private record Day(long startMillis, Literal text) {
         static Day of(long unixMillis) {
@@ -40,103 +54,132 @@ final class JsonText {
         return text.getBytes(StandardCharsets.US_ASCII);
     }
 
-    static void string(Bytes out, byte[] utf8) {
-        out.putByte('"');
-        if (isPlain(utf8)) {
-            out.put(utf8);
-        } else {
-            escape(out, utf8);
+    static int character(byte[] out, int at, char ascii) {
+        out[at] = (byte) ascii;
+        return at + 1;
+    }
+
+    static int raw(byte[] out, int at, byte[] text) {
+        System.arraycopy(text, 0, out, at, text.length);
+        return at + text.length;
+    }
+
+    /** Writes what stands between a string's quotes. */
+    static int escaped(byte[] out, int at, byte[] utf8) {
+        int length = utf8.length;
+        if (length < Integer.BYTES || length > Long.BYTES) {
+            return isPlain(utf8) ? raw(out, at, utf8) : escapeEach(out, at, utf8);
         }
-        out.putByte('"');
+        // Two halves that may overlap, so that every length takes the same path.
+        long first = Integer.toUnsignedLong((int) INTS.get(utf8, 0));
+        long last = Integer.toUnsignedLong((int) INTS.get(utf8, length - Integer.BYTES));
+        if (!isPlain(first | last << Integer.SIZE)) {
+            return escapeEach(out, at, utf8);
+        }
+        LONGS.set(out, at, first | last << ((length - Integer.BYTES) * Byte.SIZE));
+        return at + length;
     }
 
     private static boolean isPlain(byte[] utf8) {
-        for (byte b : utf8) {
-            if (b == '"' || b == '\\' || isControl(b)) {
+        int lastWord = utf8.length - Long.BYTES;
+        for (int at = 0; at < lastWord; at += Long.BYTES) {
+            if (!isPlain((long) LONGS.get(utf8, at))) {
                 return false;
             }
         }
-        return true;
+        return lastWord >= 0 && isPlain((long) LONGS.get(utf8, lastWord));
     }
 
-    private static void escape(Bytes out, byte[] utf8) {
+    /** Whether no byte is a control character, a quote or a backslash. Each subtraction borrows if one is. */
+    private static boolean isPlain(long word) {
+        long borrows = (word - ' ' * EACH_BYTE)
+                | ((word ^ '"' * EACH_BYTE) - EACH_BYTE)
+                | ((word ^ '\\' * EACH_BYTE) - EACH_BYTE);
+        return (borrows & ~word & EACH_BYTE << 7) == 0;
+    }
+
+    private static int escapeEach(byte[] out, int start, byte[] utf8) {
+        int at = start;
         for (byte b : utf8) {
-            if (isControl(b)) {
-                out.put(ascii("\\u%04x".formatted(b)));
+            if ((b & 0xE0) == 0) {
+                at = raw(out, at, ascii("\\u%04x".formatted(b)));
                 continue;
             }
             if (b == '"' || b == '\\') {
-                out.putByte('\\');
+                out[at++] = '\\';
             }
-            out.putByte(b);
+            out[at++] = b;
         }
-    }
-
-    private static boolean isControl(byte b) {
-        return (b & 0xE0) == 0;
+        return at;
     }
 
     /** Any long but the lowest. */
-    static void integer(Bytes out, long value) {
-        if (value < 0) {
-            out.putByte('-');
-        }
-        natural(out, Math.abs(value));
+    static int integer(byte[] out, int at, long value) {
+        return natural(out, sign(out, at, value), Math.abs(value));
     }
 
-    private static void natural(Bytes out, long value) {
-        if (value < 10) {
-            out.putByte('0' + (int) value);
-        } else if (value < EIGHT_DIGITS) {
-            long digits = eightDigits((int) value);
-            int leadingZeros = Long.numberOfTrailingZeros(digits) / Byte.SIZE;
-            out.putFirst((digits | ZEROS) >>> (leadingZeros * Byte.SIZE), Long.BYTES - leadingZeros);
-        } else {
-            natural(out, value / EIGHT_DIGITS);
-            out.putLong(eightDigits((int) (value % EIGHT_DIGITS)) | ZEROS);
-        }
+    private static int sign(byte[] out, int at, long value) {
+        out[at] = '-';
+        return at + (int) (value >>> 63);
     }
 
-    /** Writes {@code scaled / unit}, with no trailing zeros. {@code unit} is a power of ten, at most a billion. */
-    static void decimal(Bytes out, long scaled, int unit) {
-        if (scaled < 0) {
-            out.putByte('-');
+    private static int natural(byte[] out, int at, long value) {
+        if (value >= FOUR_DIGITS) {
+            return longNatural(out, at, value);
         }
-        long whole = Math.abs(scaled) / unit;
-        natural(out, whole);
-        int billionths = (int) (Math.abs(scaled) - whole * unit) * (BILLION / unit);
-        if (billionths != 0) {
-            out.putFirst('.' | ('0' + billionths / EIGHT_DIGITS) << Byte.SIZE, 2);
-            long digits = eightDigits(billionths % EIGHT_DIGITS);
-            out.putFirst(digits | ZEROS, Long.BYTES - Long.numberOfLeadingZeros(digits) / Byte.SIZE);
-        }
+        int digits = DIGITS[(int) value];
+        int leadingZeroBits = Integer.numberOfTrailingZeros(digits | 1 << 24) & -Byte.SIZE;
+        INTS.set(out, at, (digits | (int) ZEROS) >>> leadingZeroBits);
+        return at + Integer.BYTES - (leadingZeroBits >> 3);
     }
 
-    /**
-     * The digits of a number, one in each byte, the first lowest. It is split in halves, then both in quarters and all
-     * four in eighths at once, each by a multiplication that divides exactly in that range.
-     */
-    private static long eightDigits(int value) {
-        long halves = value / 10_000 | (long) (value % 10_000) << 32;
-        long hundreds = ((halves * 10_486) >>> 20) & 0x7F_0000_007FL;
-        long quarters = hundreds | (halves - hundreds * 100) << 16;
-        long tens = ((quarters * 103) >>> 10) & 0x000F_000F_000F_000FL;
-        return tens | (quarters - tens * 10) << 8;
+    private static int longNatural(byte[] out, int start, long value) {
+        int at = natural(out, start, value / FOUR_DIGITS);
+        INTS.set(out, at, DIGITS[(int) (value % FOUR_DIGITS)] | (int) ZEROS);
+        return at + Integer.BYTES;
+    }
+
+    /** Writes {@code scaled} over ten thousand, with no trailing zeros. */
+    static int fourPlaces(byte[] out, int start, long scaled) {
+        long whole = Math.abs(scaled) / FOUR_DIGITS;
+        int at = natural(out, sign(out, start, scaled), whole);
+        long afterPoint = (long) DIGITS[(int) (Math.abs(scaled) - whole * FOUR_DIGITS)] << Byte.SIZE;
+        LONGS.set(out, at, afterPoint | ZEROS << Byte.SIZE | '.');
+        return at + usedBytes(afterPoint);
+    }
+
+    /** Writes {@code scaled} over a billion, with no trailing zeros. */
+    static int ninePlaces(byte[] out, int start, long scaled) {
+        long whole = Math.abs(scaled) / BILLION;
+        int at = natural(out, sign(out, start, scaled), whole);
+        int billionths = (int) (Math.abs(scaled) - whole * BILLION);
+        if (billionths == 0) {
+            return at;
+        }
+        int tenths = billionths / EIGHT_DIGITS;
+        int rest = billionths - tenths * EIGHT_DIGITS;
+        long digits = DIGITS[rest / FOUR_DIGITS] | (long) DIGITS[rest % FOUR_DIGITS] << Integer.SIZE;
+        INTS.set(out, at, '.' | ('0' + tenths) << Byte.SIZE);
+        LONGS.set(out, at + 2, digits | ZEROS);
+        return at + 2 + usedBytes(digits);
+    }
+
+    /** How many bytes there are up to the last that is not zero. */
+    private static int usedBytes(long word) {
+        return Long.BYTES - (Long.numberOfLeadingZeros(word) >> 3);
     }
 
     /** Writes a finite double so that it parses back to the same value. */
-    static void exact(Bytes out, double value) {
+    static int exact(byte[] out, int at, double value) {
         // Dividing two exact integers rounds as a parser does, so this test proves the round trip.
-        long scaled = (long) Math.rint(value * 1e4);
-        if (Math.abs(value) < 1e11 && scaled / 1e4 == value) {
-            decimal(out, scaled, 10_000);
-        } else {
-            out.put(ascii(Double.toString(value)));
-        }
+        double scaled = Math.rint(value * 1e4);
+        return Math.abs(value) < 1e11 && scaled / 1e4 == value
+                ? fourPlaces(out, at, (long) scaled)
+                : raw(out, at, ascii(Double.toString(value)));
     }
 
-    /** Writes an RFC 3339 time in UTC, to the millisecond. */
-    static void time(Bytes out, long unixMillis) {
+    /** Writes an RFC 3339 time in UTC, to the millisecond, with its quotes. */
+    static int time(byte[] out, int start, long unixMillis) {
         long millis = Math.clamp(unixMillis, 0, LAST_MILLI_OF_9999);
         Day day = lastDay;
         if (millis < day.startMillis || millis >= day.startMillis + MILLIS_PER_DAY) {
@@ -144,9 +187,17 @@ final class JsonText {
             lastDay = day;
         }
         int ofDay = (int) (millis - day.startMillis);
-        day.text.writeTo(out);
-        out.putLong(
-                eightDigits(ofDay / 3_600_000 * 1_000_000 + ofDay / 60_000 % 60 * 1000 + ofDay / 1000 % 60) | CLOCK);
-        out.putFirst(eightDigits(ofDay % 1000 * 10_000) | MILLIS, 6);
+        int seconds = ofDay / 1000;
+        int minutes = seconds / 60;
+        int hours = minutes / 60;
+        long clock = twoDigits(hours) | twoDigits(minutes - hours * 60) << 24 | twoDigits(seconds - minutes * 60) << 48;
+        int at = day.text.write(out, start);
+        LONGS.set(out, at, clock | CLOCK);
+        LONGS.set(out, at + Long.BYTES, DIGITS[ofDay - seconds * 1000] | MILLIS);
+        return at + "00:00:00.000Z\"".length();
+    }
+
+    private static long twoDigits(int value) {
+        return (long) DIGITS[value] >>> 16;
     }
 }

@@ -13,15 +13,16 @@ record Literal(long first, long second, long third, long fourth, int length) {
         return new Literal(words.getLong(), words.getLong(), words.getLong(), words.getLong(), ascii.length());
     }
 
-    /** Needs room for {@link #MOST_BYTES}. */
-    void writeTo(Bytes out) {
-        int start = out.size();
-        out.putLong(first);
-        out.putLong(second);
-        if (length > 2 * Long.BYTES) {
-            out.putLong(third);
-            out.putLong(fourth);
+    /** Needs room for {@link #MOST_BYTES}, and returns the position after the text. */
+    int write(byte[] out, int at) {
+        Bytes.LONGS.set(out, at, first);
+        if (length > Long.BYTES) {
+            Bytes.LONGS.set(out, at + Long.BYTES, second);
         }
-        out.truncate(start + length);
+        if (length > 2 * Long.BYTES) {
+            Bytes.LONGS.set(out, at + 2 * Long.BYTES, third);
+            Bytes.LONGS.set(out, at + 3 * Long.BYTES, fourth);
+        }
+        return at + length;
     }
 }
