@@ -27,7 +27,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Runs one index server until the process ends. It is always safe to kill. */
+/** Runs one index server until the process ends. SIGTERM drains it first, and it is always safe to kill. */
 @Command(
         name = "index",
         description = "Runs one index server.",
@@ -114,7 +114,9 @@ public class IndexCommand implements Callable<Integer> {
                 RealHost.start(threads, Credentials.load(credentials, Role.SERVER), Objects.requireNonNull(data));
         Host host = host(real);
         IndexNode node = IndexNode.start(host, config);
-        int port = new ApiServer(real, host.clock(), node, StandInToken.load(credentials)).listen(httpAddress, tls);
+        ApiServer api = new ApiServer(real, host.clock(), node, StandInToken.load(credentials));
+        int port = api.listen(httpAddress, tls);
+        Runtime.getRuntime().addShutdownHook(new Thread(api::drain, "drain"));
         LoggerFactory.getLogger(IndexCommand.class)
                 .info("{} is listening, and waiting for its cluster (seeds: {})", name, seeds.keySet());
         (founding == null ? node.ready() : node.createCluster(founding)).join();

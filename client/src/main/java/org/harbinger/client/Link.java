@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,11 @@ final class Link implements Connection.Listener {
     private static final long FIRST_SHUN_NANOS = 500_000_000;
     private static final long LONGEST_SHUN_NANOS = 8_000_000_000L;
 
+    /** A server that comes back gets its share over this many times as long as it was away. */
+    private static final int RAMP_PER_ABSENCE = 4;
+
+    private static final long LONGEST_RAMP_NANOS = 30_000_000_000L;
+
     private final URI server;
     private final Bootstrap bootstrap;
     private final @Nullable SslContext tls;
@@ -39,6 +45,8 @@ final class Link implements Connection.Listener {
     private long quietSinceNanos = System.nanoTime();
     private long shunnedUntilNanos = quietSinceNanos;
     private long shunNanos;
+    private long changedNanos = quietSinceNanos;
+    private long rampNanos;
     private long pingSentNanos = quietSinceNanos;
     private @Nullable Connection ping;
 
@@ -71,7 +79,21 @@ final class Link implements Connection.Listener {
     }
 
     boolean isPreferred(long nowNanos) {
-        return !down && nowNanos - shunnedUntilNanos >= 0;
+        return !down && nowNanos - shunnedUntilNanos >= 0 && isInShare(nowNanos);
+    }
+
+    /** A new process is slow until its code is compiled, and one that was paused has a backlog. */
+    private boolean isInShare(long nowNanos) {
+        long backNanos = nowNanos - changedNanos;
+        return backNanos >= rampNanos || ThreadLocalRandom.current().nextLong(rampNanos + 1) < backNanos;
+    }
+
+    void setDown(boolean nowDown, long nowNanos) {
+        if (down != nowDown) {
+            down = nowDown;
+            rampNanos = down ? 0 : Math.clamp(RAMP_PER_ABSENCE * (nowNanos - changedNanos), 0, LONGEST_RAMP_NANOS);
+            changedNanos = nowNanos;
+        }
     }
 
     /** Prefers other servers for a while, twice as long at each relapse: this one is alive, but answers worse. */
@@ -115,7 +137,7 @@ final class Link implements Connection.Listener {
             ping.cancel();
             ping = null;
         } else if (Math.min(sincePingNanos, quietNanos) > patienceNanos) {
-            down = true;
+            setDown(true, nowNanos);
         }
     }
 
@@ -131,11 +153,11 @@ final class Link implements Connection.Listener {
 
     void heard() {
         quietSinceNanos = System.nanoTime();
-        down = false;
+        setDown(false, quietSinceNanos);
     }
 
     void broke() {
-        down = true;
+        setDown(true, System.nanoTime());
     }
 
     void keep(Connection connection) {

@@ -37,6 +37,9 @@ public interface Group {
      */
     CompletableFuture<ReadPoint> confirmRead();
 
+    /** How long reads have gone without a single confirmation; 0 if none is waiting and one could be confirmed. */
+    long stalledNanos();
+
     /** The server that is believed to lead. Only a hint. */
     @Nullable
     String leader();

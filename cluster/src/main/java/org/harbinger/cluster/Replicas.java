@@ -59,6 +59,12 @@ public interface Replicas {
     /** Deletes the local replica of a group that has been abandoned for good. Use {@link #place} to move one. */
     CompletableFuture<Void> drop(long groupId);
 
+    /**
+     * Prepares for the process to end: hands each group that this server leads to another voter. The replicas go on
+     * voting and confirming reads. Completes once none has had a lead to give for a moment, or after three seconds.
+     */
+    CompletableFuture<Void> leave();
+
     /** Whether the log is waiting for room on the disk. Writes are refused meanwhile. */
     boolean isDiskFull();
 }

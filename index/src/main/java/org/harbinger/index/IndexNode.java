@@ -18,7 +18,8 @@ import org.harbinger.runtime.Loop;
 
 /**
  * One whole index server, without its HTTP front. It uses nothing but its {@link Host}, so it is the same on real
- * sockets and in a simulation. Any thread may call it. To stop it, stop its host: it is always safe to crash.
+ * sockets and in a simulation. Any thread may call it. To stop it, {@link #leave} and stop its host; it is also
+ * always safe to crash.
  */
 public interface IndexNode {
     /**
@@ -50,6 +51,12 @@ public interface IndexNode {
 
     /** Whether it is {@link #ready} and every replica here has caught up, so that another server may be stopped. */
     boolean isCaughtUp();
+
+    /**
+     * Hands this server's leaderships to others, so that ending the process costs no election. It goes on answering.
+     * Completes within about three seconds.
+     */
+    CompletableFuture<Void> leave();
 
     /** Answers a query, and charges the reads that it waits for to {@code app}. The future completes on {@code loop}. */
     CompletableFuture<Answer> search(Query query, String app, Loop loop);

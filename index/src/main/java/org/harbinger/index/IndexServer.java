@@ -104,6 +104,11 @@ final class IndexServer implements IndexNode {
     }
 
     @Override
+    public CompletableFuture<Void> leave() {
+        return replicas.leave();
+    }
+
+    @Override
     public CompletableFuture<Answer> search(Query query, String app, Loop loop) {
         return shards.search(query, app, loop);
     }

@@ -189,6 +189,11 @@ public final class TestCluster {
         return Query.of(KIND, Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE).withWaitMillis(0);
     }
 
+    /** As {@link #everything}, but for a circle around all of {@link #sensor}'s places. */
+    public static Query nearby() {
+        return everything().withArea(new Area.Circle(51.5, -0.125, 10_000));
+    }
+
     /** Asks for a verified reading of one sensor, as far as its budget allows. */
     public Answer demand(Sensor sensor) {
         Area spot = new Area.Circle(sensor.lat(), sensor.lon(), 1);

@@ -4,8 +4,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.harbinger.api.Query;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.map.Server;
 import org.harbinger.runtime.Clock;
@@ -25,11 +27,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one index server: its routes, who may call them, and its metrics. */
 public final class ApiServer implements AutoCloseable {
+    private static final Duration DRAIN_PATIENCE = Duration.ofMillis(Query.MAX_WAIT_MILLIS + 1_000L);
+
     private final List<Route> routes = new ArrayList<>();
     private final HttpFront front;
+    private final IndexNode node;
 
     /** {@code clock} gives {@code sent_at}. The node must run on {@code host}'s loops. */
     public ApiServer(RealHost host, Clock clock, IndexNode node, StandInToken standIn) {
+        this.node = node;
         Metrics metrics = new Metrics();
         routes.add(new SearchRoute(node, new SteadyClock(clock)).route());
         routes.addAll(new SensorRoutes(node).routes());
@@ -70,6 +76,13 @@ public final class ApiServer implements AutoCloseable {
         } catch (IllegalArgumentException e) {
             throw new IOException("cannot set up HTTPS: " + e.getMessage(), e);
         }
+    }
+
+    /** Sends clients elsewhere, hands over the node's leaderships, and answers the requests under way. Blocks. */
+    public void drain() {
+        front.beginDraining();
+        node.leave().join();
+        front.finishDraining(DRAIN_PATIENCE);
     }
 
     List<Route> routes() {

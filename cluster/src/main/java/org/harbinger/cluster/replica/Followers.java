@@ -46,7 +46,7 @@ final class Followers {
         this.replica = replica;
     }
 
-    /** Whether a follower is past its gate, and lately held all that was committed. */
+    /** Whether a follower is past its gate, is not stopping, and lately held all that was committed. */
     boolean isCaughtUp(Seat follower) {
         return replica.lane.tick() - progress(follower).caughtUpTick <= CAUGHT_UP_TICKS;
     }
@@ -169,7 +169,9 @@ final class Followers {
         }
         Accepted accepted = in.getAccepted();
         Progress known = progress(follower);
-        if (accepted.getLastIndex() >= known.commitIndexWhenSent && !accepted.getGated()) {
+        if (accepted.getGated()) {
+            known.caughtUpTick = Integer.MIN_VALUE;
+        } else if (accepted.getLastIndex() >= known.commitIndexWhenSent) {
             known.caughtUpTick = replica.lane.tick();
         }
         if (accepted.getLastIndex() > state.matchIndex()) {

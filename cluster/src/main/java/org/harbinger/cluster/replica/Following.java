@@ -65,8 +65,10 @@ final class Following {
     }
 
     void accept(Seat leader, long lastIndex, long flow) {
-        Accepted.Builder accepted =
-                Accepted.newBuilder().setLastIndex(lastIndex).setFlow(flow).setGated(!replica.gate.isOpen());
+        Accepted.Builder accepted = Accepted.newBuilder()
+                .setLastIndex(lastIndex)
+                .setFlow(flow)
+                .setGated(!replica.gate.isOpen() || replica.lane.isLeaving());
         reply(leader, replica.envelope().setAccepted(accepted));
     }
 

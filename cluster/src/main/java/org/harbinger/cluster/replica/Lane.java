@@ -40,6 +40,7 @@ final class Lane {
     private long lastWaiter;
     private boolean awaitingDisk;
     private int snapshots;
+    private boolean leaving;
     private boolean closed;
 
     /** {@code directory} is where every thread finds this server's replicas. */
@@ -93,6 +94,18 @@ final class Lane {
         LOG.info("Deleting the replica of group {} on {}: {}", replica.id(), server.name(), why);
         remove(replica);
         replica.store.drop();
+    }
+
+    /** From now on each replica passes the lead on whenever it has it, and asks not to be given it. */
+    void leave() {
+        leaving = true;
+        replicas.values().stream()
+                .filter(replica -> replica.core.isLeader())
+                .forEach(replica -> replica.step(() -> replica.elections.handOverToAny(_ -> true)));
+    }
+
+    boolean isLeaving() {
+        return leaving;
     }
 
     void close() {

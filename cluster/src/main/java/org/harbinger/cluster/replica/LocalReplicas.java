@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Group;
+import org.harbinger.cluster.GroupStatus;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
@@ -38,6 +39,9 @@ public final class LocalReplicas implements Replicas {
     private static final CompletableFuture<ByteString> NO_REPLY = CompletableFuture.completedFuture(ByteString.EMPTY);
     private static final Duration CREATE_ATTEMPT = Duration.ofSeconds(1);
     private static final long CREATE_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
+    private static final long LEAVE_POLL_NANOS = Duration.ofMillis(20).toNanos();
+    private static final long LEAVE_PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
     private final Host host;
     private final Rpc rpc;
@@ -150,9 +154,7 @@ public final class LocalReplicas implements Replicas {
             if (deadlineNanos - server.nowNanos() < CREATE_PAUSE_NANOS) {
                 return CompletableFuture.failedFuture(failure);
             }
-            CompletableFuture<Boolean> pause = new CompletableFuture<>();
-            host.loops().getFirst().schedule(CREATE_PAUSE_NANOS, () -> pause.complete(true));
-            return pause.thenCompose(_ -> found(founder, charter, deadlineNanos));
+            return pause(CREATE_PAUSE_NANOS).thenCompose(_ -> found(founder, charter, deadlineNanos));
         });
     }
 
@@ -194,6 +196,35 @@ public final class LocalReplicas implements Replicas {
                     return NO_REPLY;
                 })
                 .thenRun(() -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> leave() {
+        long sinceNanos = server.nowNanos();
+        return onEveryLane(Lane::leave).thenCompose(_ -> awaitHandovers(sinceNanos));
+    }
+
+    /** Other leaders learn of the leaving from their next heartbeat, and may hand this server a group until then. */
+    private CompletableFuture<Void> awaitHandovers(long sinceNanos) {
+        long elapsedNanos = server.nowNanos() - sinceNanos;
+        boolean handedOver = elapsedNanos > 2 * Lane.TICK_NANOS
+                && directory.values().stream().noneMatch(replica -> hasLeadToGive(replica.status()));
+        return handedOver || elapsedNanos > LEAVE_PATIENCE_NANOS
+                ? CompletableFuture.allOf()
+                : pause(LEAVE_POLL_NANOS).thenCompose(_ -> awaitHandovers(sinceNanos));
+    }
+
+    private boolean hasLeadToGive(GroupStatus group) {
+        return server.name().equals(group.leader())
+                && group.voters().stream()
+                        .anyMatch(voter ->
+                                !voter.equals(server.name()) && !group.lagging().contains(voter));
+    }
+
+    private CompletableFuture<Void> pause(long nanos) {
+        CompletableFuture<Void> elapsed = new CompletableFuture<>();
+        host.loops().getFirst().schedule(nanos, () -> elapsed.complete(null));
+        return elapsed;
     }
 
     @Override

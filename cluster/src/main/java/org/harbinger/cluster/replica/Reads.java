@@ -65,12 +65,17 @@ final class Reads {
     private volatile long appliedIndex;
     private volatile long failFastFromNanos;
 
+    // Written on both loops. A race between them only changes how long a query waits.
+    private volatile CompletableFuture<?> latestCallers = CompletableFuture.allOf();
+    private volatile long progressNanos;
+
     Reads(Replica replica) {
         this.replica = replica;
         this.rounds = replica.server.rounds();
         // A random start keeps an answer to the previous process from matching a round of this one.
         this.lastNumber = replica.lane.random.nextLong();
         this.failFastFromNanos = replica.server.nowNanos();
+        this.progressNanos = failFastFromNanos;
         this.unavailable = new ClusterException(
                 Reason.UNAVAILABLE, "group " + replica.id() + " cannot confirm that it is current");
     }
@@ -91,6 +96,15 @@ final class Reads {
         }
         rounds.want(this);
         return fresh;
+    }
+
+    /** Thread-safe. */
+    long stalledNanos() {
+        return isStalled(footing) ? replica.server.nowNanos() - progressNanos : 0;
+    }
+
+    private boolean isStalled(Footing now) {
+        return !now.readable() || !latestCallers.isDone();
     }
 
     private boolean isHopeless() {
@@ -118,6 +132,9 @@ final class Reads {
         Footing last = footing;
         if (now.readable() != last.readable()) {
             failFastFromNanos = replica.server.nowNanos() + GRACE_NANOS;
+            if (now.readable() || !isStalled(last)) {
+                progressNanos = replica.server.nowNanos();
+            }
         }
         footing = now;
         if (now.readable() && (!last.readable() || last.term() != now.term())) {
@@ -147,6 +164,10 @@ final class Reads {
         if (isHopeless() || unanswered.size() >= MAX_ROUNDS) {
             callers.completeExceptionally(unavailable);
         } else {
+            if (!isStalled(footing)) {
+                progressNanos = replica.server.nowNanos();
+            }
+            latestCallers = callers;
             unanswered.add(new Round(callers, rounds.tick()));
             ask();
         }
@@ -268,7 +289,8 @@ final class Reads {
         });
     }
 
-    private static void complete(Round round) {
+    private void complete(Round round) {
+        progressNanos = replica.server.nowNanos();
         round.callers.complete(round.point);
     }
 

@@ -129,7 +129,7 @@ final class Replica implements Group, Transport {
         if (core.isLeader()) {
             followers.tick();
             placement.tidy();
-            if (server.log().isStalled()) {
+            if (server.log().isStalled() || lane.isLeaving()) {
                 elections.handOverToAny(_ -> true);
             }
         }
@@ -305,6 +305,11 @@ final class Replica implements Group, Transport {
     @Override
     public CompletableFuture<ReadPoint> confirmRead() {
         return reads.confirm();
+    }
+
+    @Override
+    public long stalledNanos() {
+        return reads.stalledNanos();
     }
 
     @Override

@@ -17,6 +17,9 @@ public final class Ledger {
     private static final long EARLY_MILLIS = 260_000;
     private static final long WINDOW_MILLIS = 3_640_000;
 
+    /** A reading answers every query for five seconds, so another sooner would be wasted. */
+    private static final long REST_MILLIS = 5_500;
+
     /** The most reads that a bucket holds. */
     public static final int BURST = (int) (1 + EARLY_MILLIS / intervalMillis(Sensor.MAX_READS_PER_HOUR));
 
@@ -24,6 +27,11 @@ public final class Ledger {
 
     public static boolean allows(long fullAtMillis, long nowMillis) {
         return waitMillis(fullAtMillis, nowMillis) == 0;
+    }
+
+    /** Whether it is too soon for another read. {@code sentMillis} is when the last reading was asked for, or 0. */
+    public static boolean isResting(long sentMillis, long nowMillis) {
+        return sentMillis > 0 && nowMillis - sentMillis < REST_MILLIS;
     }
 
     /** How long until a charge may open. */

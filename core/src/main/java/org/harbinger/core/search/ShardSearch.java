@@ -167,7 +167,12 @@ public final class ShardSearch {
         if (table.has(slot, SensorTable.PAUSED) || !Ledger.allows(table.fullAtMillis(slot), vouch.tickMillis())) {
             return Reason.BUDGET;
         }
-        boolean unwaited = query.waitMillis() == 0 || table.has(slot, SensorTable.CHARGED);
+        // To a query that takes only verified matches, any reading that no leader vouches for is worth another.
+        boolean wanted = query.confidence() == 1 && !vouch.covers(table.sentTickMillis(slot));
+        if (wanted && Ledger.isResting(table.sentTickMillis(slot), vouch.tickMillis())) {
+            return Reason.BUDGET;
+        }
+        boolean unwaited = wanted || query.waitMillis() == 0 || table.has(slot, SensorTable.CHARGED);
         return unwaited ? Reason.NOT_WAITED : Reason.NOT_WORTH_A_READ;
     }
 

@@ -63,6 +63,12 @@ final class Census {
         return changes;
     }
 
+    /** A leader that is slow delays the reads of all three replicas, so none is handed to a process that just began. */
+    boolean canTakeLead(String server) {
+        Heard last = heard.get(server);
+        return last != null && !last.heartbeat().getWarmingUp();
+    }
+
     private boolean canTakeReplicas(String server) {
         Heard last = heard.get(server);
         return last != null && isAlive(server) && !last.heartbeat().getDiskFull();

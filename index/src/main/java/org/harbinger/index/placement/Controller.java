@@ -123,7 +123,7 @@ public final class Controller {
         Topology topology = map.topology();
         Map<Long, GroupLoad> loads = current.loads();
         for (GroupEntry group : topology.groups()) {
-            tend(topology, group, loads.getOrDefault(group.getId(), GroupLoad.UNKNOWN));
+            tend(topology, current, group, loads.getOrDefault(group.getId(), GroupLoad.UNKNOWN));
         }
         if (current.isComplete(topology)) {
             uncuttable.values().removeIf(foundNanos -> nowNanos - foundNanos > UNCUTTABLE_NANOS);
@@ -149,7 +149,7 @@ public final class Controller {
         return layout.changes();
     }
 
-    private void tend(Topology topology, GroupEntry group, GroupLoad load) {
+    private void tend(Topology topology, Census heard, GroupEntry group, GroupLoad load) {
         long id = group.getId();
         boolean votersDiffer = load.hasLeader() && !Set.copyOf(load.voters()).equals(Set.copyOf(group.getWantedList()));
         if (group.getShard().getParent() != 0 && !group.getCreated()) {
@@ -167,6 +167,7 @@ public final class Controller {
         } else if (load.hasLeader()
                 && !load.leader().equals(group.getWanted(0))
                 && load.copies().contains(group.getWanted(0))
+                && heard.canTakeLead(group.getWanted(0))
                 && leaderMovesLeft > 0) {
             leaderMovesLeft--;
             run(id, () -> tasks.moveLeader(group));

@@ -28,6 +28,7 @@ import org.harbinger.runtime.Loop;
 public final class Reporter {
     private static final long PERIOD_NANOS = 1_000_000_000;
     private static final long URGENT_PERIOD_NANOS = 100_000_000;
+    private static final long WARM_UP_NANOS = 30_000_000_000L;
     private static final double LOAD_MEMORY_SECONDS = 30;
     private static final Duration SURVEY_TIMEOUT = Duration.ofMillis(1_500);
 
@@ -37,6 +38,7 @@ public final class Reporter {
     private final Replicas replicas;
     private final MapCache map;
     private final MapWatch watch;
+    private final long startedNanos;
     /** By group; owned by the loop. */
     private Map<Long, Rate> rates = new HashMap<>();
 
@@ -61,6 +63,7 @@ public final class Reporter {
         this.replicas = replicas;
         this.map = map;
         this.watch = watch;
+        this.startedNanos = clock.monotonicNanos();
     }
 
     /** Call it once the stored replicas are loaded: a report without them would say that they are lost. */
@@ -103,6 +106,7 @@ public final class Reporter {
                 Heartbeat.newBuilder().setServer(rpc.self()).setDiskFull(replicas.isDiskFull());
         Map<Long, Rate> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();
+        heartbeat.setWarmingUp(nowNanos - startedNanos < WARM_UP_NANOS);
         for (Group group : replicas.groups()) {
             ReplicaReport.Builder report = describe(group);
             if (group.machine() instanceof ShardMachine shard) {

@@ -18,6 +18,7 @@ import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.Reads;
 import org.harbinger.core.search.Vouch;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.calls.Patience;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.search.wire.AskReads;
 import org.harbinger.index.search.wire.ReadsReply;
@@ -49,8 +50,6 @@ public final class Prober implements Reads {
     private static final long SETTLE_PERIOD_MILLIS = 1_000;
     /** How long our own probe may take to be answered. */
     private static final long OUTCOME_PATIENCE_MILLIS = 10_000;
-    /** A reading answers every query for five seconds, so another sooner would be wasted. */
-    private static final long REST_MILLIS = 5_500;
     /** By then a map that lacks a gateway is not merely stale: the operator has declared the gateway gone. */
     private static final long GATEWAY_GONE_MILLIS = 300_000;
     /** Bounds the charges that wait for the log, as when this leader has been cut off. */
@@ -147,13 +146,16 @@ public final class Prober implements Reads {
     public CompletableFuture<ReadsReply> request(AskReads ask) {
         ReadsReply.Builder reply = ReadsReply.newBuilder();
         Set<String> awaited = new LinkedHashSet<>();
+        if (!beginTask()) {
+            return CompletableFuture.failedFuture(Patience.notYet("the shard's leader has yet to begin its reign"));
+        }
         askingApp = ask.getApp();
-        for (WantedRead read : beginTask() ? ask.getReadsList() : List.<WantedRead>of()) {
+        for (WantedRead read : ask.getReadsList()) {
             int slot = table.slotOf(read.getId());
             if (slot == SensorTable.NO_SLOT) {
                 continue;
             }
-            Reason reason = inFlight(slot) ? Reason.NO_REPLY : null;
+            Reason reason = inFlight(slot) ? Reason.NO_REPLY : Reason.BUDGET;
             if (!inFlight(slot) && !isResting(slot)) {
                 Purpose purpose = PURPOSES[read.getPurpose()];
                 reason = state.contents().planner().request(slot, read.getValue(), purpose, clock.wallMillis(), this);
@@ -229,8 +231,7 @@ public final class Prober implements Reads {
     }
 
     private boolean isResting(int slot) {
-        long sentTickMillis = table.sentTickMillis(slot);
-        return sentTickMillis > 0 && tickMillis - sentTickMillis < REST_MILLIS;
+        return Ledger.isResting(table.sentTickMillis(slot), tickMillis);
     }
 
     /** Reads the clocks and the map. False if this prober may not act. */

@@ -134,6 +134,11 @@ public final class Coordinator {
 
     private CompletableFuture<ByteString> serve(ByteString message) {
         AskPart ask = Futures.parse(AskPart.parser(), message);
+        if (ask.getSecondOpinion() && local.isStalled(ask.getGroup())) {
+            Part none = Part.without(Part.Standing.MISSING, ask.getFromCell(), ask.getToCell());
+            return CompletableFuture.completedFuture(
+                    PartCodec.encode(none, clock.monotonicNanos()).toByteString());
+        }
         Backlog backlog = backlogs.get(Math.floorMod(turn.getAndIncrement(), backlogs.size()));
         return Futures.done()
                 .thenComposeAsync(

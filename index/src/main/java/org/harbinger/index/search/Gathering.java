@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Gathering {
     /** How long one set of reads is waited for before asking again, so that one lost reply stalls nothing. */
     private static final int WAVE_MILLIS = 350;
-    /** A busy gateway soon has room again. */
+    /** A busy gateway soon has room again, and a shard soon has a leader again. */
     private static final int BUSY_PAUSE_MILLIS = 100;
     /** A wait with less left could not bring a reading. Half is kept for the leader, who hears requests on a beat. */
     private static final int LEAST_WAIT_MILLIS = 40;
@@ -76,7 +76,9 @@ final class Gathering {
                 if (anyRead.contains(true)) {
                     return settle(round);
                 }
-                if (refused.containsValue(Reason.GATEWAY_BUSY) && waitLeftMillis() > 2 * BUSY_PAUSE_MILLIS) {
+                boolean passing =
+                        refused.containsValue(Reason.GATEWAY_BUSY) || refused.containsValue(Reason.SHARD_UNAVAILABLE);
+                if (passing && waitLeftMillis() > 2 * BUSY_PAUSE_MILLIS) {
                     return Futures.after(loop, BUSY_PAUSE_MILLIS * 1_000_000L).thenCompose(_ -> settle(round));
                 }
                 waitIsOver = true;

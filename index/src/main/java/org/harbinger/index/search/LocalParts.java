@@ -21,8 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves parts from this server's replicas, each after confirming that it is current. Thread-safe. */
 final class LocalParts {
-    /** How long a replica may take to confirm. An election takes longer, and the answer does not wait for one. */
+    /**
+     * How long a replica may go without confirming a read. An election after a silent failure takes longer, and no
+     * answer waits for one: the time counts from when the replica stalled, so only the first queries spend it.
+     */
     static final long PATIENCE_MILLIS = 200;
+
+    /** If it was this process that stalled, the confirmations are in its sockets already. */
+    private static final long LEAST_PATIENCE_NANOS = 10_000_000;
 
     private static final long RETRY_NANOS = 20_000_000;
     static final long TOTALS_LIFE_NANOS = 500_000_000;
@@ -50,6 +56,17 @@ final class LocalParts {
     boolean has(long groupId) {
         Group group = replicas.local(groupId);
         return group != null && group.isSound();
+    }
+
+    /** Whether a read would most likely go unconfirmed. */
+    boolean isStalled(long groupId) {
+        return patienceLeftNanos(groupId) < PATIENCE_MILLIS * 1_000_000 / 2;
+    }
+
+    private long patienceLeftNanos(long groupId) {
+        Group group = replicas.local(groupId);
+        long stalledNanos = group == null ? 0 : group.stalledNanos();
+        return Math.max(LEAST_PATIENCE_NANOS, PATIENCE_MILLIS * 1_000_000 - stalledNanos);
     }
 
     /** Completes on {@code loop}, where it must be called. {@code maker} runs the work there, in its own time. */
@@ -82,7 +99,8 @@ final class LocalParts {
         }
 
         CompletableFuture<Part> start() {
-            timer = loop.schedule(patienceMillis(request) * 1_000_000, this::giveUp);
+            long waitLeftNanos = request.waitLeftMillis() * 1_000_000L;
+            timer = loop.schedule(Math.max(patienceLeftNanos(request.group()), waitLeftNanos), this::giveUp);
             confirm();
             return result;
         }

@@ -29,8 +29,8 @@ import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets the parts that cover a range of cells, from this server's replica if it has one and otherwise from the first
- * other replica to answer. What nobody answers for comes back as a missing part, and only overload fails it. Thread-safe.
+ * Gets the parts that cover a range of cells, from this server's replica if it can confirm that it is current and
+ * otherwise from the first other replica that can. If none can, an unconfirmed part will do. What nobody answers for comes back as a missing part, and only overload fails it. Thread-safe.
  */
 final class PartFetcher {
     /** A replica that is slower than this may be paused or cut off, so the next is asked as well. */
@@ -48,6 +48,9 @@ final class PartFetcher {
     /** Servers that lately lost a race, with the time. They are asked last. */
     private final Map<String, Long> suspects = new ConcurrentHashMap<>();
 
+    /** Servers that have answered nothing since a race outlasted them. They are still asked, but not waited for. */
+    private final Set<String> silent = ConcurrentHashMap.newKeySet();
+
     PartFetcher(Rpc rpc, LocalParts local, Supplier<Topology> topology, Clock clock) {
         this.rpc = rpc;
         this.local = local;
@@ -58,10 +61,11 @@ final class PartFetcher {
     /** The parts, in order of cell, tile the request's range exactly. Call it on {@code loop}, where it completes. */
     CompletableFuture<List<Part>> fetch(PartRequest request, List<String> servers, Loop loop) {
         CompletableFuture<Part> first = local.has(request.group())
-                ? local.read(request, loop, loop)
-                        .thenCompose(part -> part.standing() == Part.Standing.MISSING
-                                ? new Race(request, servers, loop).start()
-                                : CompletableFuture.completedFuture(part))
+                ? local.read(request, loop, loop).thenCompose(part -> switch (part.standing()) {
+                    case MISSING -> new Race(request, servers, loop).start();
+                    case UNCONFIRMED -> new Race(request.withoutWait(), servers, loop).improveOn(part);
+                    case CURRENT, EXPIRED -> CompletableFuture.completedFuture(part);
+                })
                 : new Race(request, servers, loop).start();
         return first.thenCompose(part -> part.toCell() == request.toCell()
                 ? CompletableFuture.completedFuture(List.of(part))
@@ -105,9 +109,13 @@ final class PartFetcher {
         private final AskPart ask;
         private final List<String> servers = new ArrayList<>();
         private final CompletableFuture<Part> result = new CompletableFuture<>();
-        private @Nullable Cancellable hedge;
+
+        /** The servers that have been asked and have yet to answer. */
+        private final List<String> pending = new ArrayList<>();
+
+        private Cancellable timer = () -> {};
+        private @Nullable Part unconfirmed;
         private int asked;
-        private int answered;
         private boolean busy;
 
         Race(PartRequest request, List<String> members, Loop loop) {
@@ -129,51 +137,102 @@ final class PartFetcher {
             return result;
         }
 
-        private void askNext() {
-            if (hedge != null) {
-                hedge.cancel();
-            }
-            if (asked == servers.size()) {
-                if (answered == asked && busy) {
-                    result.completeExceptionally(
-                            new Refusal(Refusal.Code.UNAVAILABLE, "the servers that hold this area are overloaded"));
-                } else if (answered == asked) {
-                    result.complete(Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell()));
-                }
-                return;
-            }
-            ByteString message =
-                    ask.toBuilder().setHedge(asked > answered).build().toByteString();
-            int index = asked++;
-            long askedAtNanos = clock.monotonicNanos();
-            Duration timeout = Duration.ofMillis(LocalParts.patienceMillis(request) + REPLY_MILLIS);
-            CompletableFuture<ByteString> call = rpc.call(servers.get(index), Service.PART.number(), message, timeout);
-            Futures.continueOn(loop, call, result, (reply, failure) -> {
-                busy |= failure != null && ClusterException.of(failure).reason() == ClusterException.Reason.BUSY;
-                hear(index, reply, askedAtNanos);
+        /** Asks the rest at once, and waits only briefly: one replica's patience has been spent already. */
+        CompletableFuture<Part> improveOn(Part part) {
+            unconfirmed = part;
+            timer.cancel();
+            timer = loop.schedule(hedgeNanos(), () -> {
+                silent.addAll(pending);
+                finish(part);
             });
-            boolean large = !(request.query().area() instanceof Area.Circle);
-            hedge = loop.schedule(large ? LARGE_HEDGE_NANOS : HEDGE_NANOS, this::askNext);
+            while (asked < servers.size()) {
+                ask(false);
+            }
+            finishIfHopeless();
+            return result;
         }
 
-        private void hear(int index, @Nullable ByteString reply, long askedAtNanos) {
-            answered++;
-            if (result.isDone()) {
-                return;
+        private void askNext() {
+            timer.cancel();
+            while (asked < servers.size()) {
+                if (!silent.contains(ask(!silent.containsAll(pending)))) {
+                    timer = loop.schedule(hedgeNanos(), this::askNext);
+                    return;
+                }
             }
-            Part part = reply == null ? null : PartCodec.decode(Futures.parse(PartReply.parser(), reply), askedAtNanos);
-            if (part == null || part.standing() == Part.Standing.MISSING) {
+            finishIfHopeless();
+        }
+
+        /** Asks the next server, and names it. */
+        private String ask(boolean hedge) {
+            String server = servers.get(asked++);
+            pending.add(server);
+            ByteString message = ask.toBuilder()
+                    .setHedge(hedge)
+                    .setSecondOpinion(unconfirmed != null)
+                    .build()
+                    .toByteString();
+            long askedAtNanos = clock.monotonicNanos();
+            Duration timeout = Duration.ofMillis(LocalParts.patienceMillis(request) + REPLY_MILLIS);
+            CompletableFuture<ByteString> call = rpc.call(server, Service.PART.number(), message, timeout);
+            Futures.continueOn(loop, call, result, (reply, failure) -> {
+                boolean refused =
+                        failure != null && ClusterException.of(failure).reason() == ClusterException.Reason.BUSY;
+                busy |= refused;
+                pending.remove(server);
+                if (failure == null || refused) {
+                    silent.remove(server);
+                }
+                if (!result.isDone()) {
+                    hear(
+                            reply == null
+                                    ? null
+                                    : PartCodec.decode(Futures.parse(PartReply.parser(), reply), askedAtNanos),
+                            server);
+                }
+            });
+            return server;
+        }
+
+        private void hear(@Nullable Part part, String server) {
+            if (part != null
+                    && part.standing() != Part.Standing.MISSING
+                    && part.standing() != Part.Standing.UNCONFIRMED) {
+                for (String earlier : servers.subList(0, servers.indexOf(server))) {
+                    suspects.put(earlier, clock.monotonicNanos());
+                    if (pending.contains(earlier)) {
+                        silent.add(earlier);
+                    }
+                }
+                finish(part);
+            } else if (unconfirmed != null) {
+                finishIfHopeless();
+            } else if (part != null && part.standing() == Part.Standing.UNCONFIRMED) {
+                improveOn(part);
+            } else {
                 askNext();
-                return;
             }
-            // An unconfirmed part comes only after its replica's patience ran out, and the others were asked long ago.
-            for (int earlier = 0; earlier < index; earlier++) {
-                suspects.put(servers.get(earlier), clock.monotonicNanos());
+        }
+
+        /** Call it once every server has been asked. */
+        private void finishIfHopeless() {
+            if (unconfirmed != null && silent.containsAll(pending)) {
+                finish(unconfirmed);
+            } else if (pending.isEmpty() && busy) {
+                result.completeExceptionally(
+                        new Refusal(Refusal.Code.UNAVAILABLE, "the servers that hold this area are overloaded"));
+            } else if (pending.isEmpty()) {
+                finish(Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell()));
             }
-            if (hedge != null) {
-                hedge.cancel();
-            }
+        }
+
+        private void finish(Part part) {
+            timer.cancel();
             result.complete(part);
+        }
+
+        private long hedgeNanos() {
+            return request.query().area() instanceof Area.Circle ? HEDGE_NANOS : LARGE_HEDGE_NANOS;
         }
     }
 }

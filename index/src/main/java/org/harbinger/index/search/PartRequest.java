@@ -29,6 +29,10 @@ record PartRequest(
         List<String> onlyIds) {
     static final int NOW = -1;
 
+    PartRequest withoutWait() {
+        return new PartRequest(query, group, fromCell, toCell, rowLimit, asOfChange, after, 0, demandShare, onlyIds);
+    }
+
     PartRequest forRange(long otherGroup, long from, long to) {
         return new PartRequest(
                 query, otherGroup, from, to, rowLimit, asOfChange, after, waitLeftMillis, demandShare, onlyIds);

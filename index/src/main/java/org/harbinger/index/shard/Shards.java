@@ -148,7 +148,13 @@ public final class Shards {
             if (prober == null) {
                 reply.completeExceptionally(notLeader);
             } else {
-                work.apply(prober).thenAccept(reply::complete);
+                work.apply(prober).whenComplete((bytes, failure) -> {
+                    if (failure == null) {
+                        reply.complete(bytes);
+                    } else {
+                        reply.completeExceptionally(failure);
+                    }
+                });
             }
         });
         return reply;

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * read and dropped, so that the refusal is not lost in a reset.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
+    /** An event for the pipeline. */
+    static final Object CLOSE_IF_IDLE = new Object();
+
     /** The longest that a client may take to send a request, body included, or to read a reply. */
     private static final long CLIENT_PATIENCE_NANOS = 60_000_000_000L;
 
@@ -105,6 +108,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
             take(context, early.remove());
         }
         context.channel().config().setAutoRead(early.isEmpty());
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (CLOSE_IF_IDLE.equals(event) && current == null) {
+            context.close();
+        }
     }
 
     @Override
@@ -271,6 +281,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (route != null && route.access() == Route.Access.APP) {
                 Cors.allowAnyOrigin(reply);
             }
+            keepAlive &= !front.isDraining();
             if (!keepAlive) {
                 reply.with(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
             }

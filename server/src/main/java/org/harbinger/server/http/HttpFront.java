@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.ChannelMatchers;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.compression.StandardCompressionOptions;
@@ -23,6 +24,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +79,8 @@ public final class HttpFront implements AutoCloseable {
     private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
     private final Semaphore blockingSlots = new Semaphore(MAX_BLOCKING_REQUESTS);
     private final AtomicLong bodyBytesHeld = new AtomicLong();
+
+    private volatile boolean draining;
 
     public HttpFront(RealHost host, List<Route> routes, Guard guard, Observer observer) {
         this.host = host;
@@ -237,6 +241,22 @@ public final class HttpFront implements AutoCloseable {
                 .mapToLong(lane -> lane.admission().lagNanos())
                 .max()
                 .orElse(0);
+    }
+
+    /** Stops listening, and ends each connection with its next reply, so that clients go elsewhere and lose nothing. */
+    public void beginDraining() {
+        draining = true;
+        channels.close(ChannelMatchers.isServerChannel());
+    }
+
+    /** Closes the idle connections, and waits up to {@code patience} for the others' replies. Not for a loop to call. */
+    public void finishDraining(Duration patience) {
+        channels.forEach(channel -> channel.pipeline().fireUserEventTriggered(Connection.CLOSE_IF_IDLE));
+        channels.newCloseFuture().awaitUninterruptibly(patience.toMillis());
+    }
+
+    boolean isDraining() {
+        return draining;
     }
 
     /** Stops listening and drops every connection. Not for a loop to call. */

@@ -1,6 +1,7 @@
 package org.harbinger.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +20,7 @@ import java.net.SocketException;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -112,6 +114,33 @@ class HttpFrontTest {
                 + "GET /echo/z HTTP/1.1\r\n" + CLOSE);
         assertThat(replies)
                 .containsSubsequence("\"a/b\"", "401 Unauthorized", "www-authenticate", "\r\n\r\n7\n", "\"z\"");
+    }
+
+    @Test
+    void answersTheRequestsUnderWayWhenItDrains() throws IOException, InterruptedException {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        Semaphore arrived = new Semaphore(0);
+        Route slow = Route.onLoop("GET /slow", APP, request -> {
+            arrived.release();
+            return reply.thenApplyAsync(ready -> ready, request.loop());
+        });
+        try (HttpFront leaving = new HttpFront(host, List.of(slow), (_, _) -> "", (_, _, _) -> {})) {
+            int itsPort = leaving.listen(HostPort.parse("127.0.0.1:0"), null);
+            try (Socket idle = new Socket(InetAddress.getLoopbackAddress(), itsPort);
+                    Socket busy = new Socket(InetAddress.getLoopbackAddress(), itsPort)) {
+                busy.getOutputStream().write("GET /slow HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+                arrived.acquire();
+
+                leaving.beginDraining();
+                leaving.finishDraining(Duration.ZERO);
+                assertThat(idle.getInputStream().read()).isEqualTo(-1);
+                reply.complete(Reply.of("text/plain", "late".getBytes(US_ASCII)));
+
+                assertThat(new String(busy.getInputStream().readAllBytes(), US_ASCII))
+                        .contains("200 OK", "connection: close")
+                        .endsWith("late");
+            }
+        }
     }
 
     @Test

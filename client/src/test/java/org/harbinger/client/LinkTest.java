@@ -1,0 +1,28 @@
+package org.harbinger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.bootstrap.Bootstrap;
+import java.net.URI;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LinkTest {
+    private static final long SECOND_NANOS = 1_000_000_000;
+
+    @Test
+    void aServerThatComesBackGetsItsShareByDegrees() {
+        Link link = new Link(URI.create("http://127.0.0.1:1"), new Bootstrap(), null, SECOND_NANOS, 1);
+        long nowNanos = System.nanoTime();
+        link.setDown(true, nowNanos);
+        link.setDown(false, nowNanos + 5 * SECOND_NANOS);
+
+        assertThat(timesPreferred(link, nowNanos + 5 * SECOND_NANOS)).isZero();
+        assertThat(timesPreferred(link, nowNanos + 15 * SECOND_NANOS)).isBetween(350L, 650L);
+        assertThat(timesPreferred(link, nowNanos + 25 * SECOND_NANOS)).isEqualTo(1_000);
+    }
+
+    private static long timesPreferred(Link link, long nowNanos) {
+        return IntStream.range(0, 1_000).filter(_ -> link.isPreferred(nowNanos)).count();
+    }
+}
