@@ -1,5 +1,10 @@
 package org.harbinger.cli;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +24,8 @@ import tools.jackson.databind.JsonNode;
  * process list.
  */
 final class ClusterOptions {
+    private static final int CONNECT_MILLIS = 1000;
+
     @Option(
             names = "--url",
             split = ",",
@@ -49,6 +56,7 @@ final class ClusterOptions {
         String token =
                 Objects.requireNonNullElse(System.getenv("HARBINGER_TOKEN"), "").strip();
         try (HarbingerClient client = connect()) {
+            Thread.ofPlatform().daemon().start(this::warnIfUnreachable);
             return work.apply(client.operator(token));
         } catch (CompletionException e) {
             if (token.isEmpty()
@@ -58,6 +66,26 @@ final class ClusterOptions {
             }
             throw e;
         }
+    }
+
+    /** The client keeps trying, so that a command outlasts a restart. The user should not have to guess at that. */
+    private void warnIfUnreachable() {
+        List<String> problems = new ArrayList<>();
+        for (String url : urls) {
+            URI server = URI.create(url);
+            int port = server.getPort() >= 0
+                    ? server.getPort()
+                    : server.getScheme().equals("https") ? 443 : 80;
+            try (Socket socket = new Socket()) {
+                socket.connect(new InetSocketAddress(server.getHost(), port), CONNECT_MILLIS);
+                return;
+            } catch (IOException | IllegalArgumentException e) {
+                problems.add(url + " (" + (e instanceof UnknownHostException ? "unknown host" : e.getMessage()) + ")");
+            }
+        }
+        System.err.printf(
+                "Cannot reach %s. Trying for 35 s; --url or HARBINGER_URL names the servers.%n",
+                String.join(" or ", problems));
     }
 
     /** Makes one call of the API as the operator. */

@@ -5,13 +5,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.harbinger.api.Refusal;
-import org.harbinger.gateway.DeviceList;
 import org.harbinger.gateway.DeviceRadio;
 import org.harbinger.protocol.Relay;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
+import org.harbinger.transfer.DeviceList;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,9 +28,12 @@ final class GatewayCommand implements Callable<Integer> {
     @Option(
             names = "--devices",
             required = true,
-            paramLabel = "CSV",
+            paramLabel = "FILE",
             description = "The devices, in the columns id and url.")
     Path devices;
+
+    @Mixin
+    FileOptions reading = new FileOptions();
 
     @Option(names = "--address", paramLabel = "HOST:PORT", description = "Where index servers reach it.")
     String address = "127.0.0.1:7500";
@@ -48,7 +52,10 @@ final class GatewayCommand implements Callable<Integer> {
         Refusal.require(timeoutMillis >= 1 && timeoutMillis <= 9000, "--timeout-ms", "must be from 1 to 9000");
         try (RealHost host = RealHost.startWithoutDisk(1, Credentials.load(credentials, Role.GATEWAY));
                 DeviceRadio radio = new DeviceRadio(
-                        DeviceList.read(devices), Duration.ofMillis(timeoutMillis), host.eventLoops(), host.clock())) {
+                        DeviceList.read(reading.source(devices)),
+                        Duration.ofMillis(timeoutMillis),
+                        host.eventLoops(),
+                        host.clock())) {
             Relay relay = new Relay(
                     id, readsPerSecond, radio, host.clock(), host.loops().getFirst(), host.newRandom());
             System.out.println("ready " + host.listen(address, relay).address());

@@ -5,19 +5,15 @@ import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.ZoneId;
-import java.util.EnumMap;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import org.harbinger.api.Refusal;
-import org.harbinger.transfer.Column;
 import org.harbinger.transfer.HistoryImport;
 import org.harbinger.transfer.Registry;
 import org.harbinger.transfer.RemoteRegistry;
@@ -59,26 +55,17 @@ final class ImportCommand implements Callable<Integer> {
     @Nullable
     String gateway;
 
-    @Option(names = "--id-column", paramLabel = "NAME", description = "The column or property that holds the id.")
-    @Nullable
-    String idColumn;
-
-    @Option(
-            names = "--column",
-            paramLabel = "FIELD=NAME",
-            showDefaultValue = Visibility.NEVER,
-            description =
-                    "Where to find a field, as in lat=Y. The fields: id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, time, value.")
-    Map<Column, String> columns = new EnumMap<>(Column.class);
-
-    @Option(names = "--encoding", paramLabel = "NAME", description = "Of a file without a byte-order mark.")
-    Charset encoding = StandardCharsets.UTF_8;
+    @Mixin
+    FileOptions reading = new FileOptions();
 
     @Option(names = "--allow-origin", description = "Take 0,0 as a real place.")
     boolean allowOrigin;
 
     @Option(names = "--fix-swapped", description = "Exchange lat and lon in the rows that are reported as swapped.")
     boolean fixSwapped;
+
+    @Option(names = "--allow-swapped", description = "Take those rows as written.")
+    boolean allowSwapped;
 
     @Option(names = "--dry-run", description = "Report what would happen, and change nothing.")
     boolean dryRun;
@@ -150,11 +137,15 @@ final class ImportCommand implements Callable<Integer> {
                 "is needed for --zone, --time-format and --retrain");
     }
 
+    private SensorImport.Swapped swapped() {
+        Refusal.require(!(fixSwapped && allowSwapped), "--fix-swapped", "and --allow-swapped contradict each other");
+        return fixSwapped
+                ? SensorImport.Swapped.EXCHANGE
+                : allowSwapped ? SensorImport.Swapped.KEEP : SensorImport.Swapped.REFUSE;
+    }
+
     private Report load(Registry registry, Report report) {
-        if (idColumn != null) {
-            columns.put(Column.ID, idColumn);
-        }
-        Source source = new Source(file, encoding, columns);
+        Source source = reading.source(file);
         try (ProgressBar bar = new ProgressBar()) {
             if (history) {
                 Times times = new Times(timeFormat, zone, System.currentTimeMillis());
@@ -163,7 +154,7 @@ final class ImportCommand implements Callable<Integer> {
             } else {
                 new SensorImport(
                                 registry,
-                                new SensorImport.Options(kind, gateway, allowOrigin, fixSwapped, dryRun),
+                                new SensorImport.Options(kind, gateway, allowOrigin, swapped(), dryRun),
                                 report,
                                 bar)
                         .run(source);

@@ -86,6 +86,16 @@ class OperatorCommandsTest {
         assertThat(run(0, "import past.csv --history")).contains("Trained the model", "Saved the models of 1");
     }
 
+    @Test
+    void saysAtOnceThatNoServerCanBeReached() throws Exception {
+        Process status = start("status --url http://" + freeAddress()).start();
+        try (BufferedReader errors = status.errorReader(StandardCharsets.UTF_8)) {
+            assertThat(errors.readLine()).contains("Cannot reach http://127.0.0.1", "--url");
+        } finally {
+            status.destroyForcibly().waitFor();
+        }
+    }
+
     private void verifiesARealDevice() throws Exception {
         HttpServer device = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         device.createContext("/", exchange -> {

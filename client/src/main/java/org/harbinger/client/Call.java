@@ -8,7 +8,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
-import java.security.cert.CertPathBuilderException;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -157,15 +157,15 @@ final class Call<T> {
 
     private void distrust(Link link) {
         distrusted.add(link);
-        lastProblem =
-                link.server() + ": its certificate is not trusted; name its authority with --trust, or trust() in Java";
+        lastProblem = link.server()
+                + ": its certificate is not trusted for that name; name its authority with --trust, or trust() in Java";
         if (attempts.isEmpty() && incomplete == null && !attempt(true) && distrusted.containsAll(tried)) {
             fail(new Refusal(Refusal.Code.UNAVAILABLE, lastProblem));
         }
     }
 
     private static boolean isUntrusted(@Nullable Throwable cause) {
-        return cause != null && (cause instanceof CertPathBuilderException || isUntrusted(cause.getCause()));
+        return cause != null && (cause instanceof CertificateException || isUntrusted(cause.getCause()));
     }
 
     private void succeed(T reply) {

@@ -160,7 +160,8 @@ public final class HarbingerClient implements AutoCloseable {
                 return null;
             }
             try {
-                SslContextBuilder tls = SslContextBuilder.forClient();
+                // Netty's own default can be turned off for a whole JVM, and some frameworks do so.
+                SslContextBuilder tls = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
                 return (trusted == null ? tls : tls.trustManager(trusted.toFile())).build();
             } catch (SSLException e) {
                 throw new UncheckedIOException(e);

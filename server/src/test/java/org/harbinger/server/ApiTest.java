@@ -322,6 +322,12 @@ class ApiTest {
     }
 
     @Test
+    void tellsCachesThatAFileMayBeCompressed() throws Exception {
+        assertThat(fetch("GET", "/docs.html", "", Map.of()).headers().allValues("vary"))
+                .contains("accept-encoding");
+    }
+
+    @Test
     void servesHttpsToAClientThatTrustsItsCertificate(@TempDir Path folder) throws Exception {
         X509Bundle bundle = new CertificateBuilder()
                 .subject("CN=test")
@@ -336,6 +342,12 @@ class ApiTest {
                     .trust(certificate)
                     .build()) {
                 assertThat(client.operator(token).kinds().join()).contains(Kind.BIKE_DOCK);
+            }
+            try (HarbingerClient misnamed = HarbingerClient.to("https://localhost:" + port)
+                    .trust(certificate)
+                    .build()) {
+                assertThatThrownBy(misnamed.operator(token).kinds()::join)
+                        .hasMessageContaining("certificate is not trusted");
             }
             try (HarbingerClient wary =
                     HarbingerClient.to("https://127.0.0.1:" + port).build()) {

@@ -22,6 +22,7 @@ final class Cells {
     private static final Pattern INNER_GUARD = Pattern.compile("(?<=[;\\t\\r\\n])'" + INNER_FORMULA);
     private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
     private static final Pattern ROUNDED = Pattern.compile("\\s*\\d([.,]\\d+)?[eE]\\+\\d+\\s*");
+    private static final Pattern POINT_ZERO = Pattern.compile("\\s*\\d+[.,]0\\s*");
     private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}]");
 
     private Cells() {}
@@ -50,6 +51,12 @@ final class Cells {
     /** Whether a cell is what a spreadsheet leaves of a long number, such as 1.93359E+10. */
     static boolean isRounded(String cell) {
         return cell.indexOf('+') >= 0 && ROUNDED.matcher(cell).matches();
+    }
+
+    /** Whether a cell is a whole number that a program wrote as a fraction, such as 7.0. */
+    static boolean gainedPoint(String cell) {
+        return (cell.indexOf('.') >= 0 || cell.indexOf(',') >= 0)
+                && POINT_ZERO.matcher(cell).matches();
     }
 
     static String printable(String text, int maxChars) {

@@ -18,7 +18,8 @@ public enum Column {
     READS_PER_HOUR(""),
     PAUSED(""),
     TIME("timestamp datetime takenat"),
-    VALUE("reading");
+    VALUE("reading"),
+    URL("");
 
     private static final Pattern NOISE = Pattern.compile("\\(.*\\)|[^\\p{L}\\p{N}]");
 

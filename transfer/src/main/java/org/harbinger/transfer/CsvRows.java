@@ -99,11 +99,15 @@ final class CsvRows {
         header.positions.forEach((column, position) ->
                 cells.put(column, position < fields.size() ? Cells.unguard(fields.get(position)) : ""));
         Refusal flaw = null;
-        Integer idPosition = header.positions.get(Column.ID);
+        int idPosition = header.positions.getOrDefault(Column.ID, fields.size());
+        String id = idPosition < fields.size() ? fields.get(idPosition) : "";
         if (width(fields) > header.names.size()) {
             flaw = Refusal.invalid("row", "has more cells than the header; quote text that holds the separator");
-        } else if (idPosition != null && idPosition < fields.size() && Cells.isRounded(fields.get(idPosition))) {
+        } else if (Cells.isRounded(id)) {
             flaw = Refusal.invalid("id", "was rounded by a spreadsheet; format the column as text and fill it again");
+        } else if (Cells.gainedPoint(id)) {
+            flaw = Refusal.invalid(
+                    "id", "looks like a number that gained .0; take that off, or keep it with ' before the id");
         }
         return new Row(line, cells, header.separator == ';', flaw);
     }

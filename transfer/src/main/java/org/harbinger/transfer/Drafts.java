@@ -43,6 +43,13 @@ final class Drafts {
                 .checked();
     }
 
+    /** Whether a row has the fields that every export does, and hardly any other file. */
+    static boolean isExported(Row row) {
+        return row.cells()
+                .keySet()
+                .containsAll(List.of(Column.KIND, Column.GATEWAY, Column.READS_PER_HOUR, Column.PAUSED));
+    }
+
     static SensorDraft mirrored(SensorDraft draft) {
         return new SensorDraft(
                 draft.id(),

@@ -43,6 +43,7 @@ final class JsonRows {
     private final Map<List<String>, Map<Column, Integer>> shapes = new HashMap<>();
     private final Set<Column> found = EnumSet.noneOf(Column.class);
     private List<String> firstNames = List.of();
+    private boolean inStations;
 
     JsonRows(Layout layout, Consumer<Row> rows) {
         this.layout = layout;
@@ -141,6 +142,7 @@ final class JsonRows {
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {
                 parser.nextToken();
                 if (LISTS.contains(name)) {
+                    inStations = name.equals("stations");
                     listed |= readLists(parser);
                 } else if (name.equals("crs") && parser.currentToken() == JsonToken.START_OBJECT) {
                     requireDegrees(parser.readValueAsTree());
@@ -168,6 +170,9 @@ final class JsonRows {
                 takeFeature(record, cells);
             } else {
                 takeProperties(record, cells);
+                if (inStations) {
+                    takeStation(record, cells);
+                }
             }
             return new Row(line, cells, false, null);
         } catch (Refusal flaw) {
@@ -187,6 +192,16 @@ final class JsonRows {
             Refusal.require(geometry.path("type").asString("").equals("Point"), "geometry", "is not a Point");
             take(Column.LON, geometry.path("coordinates").path(0), cells);
             take(Column.LAT, geometry.path("coordinates").path(1), cells);
+        }
+    }
+
+    /** In GBFS, any other id is a publisher's extension, and a valet takes in vehicles beyond the station's capacity. */
+    private void takeStation(JsonNode station, Map<Column, String> cells) {
+        if (station.has("station_id") && !layout.chosen().containsKey(Column.ID)) {
+            take(Column.ID, station.get("station_id"), cells);
+        }
+        if (station.path("is_valet_station").asBoolean(false)) {
+            cells.put(Column.CAPACITY, "0");
         }
     }
 

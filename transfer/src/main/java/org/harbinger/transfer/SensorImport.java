@@ -26,10 +26,16 @@ public final class SensorImport {
      *
      * @param kind for rows that have none, as is {@code gateway}
      * @param allowOrigin whether 0,0 is a real place
-     * @param fixSwapped whether to turn round the rows that look swapped, rather than only name them
      */
     public record Options(
-            @Nullable String kind, @Nullable String gateway, boolean allowOrigin, boolean fixSwapped, boolean dryRun) {}
+            @Nullable String kind, @Nullable String gateway, boolean allowOrigin, Swapped swapped, boolean dryRun) {}
+
+    /** What to do with a row that lies far from the others, but among them once lat and lon are exchanged. */
+    public enum Swapped {
+        REFUSE,
+        EXCHANGE,
+        KEEP
+    }
 
     private static final int SWAPPED_SHOWN = 5;
 
@@ -84,9 +90,7 @@ public final class SensorImport {
             report.note(
                     "%,d rows look swapped: far from the others, but among them with lat and lon exchanged.", swapped);
             firstSwapped.forEach(row -> report.note("    %s", row));
-            report.note(
-                    "    They were %s.",
-                    options.fixSwapped() ? "exchanged" : "taken as written; --fix-swapped exchanges them");
+            report.note("    They were %s.", options.swapped() == Swapped.EXCHANGE ? "exchanged" : "taken as written");
         }
     }
 
@@ -109,7 +113,7 @@ public final class SensorImport {
     private void take(Row row) {
         Placed placed;
         try {
-            placed = new Placed(row.line(), oriented(row.line(), Drafts.of(row, options)));
+            placed = new Placed(row.line(), oriented(row, Drafts.of(row, options)));
         } catch (Refusal why) {
             report.refuse(row, why);
             return;
@@ -131,14 +135,20 @@ public final class SensorImport {
         }
     }
 
-    private SensorDraft oriented(long line, SensorDraft draft) {
+    /** An export holds places that a cluster had accepted, so it needs no option to import back. */
+    private SensorDraft oriented(Row row, SensorDraft draft) {
         if (!crowd.looksSwapped(draft.lat(), draft.lon())) {
             return draft;
         }
+        Refusal.require(
+                options.swapped() != Swapped.REFUSE || Drafts.isExported(row),
+                "row",
+                "is far from the others, but among them with lat and lon exchanged; give --fix-swapped, or --allow-swapped if it is right");
         if (swapped++ < SWAPPED_SHOWN) {
-            firstSwapped.add("line " + line + ", id " + draft.id() + ": lat " + draft.lat() + ", lon " + draft.lon());
+            firstSwapped.add(
+                    "line " + row.line() + ", id " + draft.id() + ": lat " + draft.lat() + ", lon " + draft.lon());
         }
-        return options.fixSwapped() ? Drafts.mirrored(draft) : draft;
+        return options.swapped() == Swapped.EXCHANGE ? Drafts.mirrored(draft) : draft;
     }
 
     private void send(Pipeline pipeline) {

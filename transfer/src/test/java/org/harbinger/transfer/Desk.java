@@ -21,7 +21,8 @@ final class Desk {
     final MemoryRegistry registry = new MemoryRegistry();
     final Map<Column, String> columns = new EnumMap<>(Column.class);
     Charset encoding = StandardCharsets.UTF_8;
-    SensorImport.Options options = new SensorImport.Options("bike-dock", "g", false, false, false);
+    SensorImport.Options options =
+            new SensorImport.Options("bike-dock", "g", false, SensorImport.Swapped.REFUSE, false);
     HistoryImport.Options historyOptions =
             new HistoryImport.Options(new Times(null, null, NOW_MILLIS), null, false, false);
     StringWriter refused = new StringWriter();

@@ -31,7 +31,7 @@ class RoundTripTest {
         for (int count : new int[] {0, 1, 3000}) {
             Desk from = deskOf(folder, count);
             Desk to = new Desk(folder);
-            to.options = new SensorImport.Options(null, null, false, false, false);
+            to.options = new SensorImport.Options(null, null, false, SensorImport.Swapped.REFUSE, false);
             assertThat(to.load(from.export(format)).refused())
                     .as(to.refused.toString())
                     .isZero();

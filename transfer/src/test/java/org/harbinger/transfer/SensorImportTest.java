@@ -92,6 +92,15 @@ class SensorImportTest {
     }
 
     @Test
+    void aGbfsStationGoesByItsStationIdAndAValetHasNoLimit() throws IOException {
+        desk.load("""
+                {"data":{"stations":[{"_id":"5f3a","station_id":"7","lat":1,"lon":2,"capacity":20,"is_valet_station":true},
+                {"station_id":"8","lat":1,"lon":2,"capacity":20,"is_valet_station":false}]}}""");
+        assertThat(desk.sensor("7").capacity()).isZero();
+        assertThat(desk.sensor("8").capacity()).isEqualTo(20);
+    }
+
+    @Test
     void columnsCanBeMapped() throws IOException {
         desk.columns.putAll(Map.of(Column.ID, "code", Column.LAT, "Y", Column.LON, "X"));
         desk.load("id,X,Y,code\n1,144.963,-37.814,m");
@@ -105,7 +114,8 @@ class SensorImportTest {
                 .collect(Collectors.joining()));
         assertThat(desk.load("id,lat,lon\n1.93359E+10,1,2\n007,1,2").summary())
                 .contains("rounded by a spreadsheet", "1 unchanged");
-        assertThat(desk.registry.sensors).containsOnlyKeys("7", "007", "19335882998", "123456789012345678901");
+        assertThat(desk.load("id,lat,lon\n7.0,1,2\n'8.0,1,2").summary()).contains("gained .0", "1 created");
+        assertThat(desk.registry.sensors).containsOnlyKeys("7", "8.0", "007", "19335882998", "123456789012345678901");
     }
 
     @Test
@@ -134,7 +144,7 @@ class SensorImportTest {
 
     @Test
     void aDryRunChangesNothing() throws IOException {
-        desk.options = new SensorImport.Options("bike-dock", "g", false, false, true);
+        desk.options = new SensorImport.Options("bike-dock", "g", false, SensorImport.Swapped.REFUSE, true);
         assertThat(desk.load(rows(3)).summary()).contains("3 created");
         assertThat(desk.registry.sensors).isEmpty();
     }
@@ -148,7 +158,7 @@ class SensorImportTest {
     }
 
     @Test
-    void aSwappedRowThatStaysInRangeIsNamedAndCanBePutRight() throws IOException {
+    void aSwappedRowThatStaysInRangeIsRefusedUntilTheOperatorDecides() throws IOException {
         String file = "id,lat,lon\nodd,2.35,48.86\nfar,-37.8,14.9\n"
                 + IntStream.range(0, 20)
                         .mapToObj(i -> "p" + i + ",48.8" + i + ",2.3\n")
@@ -156,7 +166,14 @@ class SensorImportTest {
         assertThat(desk.load(file).summary())
                 .contains("line 2, id odd", "--fix-swapped")
                 .doesNotContain("id far");
-        desk.options = new SensorImport.Options("bike-dock", "g", false, true, false);
+        assertThat(desk.registry.sensors).hasSize(21).doesNotContainKey("odd");
+        desk.options = new SensorImport.Options("bike-dock", "g", false, SensorImport.Swapped.KEEP, false);
+        assertThat(desk.load(file).summary()).contains("1 created", "taken as written");
+        desk.options = new SensorImport.Options(null, null, false, SensorImport.Swapped.REFUSE, false);
+        for (Export.Format format : Export.Format.values()) {
+            assertThat(desk.load(desk.export(format)).summary()).contains("22 unchanged");
+        }
+        desk.options = new SensorImport.Options("bike-dock", "g", false, SensorImport.Swapped.EXCHANGE, false);
         assertThat(desk.load(file).summary()).contains("1 updated, 21 unchanged");
         assertThat(desk.sensor("odd")).isEqualTo(Sensor.of("odd", "bike-dock", "g", 48.86, 2.35));
     }

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.harbinger.api.Refusal;
 
 /**
@@ -15,7 +16,11 @@ import org.harbinger.api.Refusal;
  * <p>Decoding is strict. The usual decoders turn bad UTF-8 into U+FFFD, which would make two different ids one.
  */
 public record Url(String path, String query) {
-    public static Url parse(String target) {
+    private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
+
+    /** A proxy may send the whole URL, which RFC 9112 has a server accept. */
+    public static Url parse(String sent) {
+        String target = sent.startsWith("/") ? sent : ORIGIN.matcher(sent).replaceFirst("/");
         int mark = target.indexOf('?');
         return mark < 0 ? new Url(target, "") : new Url(target.substring(0, mark), target.substring(mark + 1));
     }

@@ -39,6 +39,25 @@ class GeometryTest {
         }
     }
 
+    @Property(seed = "2", tries = 300)
+    void aBoxsFootprintHoldsItsCornersAndEveryPointInside(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        double south = AWKWARD_LATS[random.nextInt(AWKWARD_LATS.length)];
+        double west = AWKWARD_LONS[random.nextInt(AWKWARD_LONS.length)];
+        double north = Math.min(90, south + Math.pow(10, random.nextDouble(-7, 2.3)));
+        double width = Math.pow(10, random.nextDouble(-7, 2.55));
+        Area.Box box = new Area.Box(west, south, Math.IEEEremainder(west + width, 360), north);
+        Cells.Footprint footprint = new Cells.Footprint(box);
+        assertHolds(footprint, south, box.east());
+        assertHolds(footprint, north, west);
+        for (int i = 0; i < 20; i++) {
+            assertHolds(
+                    footprint,
+                    south + (north - south) * random.nextDouble(),
+                    Math.IEEEremainder(west + random.nextDouble(width), 360));
+        }
+    }
+
     @Test
     void aBoxMayCrossTheAntimeridian() {
         Area.Box box = new Area.Box(179, -10, -179, 10);

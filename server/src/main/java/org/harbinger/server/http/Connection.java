@@ -178,6 +178,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     return;
                 }
                 String caller = front.guard().check(route.access(), head.headers());
+                if (!head.headers()
+                        .get(HttpHeaderNames.CONTENT_ENCODING, "identity")
+                        .equals("identity")) {
+                    refuse(Reply.problem(
+                            HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
+                            "send the body uncompressed",
+                            "Content-Encoding"));
+                    return;
+                }
                 requireBodyFits(route, HttpUtil.getContentLength(head, 0L));
                 Parameters parameters = url.parameters();
                 if (route.access() != Route.Access.ANYONE

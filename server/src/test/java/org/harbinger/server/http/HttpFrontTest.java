@@ -174,6 +174,14 @@ class HttpFrontTest {
         }
     }
 
+    @Test
+    void takesAWholeUrlButNoCompressedBody() throws IOException {
+        assertThat(talk("GET http://example.org:80/echo/a HTTP/1.1\r\n" + CLOSE))
+                .contains("200 OK", "\"a\"");
+        assertThat(talk("PUT /size HTTP/1.1\r\nContent-Encoding: gzip\r\nContent-Length: 1\r\n" + CLOSE + "x"))
+                .startsWith("HTTP/1.1 415");
+    }
+
     private static String write(Request request) {
         try {
             return request.write(() -> {

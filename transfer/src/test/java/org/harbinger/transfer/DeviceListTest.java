@@ -1,0 +1,52 @@
+package org.harbinger.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeviceListTest {
+    private final Path file;
+
+    DeviceListTest(@TempDir Path folder) {
+        file = folder.resolve("devices.csv");
+    }
+
+    @Test
+    void aSpreadsheetsFileGivesTheIdsThatAnImportDoes() throws IOException {
+        String text = "Station ID;lat;lon;URL\r\n'007;1;2;coap://a/x\r\n d2 ;1;2;http://b\r\n;;;\r\n";
+        Desk desk = new Desk(file.resolveSibling(""));
+        desk.load(text);
+
+        assertThat(read(text, StandardCharsets.UTF_8))
+                .containsOnlyKeys(desk.registry.sensors.keySet())
+                .containsEntry("007", URI.create("coap://a/x"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        id,url~café,coap://a          | --encoding
+        id,url~a,coap://a~a,coap://b  | line 3: id a is repeated
+        id,url~a,ftp://a              | line 2: url must be like
+        id,address~a,coap://a         | no column looks like the url
+        id,url                        | no device
+        """)
+    void aBadFileNamesItsCause(String text, String cause) {
+        assertThatThrownBy(() -> read(text.replace('~', '\n'), StandardCharsets.ISO_8859_1))
+                .hasMessageContaining(cause);
+    }
+
+    private Map<String, URI> read(String text, Charset saved) throws IOException {
+        return DeviceList.read(new Source(Files.writeString(file, text, saved), StandardCharsets.UTF_8, Map.of()));
+    }
+}
