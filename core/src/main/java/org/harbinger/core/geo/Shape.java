@@ -7,6 +7,8 @@ public final class Shape {
     private static final double RADIANS = Math.PI / 180;
     /** Below this angle, the short series here are exact to the last bit or two. About 130 km. */
     private static final double SMALL_RADIANS = 0.02;
+    /** About a centimetre, which is far more than any rounding. */
+    private static final double SLACK_DEGREES = 1e-7;
 
     private final double south;
     private final double north;
@@ -18,6 +20,10 @@ public final class Shape {
     private final double sinCentreLat;
     private final double cosCentreLat;
     private final double radiusMeters;
+    private final double radiusDegrees;
+    // The least and most that a degree of longitude is worth, in degrees of arc, anywhere in the circle.
+    private final double leastLonScale;
+    private final double mostLonScale;
 
     public Shape(Area area) {
         Area.Box box = switch (area) {
@@ -33,17 +39,57 @@ public final class Shape {
         Area.Circle circle = area instanceof Area.Circle given ? given : new Area.Circle(0, 0, 0);
         centreLat = circle.lat();
         centreLon = circle.lon();
-        radiusMeters = circle.radiusMeters();
+        radiusMeters = Math.abs(circle.radiusMeters()); // Not -0.0, whose sign would put the centre outside.
         sinCentreLat = StrictMath.sin(centreLat * RADIANS);
         cosCentreLat = StrictMath.cos(centreLat * RADIANS);
+        double radiusRadians = radiusMeters / Area.EARTH_RADIUS_METERS;
+        radiusDegrees = radiusRadians / RADIANS;
+        boolean wraps = west > east || east - west == 360;
+        leastLonScale = wraps ? 0 : Math.max(0, cosCentreLat - radiusRadians);
+        mostLonScale = cosCentreLat + radiusRadians;
     }
 
-    /** Whether any point of a box that does not cross the antimeridian may be inside. */
+    /**
+     * Whether any point of a box that does not cross the antimeridian may be inside.
+     *
+     * <p>The shortest way from a circle's centre to a point in it stays in the circle. So it is no shorter than on a flat
+     * map with the least scale of longitude there, and no longer than on one with the most.
+     */
     public boolean mayOverlap(double minLat, double maxLat, double minLon, double maxLon) {
+        if (!boundsOverlap(minLat, maxLat, minLon, maxLon)) {
+            return false;
+        }
+        double northward = gap(minLat - centreLat, centreLat - maxLat);
+        double eastward = gap(minLon - centreLon, centreLon - maxLon) * leastLonScale;
+        double reach = radiusDegrees + SLACK_DEGREES;
+        return !round || northward * northward + eastward * eastward <= reach * reach;
+    }
+
+    /** True only if every point of such a box is inside. */
+    public boolean covers(double minLat, double maxLat, double minLon, double maxLon) {
+        if (!round) {
+            boolean lonInside = west <= east ? minLon >= west && maxLon <= east : minLon >= west || maxLon <= east;
+            return lonInside && minLat >= south && maxLat <= north;
+        }
+        double northward = gap(maxLat - centreLat, centreLat - minLat);
+        double eastward = gap(maxLon - centreLon, centreLon - minLon) * mostLonScale;
+        return Math.sqrt(northward * northward + eastward * eastward) < radiusDegrees - SLACK_DEGREES;
+    }
+
+    private static double gap(double one, double other) {
+        return Math.max(0, Math.max(one, other));
+    }
+
+    private boolean boundsOverlap(double minLat, double maxLat, double minLon, double maxLon) {
         if (maxLat < south || minLat > north) {
             return false;
         }
         return west <= east ? maxLon >= west && minLon <= east : maxLon >= west || minLon <= east;
+    }
+
+    /** Whether {@link #measure} gives distances. */
+    public boolean hasCentre() {
+        return round;
     }
 
     public boolean contains(double lat, double lon) {
@@ -55,14 +101,16 @@ public final class Shape {
      * on every machine, or NaN if the area has no centre.
      */
     public double measure(double lat, double lon) {
-        if (!mayOverlap(lat, lat, lon, lon)) {
-            return -1;
-        }
+        return boundsOverlap(lat, lat, lon, lon) ? measureNearby(lat, lon) : -1;
+    }
+
+    /** As {@link #measure}, but quicker for points around a circle's edge, where no branch could be predicted. */
+    public double measureNearby(double lat, double lon) {
         if (!round) {
-            return Double.NaN;
+            return boundsOverlap(lat, lat, lon, lon) ? Double.NaN : -1;
         }
         double meters = distanceMeters(lat, lon);
-        return meters <= radiusMeters ? meters : -1;
+        return Math.copySign(meters, radiusMeters - meters);
     }
 
     /** The haversine formula. Within a city it needs no trigonometry, only the first terms of each series. */

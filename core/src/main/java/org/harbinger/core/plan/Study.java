@@ -116,7 +116,7 @@ final class Study {
         if (query.mode() == Mode.TOP) {
             search.scope(query, nowMillis, scope);
         } else {
-            search.find(query.area(), table.change(), scope);
+            search.findUnmeasured(query.area(), scope);
         }
         Standing standing = STANDINGS[sample.getStanding()];
         boolean patient = sample.getMayWait() && Waiting.isWorthwhile(query, scope, standing, prices);

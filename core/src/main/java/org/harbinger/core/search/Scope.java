@@ -36,13 +36,25 @@ public final class Scope implements SensorTable.Finds {
 
     @Override
     public void add(int slot, double distanceMeters) {
+        put(slot, distanceMeters);
+        size++;
+    }
+
+    /** Has no branch on the sign, which near an edge is as good as random. */
+    @Override
+    public void addIfInside(int slot, double measure) {
+        put(slot, measure);
+        size += (int) (~Double.doubleToLongBits(measure) >>> 63);
+    }
+
+    private void put(int slot, double distanceMeters) {
         if (size == slots.length) {
             slots = Arrays.copyOf(slots, size * 2);
             distancesMeters = Arrays.copyOf(distancesMeters, size * 2);
             probabilities = Arrays.copyOf(probabilities, size * 2);
         }
         slots[size] = slot;
-        distancesMeters[size++] = distanceMeters;
+        distancesMeters[size] = distanceMeters;
     }
 
     /** Keeps, in order, the entries whose index passes. */
@@ -54,6 +66,17 @@ public final class Scope implements SensorTable.Finds {
                 distancesMeters[kept] = distancesMeters[i];
                 probabilities[kept++] = probabilities[i];
             }
+        }
+        size = kept;
+    }
+
+    /** Drops the entries from an index on that are no farther than a distance. */
+    void dropWithin(int from, double meters) {
+        int kept = from;
+        for (int i = from; i < size; i++) {
+            slots[kept] = slots[i];
+            distancesMeters[kept] = distancesMeters[i];
+            kept += distancesMeters[i] > meters ? 1 : 0;
         }
         size = kept;
     }

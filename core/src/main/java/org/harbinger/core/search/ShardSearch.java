@@ -56,6 +56,12 @@ public final class ShardSearch {
         table.find(new Shape(area), change, scope);
     }
 
+    /** Fills {@code scope} with the sensors in an area now, with neither forecasts nor distances. */
+    public void findUnmeasured(Area area, Scope scope) {
+        scope.size = 0;
+        table.findUnmeasured(new Shape(area), table.change(), scope);
+    }
+
     public void forecast(Range range, long nowMillis, Scope scope) {
         odds.probabilities(scope.slots, 0, scope.size, range, nowMillis, scope.probabilities);
     }
@@ -71,12 +77,8 @@ public final class ShardSearch {
         scope.size = 0;
         while (true) {
             int from = scope.size;
-            double beyondMeters = searchedMeters;
-            table.find(new Shape(new Area.Circle(circle.lat(), circle.lon(), reachMeters)), change, (slot, meters) -> {
-                if (meters > beyondMeters) {
-                    scope.add(slot, meters);
-                }
-            });
+            table.find(new Shape(new Area.Circle(circle.lat(), circle.lon(), reachMeters)), change, scope);
+            scope.dropWithin(from, searchedMeters);
             double[] meters = scope.distancesMeters;
             sort(scope, from, (a, b) -> tieById(Double.compare(meters[a], meters[b]), scope, a, b));
             for (int at = from; at < scope.size; ) {

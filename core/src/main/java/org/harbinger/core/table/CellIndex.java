@@ -11,10 +11,12 @@ import org.harbinger.core.geo.Shape;
 final class CellIndex {
     static final CellIndex EMPTY = new CellIndex(new int[0], new float[0][]);
 
-    private static final int FANOUT = 16;
+    private static final int FANOUT_BITS = 4;
+    private static final int FANOUT = 1 << FANOUT_BITS;
 
     interface Visitor {
-        void visit(int slot);
+        /** Gets the slots of one box. If it is {@code covered} they are all inside the shape, and otherwise they may be. */
+        void visit(int[] slots, int from, int to, boolean covered);
     }
 
     private final int[] slots;
@@ -45,16 +47,19 @@ final class CellIndex {
         float[] boxes = levels[level];
         int end = Math.min(firstBox + FANOUT, boxes.length / 4);
         for (int box = firstBox; box < end; box++) {
-            if (!shape.mayOverlap(boxes[4 * box], boxes[4 * box + 1], boxes[4 * box + 2], boxes[4 * box + 3])) {
+            double south = boxes[4 * box];
+            double north = boxes[4 * box + 1];
+            double west = boxes[4 * box + 2];
+            double east = boxes[4 * box + 3];
+            if (!shape.mayOverlap(south, north, west, east)) {
                 continue;
             }
-            if (level > 0) {
+            boolean covered = shape.covers(south, north, west, east);
+            if (covered || level == 0) {
+                long span = 1L << (FANOUT_BITS * (level + 1));
+                visitor.visit(slots, (int) (box * span), (int) Math.min((box + 1) * span, slots.length), covered);
+            } else {
                 visit(level - 1, box * FANOUT, shape, visitor);
-                continue;
-            }
-            int last = Math.min((box + 1) * FANOUT, slots.length);
-            for (int i = box * FANOUT; i < last; i++) {
-                visitor.visit(slots[i]);
             }
         }
     }

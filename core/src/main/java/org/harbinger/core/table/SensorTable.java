@@ -92,6 +92,13 @@ public final class SensorTable {
     /** Receives the sensors that a search finds. */
     public interface Finds {
         void add(int slot, double distanceMeters);
+
+        /** Takes a result of {@link Shape#measure}. */
+        default void addIfInside(int slot, double measure) {
+            if (!(measure < 0)) {
+                add(slot, measure);
+            }
+        }
     }
 
     private final IdIndex slotById = new IdIndex(this::idUtf8);
@@ -231,24 +238,48 @@ public final class SensorTable {
 
     /** Passes on each sensor inside {@code shape} as of {@code change}, which {@link #change} must have reached. */
     public void find(Shape shape, int change, Finds finds) {
+        find(shape, change, shape.hasCentre(), finds);
+    }
+
+    /** As {@link #find}, but quicker, since any distance may be NaN. */
+    public void findUnmeasured(Shape shape, int change, Finds finds) {
+        find(shape, change, false, finds);
+    }
+
+    private void find(Shape shape, int change, boolean measured, Finds finds) {
         View current = view;
         Columns c = columns;
+        // A removal that is part of the change was noted before the change was published.
         boolean past = change != current.change;
-        CellIndex.Visitor visitor = slot -> {
-            int at = slot * STRIDE;
-            double meters =
-                    shape.measure(Double.longBitsToDouble(c.hot[at + LAT]), Double.longBitsToDouble(c.hot[at + LON]));
-            if (meters < 0 || (past && c.placedChange.get(slot) > change)) {
-                return;
+        boolean allPresent = !past && removedChange.isEmpty();
+        current.index.visit(shape, (slots, from, to, covered) -> {
+            for (int i = from; i < to; i++) {
+                int slot = slots[i];
+                if (allPresent || isPresent(c, slot, change, past)) {
+                    finds.addIfInside(
+                            slot, covered && !measured ? Double.NaN : shape.measureNearby(lat(c, slot), lon(c, slot)));
+                }
             }
-            if (((long) CELL.getAcquire(c.hot, at + STATE) & REMOVED) == 0 || removedChange(slot) > change) {
+        });
+        for (int slot = current.index.size(); slot < current.slots; slot++) {
+            double meters = shape.measure(lat(c, slot), lon(c, slot));
+            if (!(meters < 0) && isPresent(c, slot, change, past)) {
                 finds.add(slot, meters);
             }
-        };
-        current.index.visit(shape, visitor);
-        for (int slot = current.index.size(); slot < current.slots; slot++) {
-            visitor.visit(slot);
         }
+    }
+
+    private boolean isPresent(Columns c, int slot, int change, boolean past) {
+        boolean removed = ((long) CELL.getAcquire(c.hot, slot * STRIDE + STATE) & REMOVED) != 0;
+        return (!past || c.placedChange.get(slot) <= change) && (!removed || removedChange(slot) > change);
+    }
+
+    private static double lat(Columns c, int slot) {
+        return Double.longBitsToDouble(c.hot[slot * STRIDE + LAT]);
+    }
+
+    private static double lon(Columns c, int slot) {
+        return Double.longBitsToDouble(c.hot[slot * STRIDE + LON]);
     }
 
     /**
@@ -338,11 +369,11 @@ public final class SensorTable {
     }
 
     public double lat(int slot) {
-        return Double.longBitsToDouble(hot(slot, LAT));
+        return lat(columns, slot);
     }
 
     public double lon(int slot) {
-        return Double.longBitsToDouble(hot(slot, LON));
+        return lon(columns, slot);
     }
 
     /** Computed on each call, in about 100 ns. */

@@ -32,9 +32,13 @@ class GeometryTest {
                             .radians();
             if (expected > circle.radiusMeters()) {
                 assertThat(shape.contains(pointLat, pointLon)).isFalse();
+                assertThat(shape.measureNearby(pointLat, pointLon)).isNegative();
+                assertThat(shape.covers(pointLat, pointLat, pointLon, pointLon)).isFalse();
             } else {
                 assertThat(shape.measure(pointLat, pointLon)).isCloseTo(expected, within(1e-6 + expected * 1e-8));
                 assertHolds(footprint, pointLat, pointLon);
+                Shape justLargeEnough = new Shape(new Area.Circle(lat, lon, shape.measure(pointLat, pointLon)));
+                assertThat(justLargeEnough.mayOverlap(pointLat, pointLat, pointLon, pointLon)).isTrue();
             }
         }
     }

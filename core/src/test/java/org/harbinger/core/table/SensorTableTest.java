@@ -43,6 +43,9 @@ class SensorTableTest {
             Shape shape = new Shape(new Area.Circle(51 + random.nextDouble(0.1), 0, random.nextDouble(8000)));
             List<String> found = new ArrayList<>();
             table.find(shape, change, (slot, _) -> found.add(table.id(slot)));
+            List<String> unmeasured = new ArrayList<>();
+            table.findUnmeasured(shape, change, (slot, _) -> unmeasured.add(table.id(slot)));
+            assertThat(unmeasured).isEqualTo(found);
             assertThat(found.stream().sorted())
                     .isEqualTo(history.get(change).values().stream()
                             .filter(sensor -> shape.contains(sensor.lat(), sensor.lon()))
