@@ -38,7 +38,8 @@ class GeometryTest {
                 assertThat(shape.measure(pointLat, pointLon)).isCloseTo(expected, within(1e-6 + expected * 1e-8));
                 assertHolds(footprint, pointLat, pointLon);
                 Shape justLargeEnough = new Shape(new Area.Circle(lat, lon, shape.measure(pointLat, pointLon)));
-                assertThat(justLargeEnough.mayOverlap(pointLat, pointLat, pointLon, pointLon)).isTrue();
+                assertThat(justLargeEnough.mayOverlap(pointLat, pointLat, pointLon, pointLon))
+                        .isTrue();
             }
         }
     }

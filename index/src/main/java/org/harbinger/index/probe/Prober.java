@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -22,7 +20,6 @@ import org.harbinger.index.calls.Patience;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.search.wire.AskReads;
 import org.harbinger.index.search.wire.ReadsReply;
-import org.harbinger.index.search.wire.RefusedRead;
 import org.harbinger.index.search.wire.WantedRead;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Charge;
@@ -36,6 +33,7 @@ import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Result;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * can no longer be transmitted. Until then the sensor is not read.
  */
 public final class Prober implements Reads {
+    /** A busy gateway soon has room again, and a shard soon has a leader again. */
+    public static final long BUSY_PAUSE_NANOS = 100_000_000;
+
     private static final long PLAN_PERIOD_NANOS = 200_000_000;
     private static final long SETTLE_PERIOD_MILLIS = 1_000;
     /** How long our own probe may take to be answered. */
@@ -60,6 +61,7 @@ public final class Prober implements Reads {
     /** An open charge being watched since a moment and a request. {@code sent} if its probe is this prober's. */
     private record Watched(long seq, long sinceMillis, long nonce, boolean sent) {}
 
+    private final Loop loop;
     private final Beat beat;
     private final Clock clock;
     private final GatewayPort port;
@@ -92,6 +94,7 @@ public final class Prober implements Reads {
             Clock clock,
             GatewayPort port,
             Supplier<Topology> topology) {
+        this.loop = group.loop();
         this.beat = beat;
         this.state = state;
         this.table = state.contents().table();
@@ -144,35 +147,48 @@ public final class Prober implements Reads {
 
     /** Offers a query's wants to the planner, and waits for those that are being read. */
     public CompletableFuture<ReadsReply> request(AskReads ask) {
-        ReadsReply.Builder reply = ReadsReply.newBuilder();
-        Set<String> awaited = new LinkedHashSet<>();
         if (!beginTask()) {
             return CompletableFuture.failedFuture(Patience.notYet("the shard's leader has yet to begin its reign"));
         }
-        askingApp = ask.getApp();
-        for (WantedRead read : ask.getReadsList()) {
-            int slot = table.slotOf(read.getId());
-            if (slot == SensorTable.NO_SLOT) {
-                continue;
-            }
-            Reason reason = inFlight(slot) ? Reason.NO_REPLY : Reason.BUDGET;
-            if (!inFlight(slot) && !isResting(slot)) {
-                Purpose purpose = PURPOSES[read.getPurpose()];
-                reason = state.contents().planner().request(slot, read.getValue(), purpose, clock.wallMillis(), this);
-            }
-            Watched open = watched.get(read.getId());
-            if (uncommitted.contains(read.getId()) || (open != null && open.sent)) {
-                awaited.add(read.getId());
-            } else {
-                reason = Objects.requireNonNullElse(reason, Reason.NOT_WORTH_A_READ);
-                reply.addRefused(RefusedRead.newBuilder().setId(read.getId()).setReason(reason.ordinal()));
-            }
+        return new Petition(this, ask).start();
+    }
+
+    /** Whether a query with this much time left should try a busy gateway again, after {@link #BUSY_PAUSE_NANOS}. */
+    public static boolean mayTryAgain(long leftMillis) {
+        return leftMillis * 1_000_000 > 2 * BUSY_PAUSE_NANOS;
+    }
+
+    /** Returns null if a probe of ours is on its way to the sensor, and otherwise why none is. */
+    @Nullable
+    Reason offer(int slot, WantedRead read, String app) {
+        String id = read.getId();
+        if (uncommitted.contains(id)) {
+            return null;
         }
+        if (table.has(slot, SensorTable.CHARGED)) {
+            Watched open = watched.get(id);
+            return open != null && open.sent ? null : Reason.NO_REPLY;
+        }
+        if (isResting(slot)) {
+            return Reason.BUDGET;
+        }
+        askingApp = app;
+        Purpose purpose = PURPOSES[read.getPurpose()];
+        Reason refusal = state.contents().planner().request(slot, read.getValue(), purpose, clock.wallMillis(), this);
         askingApp = "";
-        ReadsReply result = reply.setAnyRead(!awaited.isEmpty()).build();
-        return awaited.isEmpty()
-                ? CompletableFuture.completedFuture(result)
-                : waiters.await(awaited, ask.getWaitMs()).thenApply(_ -> result);
+        return refusal;
+    }
+
+    void afterBusyPause(Runnable task) {
+        loop.schedule(BUSY_PAUSE_NANOS, task);
+    }
+
+    Waiters waiters() {
+        return waiters;
+    }
+
+    SensorTable table() {
+        return table;
     }
 
     @Override
@@ -230,12 +246,12 @@ public final class Prober implements Reads {
         return true;
     }
 
-    private boolean isResting(int slot) {
+    boolean isResting(int slot) {
         return Ledger.isResting(table.sentTickMillis(slot), tickMillis);
     }
 
     /** Reads the clocks and the map. False if this prober may not act. */
-    private boolean beginTask() {
+    boolean beginTask() {
         if (stopped || !reign.establish(state.time(), this::plan)) {
             return false;
         }
@@ -397,7 +413,7 @@ public final class Prober implements Reads {
         });
     }
 
-    private long monotonicMillis() {
+    long monotonicMillis() {
         return Math.floorDiv(clock.monotonicNanos(), 1_000_000);
     }
 }

@@ -15,6 +15,7 @@ import org.harbinger.api.Rows;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.ShardRange;
+import org.harbinger.index.probe.Prober;
 import org.harbinger.index.search.wire.PagePosition;
 import org.harbinger.index.search.wire.ReadsReply;
 import org.harbinger.runtime.Loop;
@@ -26,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class Gathering {
     /** How long one set of reads is waited for before asking again, so that one lost reply stalls nothing. */
     private static final int WAVE_MILLIS = 350;
-    /** A busy gateway soon has room again, and a shard soon has a leader again. */
-    private static final int BUSY_PAUSE_MILLIS = 100;
     /** A wait with less left could not bring a reading. Half is kept for the leader, who hears requests on a beat. */
     private static final int LEAST_WAIT_MILLIS = 40;
 
@@ -78,8 +77,8 @@ final class Gathering {
                 }
                 boolean passing =
                         refused.containsValue(Reason.GATEWAY_BUSY) || refused.containsValue(Reason.SHARD_UNAVAILABLE);
-                if (passing && waitLeftMillis() > 2 * BUSY_PAUSE_MILLIS) {
-                    return Futures.after(loop, BUSY_PAUSE_MILLIS * 1_000_000L).thenCompose(_ -> settle(round));
+                if (passing && Prober.mayTryAgain(waitLeftMillis())) {
+                    return Futures.after(loop, Prober.BUSY_PAUSE_NANOS).thenCompose(_ -> settle(round));
                 }
                 waitIsOver = true;
                 return settle(round);
@@ -142,9 +141,10 @@ final class Gathering {
         if (leftMillis == 0) {
             return CompletableFuture.completedFuture(false);
         }
-        int waveMillis = Math.min(WAVE_MILLIS, leftMillis - LEAST_WAIT_MILLIS / 2);
+        int leadersMillis = leftMillis - LEAST_WAIT_MILLIS / 2;
         ByteString ask = part.wants().toBuilder()
-                .setWaitMs(waveMillis)
+                .setWaitMs(Math.min(WAVE_MILLIS, leadersMillis))
+                .setLeftMs(leadersMillis)
                 .setApp(app)
                 .build()
                 .toByteString();

@@ -17,11 +17,13 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.Gateway;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Reading;
+import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
@@ -97,6 +99,32 @@ class SearchTest {
             assertThat(later.label(row) == Label.VERIFIED_MATCH && ageNanos > Reading.VERIFIED_NANOS)
                     .isFalse();
         }
+    }
+
+    @Test
+    void queriesGetTheRoomThatABusyGatewayGainsWhileTheyWaitAndTheRestAreToldWhyInTime() {
+        TestCluster cluster = new TestCluster(4, 3);
+        List<Sensor> sensors = cluster.register(40);
+        cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "north:1", 5, false))));
+        cluster.runSeconds(30);
+        long startNanos = cluster.sim.nowNanos();
+        List<CompletableFuture<Answer>> answers = sensors.stream()
+                .filter(sensor -> sensor.gateway().equals("north"))
+                .limit(12)
+                .map(sensor ->
+                        Query.of(KIND, new Area.Circle(sensor.lat(), sensor.lon(), 1), Range.atLeast(5), Mode.RELIABLE))
+                .map(query -> cluster.startSearch("s1", query.withThresholds(1, 0)))
+                .toList();
+        List<Rows> rows = answers.stream().map(cluster::await).map(Answer::rows).toList();
+
+        assertThat(Duration.ofNanos(cluster.sim.nowNanos() - startNanos)).isLessThanOrEqualTo(Duration.ofSeconds(1));
+        assertThat(cluster.transmissions.values().stream()
+                        .flatMap(List::stream)
+                        .filter(sent -> sent.nanos() - startNanos > 200_000_000))
+                .as("reads let in after a pause")
+                .isNotEmpty();
+        assertThat(rows).anyMatch(one -> one.label(0) == Label.VERIFIED_MATCH);
+        assertThat(rows).anyMatch(one -> one.label(0) == Label.UNCHECKED && one.reason(0) == Reason.GATEWAY_BUSY);
     }
 
     @Test

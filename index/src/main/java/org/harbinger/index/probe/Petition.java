@@ -1,0 +1,103 @@
+package org.harbinger.index.probe;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Reason;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.search.wire.AskReads;
+import org.harbinger.index.search.wire.ReadsReply;
+import org.harbinger.index.search.wire.RefusedRead;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query's request for reads, from its arrival at the leader until the reply. Only the group's loop may use it.
+ *
+ * <p>A busy gateway soon has room again, so reads refused for that are offered again from here. Sending the query back
+ * would cost a round trip, a confirmation and a search for each try, and at a busy place those are most of the work.
+ */
+final class Petition {
+    /** After this the query searches again, since it wants other sensors as its time runs out. */
+    private static final long MOST_HELD_MILLIS = 350;
+
+    private final Prober prober;
+    private final AskReads ask;
+    private final long arrivedMillis;
+    /** Why each read was last refused, or null if it was not. */
+    private final @Nullable Reason[] refusals;
+
+    private final int[] slots;
+    private final Set<String> awaited = new LinkedHashSet<>();
+    private final CompletableFuture<ReadsReply> reply = new CompletableFuture<>();
+    private @Nullable SensorTable tableOfSlots;
+    private boolean readMeanwhile;
+
+    Petition(Prober prober, AskReads ask) {
+        this.prober = prober;
+        this.ask = ask;
+        this.arrivedMillis = prober.monotonicMillis();
+        this.refusals = new Reason[ask.getReadsCount()];
+        this.slots = new int[ask.getReadsCount()];
+    }
+
+    CompletableFuture<ReadsReply> start() {
+        turn(false);
+        return reply;
+    }
+
+    private void turn(boolean again) {
+        boolean busy = (!again || prober.beginTask()) && offerReads(again);
+        long heldMillis = prober.monotonicMillis() - arrivedMillis;
+        long leftMillis = Math.max(ask.getLeftMs(), ask.getWaitMs()) - heldMillis;
+        if (!awaited.isEmpty()) {
+            prober.waiters()
+                    .await(awaited, Math.clamp(leftMillis, 0, ask.getWaitMs()))
+                    .thenRun(this::answer);
+        } else if (busy && !readMeanwhile && heldMillis < MOST_HELD_MILLIS && Prober.mayTryAgain(leftMillis)) {
+            prober.afterBusyPause(() -> turn(true));
+        } else {
+            answer();
+        }
+    }
+
+    /** Returns whether a gateway was too busy for any. */
+    private boolean offerReads(boolean again) {
+        findSlots();
+        boolean busy = false;
+        for (int i = 0; i < slots.length; i++) {
+            if (slots[i] == SensorTable.NO_SLOT || (again && refusals[i] != Reason.GATEWAY_BUSY)) {
+                continue;
+            }
+            readMeanwhile |= again && prober.isResting(slots[i]);
+            refusals[i] = prober.offer(slots[i], ask.getReads(i), ask.getApp());
+            if (refusals[i] == null) {
+                awaited.add(ask.getReads(i).getId());
+            }
+            busy |= refusals[i] == Reason.GATEWAY_BUSY;
+        }
+        return busy;
+    }
+
+    /** A rebuilt table has new slots. One that has died in the same table is refused by the prober. */
+    private void findSlots() {
+        SensorTable table = prober.table();
+        if (!table.equals(tableOfSlots)) {
+            tableOfSlots = table;
+            for (int i = 0; i < slots.length; i++) {
+                slots[i] = table.slotOf(ask.getReads(i).getId());
+            }
+        }
+    }
+
+    private void answer() {
+        ReadsReply.Builder message = ReadsReply.newBuilder().setAnyRead(readMeanwhile || !awaited.isEmpty());
+        for (int i = 0; i < refusals.length; i++) {
+            Reason reason = refusals[i];
+            if (reason != null) {
+                message.addRefused(
+                        RefusedRead.newBuilder().setId(ask.getReads(i).getId()).setReason(reason.ordinal()));
+            }
+        }
+        reply.complete(message.build());
+    }
+}
