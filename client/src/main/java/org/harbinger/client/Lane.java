@@ -34,6 +34,11 @@ final class Lane {
     private static final int CALLS_PER_HEDGE = 50;
     private static final int MAX_SAVED_HEDGES = 20;
 
+    private static final long STUCK_NANOS = 3_000_000_000L;
+
+    /** A server is crowded with this many more requests under way than twice the average. */
+    private static final int CROWD_SURPLUS = 3;
+
     private final EventLoop loop;
     private final List<Link> links = new ArrayList<>();
     private final Set<Call<?>> calls = new LinkedHashSet<>();
@@ -41,6 +46,8 @@ final class Lane {
     private byte[] scratch = new byte[0];
     private int nextLink;
     private int hedgeCredit = MAX_SAVED_HEDGES * CALLS_PER_HEDGE;
+    private @Nullable Link stuck;
+    private long stuckSinceNanos;
     private boolean closed;
 
     Lane(EventLoop loop, List<URI> servers, @Nullable SslContext tls, long patienceNanos, int lanes) {
@@ -94,6 +101,18 @@ final class Lane {
         return true;
     }
 
+    /**
+     * Whether a request that is overdue at {@code link} may be sent elsewhere too. One stuck server at a time is left
+     * freely. If many seem stuck the cluster is overloaded, and requests at the others are rationed as hedges are.
+     */
+    boolean mayRepeat(Link link, long nowNanos) {
+        if (stuck == null || nowNanos - stuckSinceNanos > STUCK_NANOS) {
+            stuck = link;
+            stuckSinceNanos = nowNanos;
+        }
+        return link.equals(stuck) || mayHedge();
+    }
+
     void ended(Call<?> call) {
         calls.remove(call);
     }
@@ -105,13 +124,9 @@ final class Lane {
     /** A server that is neither full nor {@code excluded}: a healthy one that holds the place, or else the next in turn. */
     @Nullable
     Link pick(List<Link> excluded, Holders.@Nullable Place place, long nowNanos) {
-        int[] near = holders.of(place);
-        int first = near.length == 0 ? 0 : ThreadLocalRandom.current().nextInt(near.length);
-        for (int i = 0; i < near.length; i++) {
-            Link link = links.get(near[(first + i) % near.length]);
-            if (!excluded.contains(link) && !link.isFull() && link.isPreferred(nowNanos)) {
-                return link;
-            }
+        Link near = pickNear(excluded, holders.of(place), nowNanos);
+        if (near != null) {
+            return near;
         }
         Link fallback = null;
         for (int i = 0; i < links.size(); i++) {
@@ -128,6 +143,26 @@ final class Lane {
             }
         }
         return fallback;
+    }
+
+    /**
+     * A holder, unless all are crowded, as in a herd. The overflow goes to the servers that follow the first holder in the
+     * list, so that all clients choose the same few, and the holders need not open a connection to every server.
+     */
+    private @Nullable Link pickNear(List<Link> excluded, int[] near, long nowNanos) {
+        if (near.length == 0) {
+            return null;
+        }
+        int crowd = 2 * calls.size() / links.size() + CROWD_SURPLUS;
+        int first = ThreadLocalRandom.current().nextInt(near.length);
+        for (int i = 0; i < near.length + links.size(); i++) {
+            Link link = links.get(
+                    i < near.length ? near[(first + i) % near.length] : (near[0] + i - near.length) % links.size());
+            if (!excluded.contains(link) && !link.isFull() && link.underWay() < crowd && link.isPreferred(nowNanos)) {
+                return link;
+            }
+        }
+        return null;
     }
 
     /** Copies {@code content} to the start of an array that the next call reuses. */

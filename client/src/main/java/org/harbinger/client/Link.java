@@ -74,6 +74,10 @@ final class Link implements Connection.Listener {
         return down;
     }
 
+    int underWay() {
+        return underWay;
+    }
+
     boolean isFull() {
         return underWay >= mostConnections;
     }

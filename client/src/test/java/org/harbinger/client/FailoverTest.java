@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
@@ -93,6 +94,17 @@ class FailoverTest {
         try (HarbingerClient client = patient(script, script, script)) {
             assertRefused(client.search(QUERY.withWaitMillis(4000)), code);
             assertThat(requests()).isEqualTo(attempts);
+        }
+    }
+
+    @Test
+    void whenEveryServerIsStuckMostQueriesAreSentOnlyOnce() throws IOException {
+        try (HarbingerClient client = patient(Script.STUCK, Script.STUCK, Script.STUCK, Script.STUCK)) {
+            Stream.generate(() -> client.search(QUERY.withWaitMillis(0)))
+                    .limit(200)
+                    .toList()
+                    .forEach(answer -> assertRefused(answer, Refusal.Code.UNAVAILABLE));
+            assertThat(requests()).isLessThan(2 * 200);
         }
     }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.runtime.Uplink;
 
 /**
  * Calls between servers, which know each other by name. Thread-safe.
@@ -34,6 +35,9 @@ public interface Rpc {
 
     /** Sends a message once, and expects no reply. */
     void send(String server, int service, ByteString message);
+
+    /** Tells, from how soon other servers answer, whether this one sends more than its network carries. */
+    Uplink uplink();
 
     /** The address book: {@code host:port} by name, this server included. It is kept on disk across restarts. */
     SortedMap<String, String> addresses();

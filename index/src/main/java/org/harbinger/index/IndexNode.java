@@ -15,6 +15,7 @@ import org.harbinger.index.directory.Registry;
 import org.harbinger.index.map.Topology;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.Uplink;
 
 /**
  * One whole index server, without its HTTP front. It uses nothing but its {@link Host}, so it is the same on real
@@ -63,6 +64,9 @@ public interface IndexNode {
 
     /** The URLs of the servers that hold the centre of a query's area; empty if this one does, or there is none. */
     List<String> betterServersFor(Query query);
+
+    /** Where a front counts the answers that it sends, and learns whether the network keeps up. */
+    Uplink uplink();
 
     Registry registry();
 

@@ -37,6 +37,7 @@ import org.harbinger.index.placement.Reporter;
 import org.harbinger.index.shard.Shards;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.Uplink;
 
 /** Builds the parts of an index server and starts them in order. */
 final class IndexServer implements IndexNode {
@@ -50,6 +51,7 @@ final class IndexServer implements IndexNode {
     private final String name;
     private final MapCache map;
     private final Shards shards;
+    private final Uplink uplink;
     private final Directory directory;
     private final Admin admin;
     private final Founder founder;
@@ -60,6 +62,7 @@ final class IndexServer implements IndexNode {
         Cluster cluster =
                 Cluster.open(host, storage.apply(ClusterConfig.of(CLUSTER_ID, config.name(), config.address())));
         Rpc rpc = cluster.rpc();
+        this.uplink = rpc.uplink();
         this.name = config.name();
         Server self = new Server(config.name(), config.address(), config.zone(), config.url(), false, false);
         this.host = host;
@@ -111,6 +114,11 @@ final class IndexServer implements IndexNode {
     @Override
     public CompletableFuture<Answer> search(Query query, String app, Loop loop) {
         return shards.search(query, app, loop);
+    }
+
+    @Override
+    public Uplink uplink() {
+        return uplink;
     }
 
     @Override

@@ -27,7 +27,7 @@ final class TlsEndpoint implements Endpoint {
     static final int MAX_CONNECTIONS = 4_096;
 
     private static final Logger LOG = LoggerFactory.getLogger(TlsEndpoint.class);
-    private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+    private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** Five minutes. The listener waits twice as long, so that it is the dialler who hangs up. */

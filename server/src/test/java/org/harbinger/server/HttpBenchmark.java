@@ -32,6 +32,7 @@ import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
+import org.harbinger.runtime.Uplink;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Route;
@@ -131,7 +132,12 @@ final class HttpBenchmark {
                 "GET /healthz",
                 Route.Access.ANYONE,
                 _ -> CompletableFuture.completedFuture(Reply.json(HttpResponseStatus.OK, "ok")));
-        new HttpFront(host, List.of(new SearchRoute(node, host.clock()).route(), health), (_, _) -> "", new Metrics())
+        new HttpFront(
+                        host,
+                        Uplink.ENDLESS,
+                        List.of(new SearchRoute(node, host.clock()).route(), health),
+                        (_, _) -> "",
+                        new Metrics())
                 .listen(new HostPort("127.0.0.1", port), null);
         Thread.currentThread().join();
     }

@@ -30,6 +30,7 @@ import org.harbinger.runtime.Network;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Receiver;
 import org.harbinger.runtime.Role;
+import org.harbinger.runtime.Uplink;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,12 @@ public final class NetworkRpc implements Rpc {
     private static final Logger LOG = LoggerFactory.getLogger(NetworkRpc.class);
     private static final int MAX_OPEN_CALLS = 100_000;
     private static final int MAX_PAYLOAD_BYTES = Network.MAX_FRAME_BYTES - 4096;
+
+    private static final int ECHO_SERVICE = 0;
+    private static final Duration ECHO_TIMEOUT = Duration.ofSeconds(5);
+
+    /** A server, and a connection that it used. */
+    private record Caller(String server, Peer peer) {}
 
     private record Call(String server, CompletableFuture<ByteString> reply) {}
 
@@ -54,6 +61,8 @@ public final class NetworkRpc implements Rpc {
     private final String address;
     private volatile Consumer<String> onUnreachable = _ -> {};
     private volatile boolean listening;
+    private final EchoWindow window;
+    private volatile @Nullable Caller lastHeard;
 
     /** Starts listening. */
     public NetworkRpc(Host host, ClusterConfig config, ServerIdentity identity) {
@@ -67,6 +76,8 @@ public final class NetworkRpc implements Rpc {
         this.identity = identity;
         // A random start keeps a reply to the previous process from matching a call of this one.
         this.lastCall = new AtomicLong(host.newRandom().nextLong());
+        this.window = new EchoWindow(host.clock(), this::echo);
+        handlers.put(ECHO_SERVICE, (_, request) -> CompletableFuture.completedFuture(request));
         this.endpoint = host.network().listen(config.address(), new Inbound());
         this.address = endpoint.address();
         identity.learn(Map.of(self, address));
@@ -116,12 +127,24 @@ public final class NetworkRpc implements Rpc {
         } else if (calls.size() >= MAX_OPEN_CALLS) {
             reply.completeExceptionally(new ClusterException(Reason.BUSY, "too many calls await a reply"));
         } else {
-            long id = lastCall.incrementAndGet();
-            calls.put(id, new Call(server, reply));
-            reply.whenComplete((_, _) -> calls.remove(id));
-            Frame.Builder frame = frame(server, Frame.Kind.REQUEST, request);
-            endpoint.send(target, frame.setService(service).setCall(id).build().toByteArray());
+            endpoint.send(target, open(server, service, request, reply));
         }
+        return limit(reply, server, timeout);
+    }
+
+    /** Notes a call that awaits {@code reply}, and gives the frame that makes it. */
+    private byte[] open(String server, int service, ByteString request, CompletableFuture<ByteString> reply) {
+        long id = lastCall.incrementAndGet();
+        calls.put(id, new Call(server, reply));
+        reply.whenComplete((_, _) -> calls.remove(id));
+        return frame(server, Frame.Kind.REQUEST, request)
+                .setService(service)
+                .setCall(id)
+                .build()
+                .toByteArray();
+    }
+
+    private CompletableFuture<ByteString> limit(CompletableFuture<ByteString> reply, String server, Duration timeout) {
         if (!reply.isDone()) {
             Cancellable timer = nearestLoop()
                     .schedule(
@@ -142,6 +165,24 @@ public final class NetworkRpc implements Rpc {
             Frame.Builder frame = frame(server, Frame.Kind.MESSAGE, message);
             endpoint.send(target, frame.setService(service).build().toByteArray());
         }
+    }
+
+    @Override
+    public Uplink uplink() {
+        return window;
+    }
+
+    /** Asks whoever was heard last, who is alive and connected already. Any reply will do, even a refusal. */
+    private CompletableFuture<Boolean> echo() {
+        Caller caller = lastHeard;
+        if (caller == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        CompletableFuture<ByteString> reply = new CompletableFuture<>();
+        caller.peer.send(open(caller.server, ECHO_SERVICE, ByteString.EMPTY, reply));
+        return limit(reply, caller.server, ECHO_TIMEOUT)
+                .handle((_, failure) ->
+                        failure == null || ClusterException.of(failure).reason() != Reason.TIMEOUT);
     }
 
     @Override
@@ -244,6 +285,8 @@ public final class NetworkRpc implements Rpc {
             if (!identity.addresses().containsKey(frame.getFrom())) {
                 identity.learn(Map.of(frame.getFrom(), frame.getFromAddress()));
             }
+            lastHeard = new Caller(frame.getFrom(), peer);
+            window.heard();
             switch (frame.getKind()) {
                 case MESSAGE -> handle(frame.getFrom(), frame.getService(), frame.getPayload());
                 case REQUEST ->

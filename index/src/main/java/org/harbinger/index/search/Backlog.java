@@ -1,5 +1,6 @@
 package org.harbinger.index.search;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,8 @@ import org.harbinger.cluster.ClusterException;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.Turnstile;
+import org.harbinger.runtime.Uplink;
 
 /**
  * The parts that other servers have asked of one loop. A herd on one place arrives from every coordinator at once, none
@@ -20,20 +23,25 @@ final class Backlog implements Executor {
     /** A second copy of a request is refused past this delay: its first is probably waiting just as long. */
     private static final long MOST_DELAY_FOR_HEDGE_NANOS = 20_000_000;
 
-    private static final long MOST_DELAY_NANOS = 2_000_000_000;
+    private static final long MOST_DELAY_NANOS = 3_000_000_000L;
     private static final int MOST_UNDER_WAY = 8_192;
+
+    /** Wider than the window for apps, since a query that asks for a part is under way already. */
+    private static final long WINDOW_BYTES = 1_500_000;
 
     private record Task(Runnable work, long queuedNanos) {}
 
     private final Loop loop;
     private final Clock clock;
+    private final Turnstile turnstile;
     private final Deque<Task> tasks = new ArrayDeque<>();
     private int underWay;
     private boolean turnDue;
 
-    Backlog(Loop loop, Clock clock) {
+    Backlog(Loop loop, Clock clock, Uplink uplink) {
         this.loop = loop;
         this.clock = clock;
+        this.turnstile = new Turnstile(loop, clock, uplink, WINDOW_BYTES);
     }
 
     Loop loop() {
@@ -41,14 +49,28 @@ final class Backlog implements Executor {
     }
 
     /** Starts a request unless there is too much to do already, in which case it fails as {@code BUSY}. */
-    <T> CompletableFuture<T> admit(boolean hedge, Supplier<CompletableFuture<T>> request) {
+    CompletableFuture<ByteString> admit(boolean hedge, Supplier<CompletableFuture<ByteString>> request) {
         long delayNanos = tasks.isEmpty() ? 0 : clock.monotonicNanos() - tasks.getFirst().queuedNanos;
         if (underWay >= MOST_UNDER_WAY || delayNanos > (hedge ? MOST_DELAY_FOR_HEDGE_NANOS : MOST_DELAY_NANOS)) {
-            return CompletableFuture.failedFuture(
-                    new ClusterException(ClusterException.Reason.BUSY, "too many queries are waiting"));
+            return busy();
         }
+        if (turnstile.tryPass()) {
+            return start(request);
+        }
+        return hedge ? busy() : turnstile.await().thenCompose(passed -> passed ? start(request) : busy());
+    }
+
+    private CompletableFuture<ByteString> start(Supplier<CompletableFuture<ByteString>> request) {
         underWay++;
-        return Futures.attempt(request).whenComplete((_, _) -> underWay--);
+        return Futures.attempt(request).whenComplete((reply, _) -> {
+            underWay--;
+            turnstile.replied(reply == null ? 0 : reply.size());
+        });
+    }
+
+    private static CompletableFuture<ByteString> busy() {
+        return CompletableFuture.failedFuture(
+                new ClusterException(ClusterException.Reason.BUSY, "too many queries are waiting"));
     }
 
     @Override

@@ -51,8 +51,9 @@ public final class Coordinator {
         this.local = new LocalParts(replicas, clock, host.background());
         this.fetcher = new PartFetcher(rpc, local, topology, clock);
         this.counts = new Shared<>(clock, COUNT_LIFE_NANOS, MOST_SHARED_COUNTS);
-        this.backlogs =
-                host.queryLoops().stream().map(loop -> new Backlog(loop, clock)).toList();
+        this.backlogs = host.queryLoops().stream()
+                .map(loop -> new Backlog(loop, clock, rpc.uplink()))
+                .toList();
         rpc.register(Service.PART.number(), (_, request) -> serve(request));
     }
 
@@ -140,13 +141,10 @@ public final class Coordinator {
                     PartCodec.encode(none, clock.monotonicNanos()).toByteString());
         }
         Backlog backlog = backlogs.get(Math.floorMod(turn.getAndIncrement(), backlogs.size()));
-        return Futures.done()
-                .thenComposeAsync(
-                        _ -> backlog.admit(
-                                ask.getHedge(), () -> local.read(PartCodec.decode(ask), backlog.loop(), backlog)),
-                        backlog.loop())
+        Supplier<CompletableFuture<ByteString>> reply = () -> local.read(PartCodec.decode(ask), backlog.loop(), backlog)
                 .thenApply(
                         part -> PartCodec.encode(part, clock.monotonicNanos()).toByteString());
+        return Futures.done().thenComposeAsync(_ -> backlog.admit(ask.getHedge(), reply), backlog.loop());
     }
 
     Answer answer(

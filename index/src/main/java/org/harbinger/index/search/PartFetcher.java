@@ -220,7 +220,7 @@ final class PartFetcher {
                 finish(unconfirmed);
             } else if (pending.isEmpty() && busy) {
                 result.completeExceptionally(
-                        new Refusal(Refusal.Code.UNAVAILABLE, "the servers that hold this area are overloaded"));
+                        new Refusal(Refusal.Code.OVER_QUOTA, "the servers that hold this area are overloaded"));
             } else if (pending.isEmpty()) {
                 finish(Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell()));
             }

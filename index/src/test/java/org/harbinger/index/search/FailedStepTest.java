@@ -2,11 +2,13 @@ package org.harbinger.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.Uplink;
 import org.junit.jupiter.api.Test;
 
 /** A step that throws must fail its query. One that is left waiting holds its place on the server for ever. */
@@ -44,15 +46,15 @@ class FailedStepTest {
 
     @Test
     void aRequestGivesBackItsPlaceInTheBacklog() {
-        Backlog backlog = new Backlog(inline, RealHost.CLOCK);
+        Backlog backlog = new Backlog(inline, RealHost.CLOCK, Uplink.ENDLESS);
         for (int i = 0; i < 10_000; i++) {
             assertThat(backlog.admit(false, FailedStepTest::broken)).isCompletedExceptionally();
         }
-        assertThat(backlog.admit(false, () -> CompletableFuture.completedFuture("part")))
-                .isCompletedWithValue("part");
+        assertThat(backlog.admit(false, () -> CompletableFuture.completedFuture(ByteString.EMPTY)))
+                .isCompletedWithValue(ByteString.EMPTY);
     }
 
-    private static CompletableFuture<String> broken() {
+    private static <T> CompletableFuture<T> broken() {
         throw new IllegalStateException("broken");
     }
 }

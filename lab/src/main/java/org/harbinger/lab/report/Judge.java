@@ -1,6 +1,8 @@
 package org.harbinger.lab.report;
 
+import java.util.List;
 import java.util.function.Consumer;
+import org.harbinger.field.scenario.Event;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.check.Checker;
@@ -35,6 +37,8 @@ public final class Judge implements Witness {
     private Consumer<Contact> contactWatcher = _ -> {};
     private final QueryBook queries = new QueryBook(faults);
 
+    private final List<SurgeBook> surges;
+
     public Judge(World world, Timeline timeline) {
         this.world = world;
         this.timeline = timeline;
@@ -44,6 +48,9 @@ public final class Judge implements Witness {
         checker = new Checker(roster, recent, startMillis);
         scorer = new Scorer(roster, new FieldTruth(world.truth(), timeline), recent, faults, startMillis);
         contacts = new ContactBook(world, timeline);
+        surges = world.scenario().events(Event.Surge.class).stream()
+                .map(surge -> new SurgeBook(surge, timeline))
+                .toList();
     }
 
     /** Shows each later contact to {@code watcher} too. */
@@ -62,7 +69,10 @@ public final class Judge implements Witness {
     @Override
     public void outcome(Outcome outcome) {
         if (isMeasured(outcome.plannedMillis())) {
-            conveyor.add(() -> queries.add(outcome));
+            conveyor.add(() -> {
+                queries.add(outcome);
+                surges.forEach(surge -> surge.add(outcome));
+            });
         }
     }
 
@@ -106,6 +116,7 @@ public final class Judge implements Witness {
                 scorer.score(),
                 queries.totals(),
                 queries.latencies(),
+                surges.stream().map(SurgeBook::effect).toList(),
                 queries.faultEffects(timeline.originUnixMillis()));
     }
 }

@@ -20,6 +20,7 @@ public record Report(
         Score score,
         QueryBook.Totals queries,
         Map<String, Latency> latencies,
+        List<SurgeBook.Effect> surges,
         List<QueryBook.FaultEffect> faults) {
     private static final int LEAST_CASES = 100;
 

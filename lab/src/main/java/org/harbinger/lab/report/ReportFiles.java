@@ -51,6 +51,7 @@ public final class ReportFiles {
         put("latency_ms", report.latencies());
         put("queries", report.queries());
         put("queries.per_s", report.queries().sent() * 1e3 / report.scenario().durationMillis());
+        put("surges", report.surges());
         put("faults", report.faults());
         put("gates", Gates.withoutPoll(report.score()).passes());
     }

@@ -76,6 +76,18 @@ final class Summary {
                 .forEach((name, ms) -> line(
                         "%-14s %,11d %9.1f %9.1f %9.1f %9.1f",
                         name, ms.count(), ms.p50(), ms.p99(), ms.p999(), ms.max()));
+        report.surges()
+                .forEach(surge -> line(
+                        "Surge at %.0f s: %,.0f a second sent and %,.0f answered whole, with no-wait p50 / p99 of %.0f / %.0f ms;"
+                                + " failures took %.0f / %.0f ms; whole again %.1f s after it",
+                        surge.atS(),
+                        surge.sentPerS(),
+                        surge.wholePerS(),
+                        surge.noWait().p50(),
+                        surge.noWait().p99(),
+                        surge.failed().p50(),
+                        surge.failed().p99(),
+                        surge.wholeAgainMs() / 1e3));
     }
 
     private void faults() {

@@ -296,6 +296,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
             }
             transfer = new Transfer(context, lane, reply.content(), () -> {
                 front.observer().served(route, reply.status().code(), System.nanoTime() - arrivedNanos);
+                if (transfer != null
+                        && reply.status().code() == 200
+                        && route != null
+                        && route.access() == Route.Access.APP) {
+                    lane.turnstile().replied(transfer.bytes());
+                }
                 fullySent = true;
                 forgetTransferUnlessItMayExpire();
                 endIfDone();

@@ -40,6 +40,7 @@ import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Transport;
+import org.harbinger.runtime.Uplink;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,12 +83,12 @@ public final class HttpFront implements AutoCloseable {
 
     private volatile boolean draining;
 
-    public HttpFront(RealHost host, List<Route> routes, Guard guard, Observer observer) {
+    public HttpFront(RealHost host, Uplink uplink, List<Route> routes, Guard guard, Observer observer) {
         this.host = host;
         this.router = new Router(routes);
         this.guard = guard;
         this.observer = observer;
-        host.queryLoops().forEach(loop -> lanes.put(loop, new Lane(loop)));
+        host.queryLoops().forEach(loop -> lanes.put(loop, new Lane(loop, host.clock(), uplink)));
     }
 
     /** Starts to serve, over TLS unless {@code tls} is null, and returns the port. */
@@ -165,7 +166,14 @@ public final class HttpFront implements AutoCloseable {
         try {
             return switch (route.handler()) {
                 case Route.OnLoop handler when route.access() == Route.Access.ANYONE -> handler.handle(request);
-                case Route.OnLoop handler -> serveOnLoop(handler, request, lane.admission());
+                case Route.OnLoop handler
+                when lane.turnstile().tryPass() -> serveOnLoop(handler, request, lane.admission());
+                case Route.OnLoop handler ->
+                    lane.turnstile()
+                            .await()
+                            .thenCompose(passed -> passed
+                                    ? serveOnLoop(handler, request, lane.admission())
+                                    : CompletableFuture.failedFuture(overloaded()));
                 case Route.Blocking handler -> serveBlocking(handler, request, route.access());
             };
         } catch (RuntimeException e) {

@@ -1,24 +1,36 @@
 package org.harbinger.server.http;
 
 import java.util.LinkedHashSet;
+import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.Turnstile;
+import org.harbinger.runtime.Uplink;
 
 /** What the connections of one event loop share. Not thread-safe. */
 final class Lane {
     /** Each holds up to a page of rows, about 1 MB. */
     private static final int MAX_BLOCKED_TRANSFERS = 128;
 
+    /** Over all lanes, the answers that may be queued in a congested network: a tenth of a second of 100 Mbit/s. */
+    private static final long WINDOW_BYTES = 1_000_000;
+
     private final Loop loop;
+    private final Turnstile turnstile;
     private final Admission admission = new Admission(System.nanoTime());
     private final LinkedHashSet<Transfer> blocked = new LinkedHashSet<>();
 
-    Lane(Loop loop) {
+    Lane(Loop loop, Clock clock, Uplink uplink) {
         this.loop = loop;
+        this.turnstile = new Turnstile(loop, clock, uplink, WINDOW_BYTES);
         loop.repeat(Admission.TICK_NANOS, () -> admission.tick(System.nanoTime()));
     }
 
     Loop loop() {
         return loop;
+    }
+
+    Turnstile turnstile() {
+        return turnstile;
     }
 
     Admission admission() {

@@ -1,0 +1,119 @@
+package org.harbinger.cluster.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.Turnstile;
+import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Test;
+
+/** A window and its turnstile in front of a model network: one endless queue that carries 2,000 replies a second. */
+class EchoWindowTest {
+    private static final long MILLI = 1_000_000;
+    private static final int REPLY_BYTES = 25_000;
+    private static final long REPLY_NANOS = MILLI / 2;
+
+    private final Simulation simulation = new Simulation(1);
+    private final Loop loop = simulation.observer().loops().getFirst();
+    private final EchoWindow window = new EchoWindow(simulation.observer().clock(), this::echo);
+    private final Turnstile turnstile =
+            new Turnstile(loop, simulation.observer().clock(), window, 1_000_000);
+
+    private long roundTripNanos = MILLI;
+    private boolean cutOff;
+    private long idleAtNanos;
+    private int served;
+    private int refused;
+    private long longestQueueNanos;
+    private long longestWaitNanos;
+
+    @Test
+    void atThreeTimesCapacityItKeepsTheNetworkFullAndItsQueueShortAndRecoversAtOnce() {
+        offer(1, 2);
+        offer(6, 6);
+        offer(6, 10);
+        assertThat(served).isBetween(19_000, 20_500);
+        assertThat(longestQueueNanos).isLessThan(100 * MILLI);
+        assertThat(longestWaitNanos).isLessThan(60 * MILLI);
+        offer(1, 1);
+        offer(1, 2);
+        assertThat(longestWaitNanos).isZero();
+    }
+
+    @Test
+    void aBurstWaitsItsTurnOutsideTheNetwork() {
+        offer(1, 2);
+        offer(4, 1);
+        assertThat(refused).isZero();
+        offer(1, 4);
+        assertThat(refused).isZero();
+        assertThat(longestWaitNanos).isGreaterThan(500 * MILLI);
+        assertThat(longestQueueNanos).isLessThan(100 * MILLI);
+    }
+
+    @Test
+    void distantServersAreNoCongestion() {
+        roundTripNanos = 90 * MILLI;
+        offer(1, 10);
+        assertThat(served).isEqualTo(10_000);
+        assertThat(longestWaitNanos).isZero();
+    }
+
+    @Test
+    void aServerThatIsCutOffGoesOnAnswering() {
+        offer(1, 2);
+        cutOff = true;
+        offer(1, 2);
+        assertThat(refused).isZero();
+        offer(1, 5);
+        assertThat(longestWaitNanos).isZero();
+    }
+
+    /** Starts the figures afresh. */
+    private void offer(int perMilli, int seconds) {
+        served = 0;
+        refused = 0;
+        longestQueueNanos = 0;
+        longestWaitNanos = 0;
+        Cancellable arrivals = loop.repeat(MILLI, () -> {
+            if (!cutOff) {
+                window.heard();
+            }
+            for (int i = 0; i < perMilli; i++) {
+                arrive(simulation.nowNanos());
+            }
+        });
+        simulation.runFor(Duration.ofSeconds(seconds).plusNanos(MILLI / 2));
+        arrivals.cancel();
+    }
+
+    private void arrive(long atNanos) {
+        var _ = (turnstile.tryPass() ? CompletableFuture.completedFuture(true) : turnstile.await())
+                .thenAccept(passed -> {
+                    longestWaitNanos = Math.max(longestWaitNanos, simulation.nowNanos() - atNanos);
+                    if (passed) {
+                        served++;
+                        turnstile.replied(REPLY_BYTES);
+                        longestQueueNanos = Math.max(longestQueueNanos, queueNanos());
+                        idleAtNanos = simulation.nowNanos() + queueNanos() + REPLY_NANOS;
+                    } else {
+                        refused++;
+                    }
+                });
+    }
+
+    private long queueNanos() {
+        return Math.max(0, idleAtNanos - simulation.nowNanos());
+    }
+
+    private CompletableFuture<Boolean> echo() {
+        CompletableFuture<Boolean> back = new CompletableFuture<>();
+        if (!cutOff) {
+            loop.schedule(queueNanos() + roundTripNanos, () -> back.complete(true));
+        }
+        return back;
+    }
+}
