@@ -27,12 +27,18 @@ public final class Rows {
 
     private static final int STRIDE = 8;
 
-    private byte[][] ids;
+    private static final int USUAL_ID_BYTES = 12;
+
+    /** The ids end to end. A row's starts at its own entry of {@link #idStarts}, and ends at the next. */
+    private byte[] idText;
+
+    private int[] idStarts;
     private long[] cells;
     private int size;
 
     public Rows(int expectedSize) {
-        ids = new byte[expectedSize][];
+        idText = new byte[expectedSize * USUAL_ID_BYTES];
+        idStarts = new int[expectedSize + 1];
         cells = new long[expectedSize * STRIDE];
     }
 
@@ -40,32 +46,48 @@ public final class Rows {
         return size;
     }
 
-    /** Appends a row with no place or reading and returns its index. {@code idUtf8} is kept, not copied. */
+    /** Appends a row with no place or reading and returns its index. */
     public int add(byte[] idUtf8, Label label, float probability) {
-        if (size == ids.length) {
-            ids = Arrays.copyOf(ids, Math.max(16, size * 2));
-            cells = Arrays.copyOf(cells, ids.length * STRIDE);
-        }
-        ids[size] = idUtf8;
+        return add(idUtf8, 0, idUtf8.length, label, probability);
+    }
+
+    /** As {@link #add(byte[], Label, float)}, with an id that is a part of {@code text}. */
+    public int add(byte[] text, int idStart, int idEnd, Label label, float probability) {
+        int length = idEnd - idStart;
+        reserve(1, length);
+        System.arraycopy(text, idStart, idText, idStarts[size], length);
+        idStarts[size + 1] = idStarts[size] + length;
         cells[size * STRIDE + VERDICT] = (long) Float.floatToRawIntBits(probability) << 32 | label.ordinal();
         return size++;
     }
 
     /** Appends a copy of a row of {@code source} and returns its index. */
     public int add(Rows source, int row) {
-        int copy = add(source.ids[row], Label.UNCHECKED, 0);
+        int copy = add(source.idText, source.idStart(row), source.idEnd(row), Label.UNCHECKED, 0);
         System.arraycopy(source.cells, row * STRIDE, cells, copy * STRIDE, STRIDE);
         return copy;
     }
 
     public void addAll(Rows source) {
-        if (size + source.size > ids.length) {
-            ids = Arrays.copyOf(ids, size + source.size);
-            cells = Arrays.copyOf(cells, ids.length * STRIDE);
+        int textBytes = source.idStarts[source.size];
+        reserve(source.size, textBytes);
+        System.arraycopy(source.idText, 0, idText, idStarts[size], textBytes);
+        for (int row = 1; row <= source.size; row++) {
+            idStarts[size + row] = idStarts[size] + source.idStarts[row];
         }
-        System.arraycopy(source.ids, 0, ids, size, source.size);
         System.arraycopy(source.cells, 0, cells, size * STRIDE, source.size * STRIDE);
         size += source.size;
+    }
+
+    private void reserve(int moreRows, int moreIdBytes) {
+        if (size + moreRows >= idStarts.length) {
+            int rows = Math.max(size + moreRows, Math.max(16, size * 2));
+            idStarts = Arrays.copyOf(idStarts, rows + 1);
+            cells = Arrays.copyOf(cells, rows * STRIDE);
+        }
+        if (idStarts[size] + moreIdBytes > idText.length) {
+            idText = Arrays.copyOf(idText, Math.max(idStarts[size] + moreIdBytes, 2 * idText.length));
+        }
     }
 
     /** {@code distanceMeters} is NaN when the area has no centre. */
@@ -97,12 +119,25 @@ public final class Rows {
     }
 
     public String id(int row) {
-        return new String(ids[row], StandardCharsets.UTF_8);
+        return new String(idText, idStart(row), idEnd(row) - idStart(row), StandardCharsets.UTF_8);
     }
 
-    /** The id's bytes, which the caller must not change. */
+    /** A copy of the id's bytes. */
     public byte[] idUtf8(int row) {
-        return ids[row];
+        return Arrays.copyOfRange(idText, idStart(row), idEnd(row));
+    }
+
+    /** Every id in UTF-8, each from its {@link #idStart} up to its {@link #idEnd}. The caller must not change it. */
+    public byte[] idText() {
+        return idText;
+    }
+
+    public int idStart(int row) {
+        return idStarts[row];
+    }
+
+    public int idEnd(int row) {
+        return idStarts[row + 1];
     }
 
     public Label label(int row) {

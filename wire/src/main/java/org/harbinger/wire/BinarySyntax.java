@@ -68,11 +68,11 @@ final class BinarySyntax implements AnswerSyntax {
     }
 
     private static void startRow(Bytes out, Rows rows, int row, int flags) {
-        byte[] id = rows.idUtf8(row);
+        int idBytes = rows.idEnd(row) - rows.idStart(row);
         out.reserve(MAX_ROW_BYTES);
         out.putByte(flags);
-        out.putByte(id.length);
-        out.put(id);
+        out.putByte(idBytes);
+        out.put(rows.idText(), rows.idStart(row), idBytes);
         out.putFloat(rows.probability(row));
     }
 

@@ -48,7 +48,11 @@ public final class Bytes {
     }
 
     void put(byte[] bytes) {
-        System.arraycopy(bytes, 0, array, skip(bytes.length), bytes.length);
+        put(bytes, 0, bytes.length);
+    }
+
+    void put(byte[] bytes, int from, int length) {
+        System.arraycopy(bytes, from, array, skip(length), length);
     }
 
     void putInt(int value) {

@@ -102,14 +102,17 @@ final class JsonSyntax implements AnswerSyntax {
 
     /** A feature, up to its properties. */
     private static int feature(byte[] text, int start, Rows rows, int row) {
-        int at = JsonText.escaped(text, FEATURE.write(text, start), rows.idUtf8(row));
+        int at = JsonText.escaped(text, FEATURE.write(text, start), rows.idText(), rows.idStart(row), rows.idEnd(row));
         at = degrees(text, JsonText.raw(text, at, GEOMETRY), rows.lon(row));
         at = degrees(text, character(text, at, ','), rows.lat(row));
         return PROPERTIES.write(text, at);
     }
 
     private static int id(byte[] text, int at, Rows rows, int row) {
-        return character(text, JsonText.escaped(text, ID.write(text, at), rows.idUtf8(row)), '"');
+        return character(
+                text,
+                JsonText.escaped(text, ID.write(text, at), rows.idText(), rows.idStart(row), rows.idEnd(row)),
+                '"');
     }
 
     private static int label(byte[] text, int start, Rows rows, int row, long verifiedForMillis) {

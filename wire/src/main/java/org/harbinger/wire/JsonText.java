@@ -65,29 +65,30 @@ final class JsonText {
     }
 
     /** Writes what stands between a string's quotes. */
-    static int escaped(byte[] out, int at, byte[] utf8) {
-        int length = utf8.length;
+    static int escaped(byte[] out, int at, byte[] utf8, int from, int to) {
+        int length = to - from;
         if (length < Integer.BYTES || length > Long.BYTES) {
-            return isPlain(utf8) ? raw(out, at, utf8) : escapeEach(out, at, utf8);
+            System.arraycopy(utf8, from, out, at, length);
+            return isPlain(utf8, from, to) ? at + length : escapeEach(out, at, utf8, from, to);
         }
         // Two halves that may overlap, so that every length takes the same path.
-        long first = Integer.toUnsignedLong((int) INTS.get(utf8, 0));
-        long last = Integer.toUnsignedLong((int) INTS.get(utf8, length - Integer.BYTES));
+        long first = Integer.toUnsignedLong((int) INTS.get(utf8, from));
+        long last = Integer.toUnsignedLong((int) INTS.get(utf8, to - Integer.BYTES));
         if (!isPlain(first | last << Integer.SIZE)) {
-            return escapeEach(out, at, utf8);
+            return escapeEach(out, at, utf8, from, to);
         }
         LONGS.set(out, at, first | last << ((length - Integer.BYTES) * Byte.SIZE));
         return at + length;
     }
 
-    private static boolean isPlain(byte[] utf8) {
-        int lastWord = utf8.length - Long.BYTES;
-        for (int at = 0; at < lastWord; at += Long.BYTES) {
+    private static boolean isPlain(byte[] utf8, int from, int to) {
+        int lastWord = to - Long.BYTES;
+        for (int at = from; at < lastWord; at += Long.BYTES) {
             if (!isPlain((long) LONGS.get(utf8, at))) {
                 return false;
             }
         }
-        return lastWord >= 0 && isPlain((long) LONGS.get(utf8, lastWord));
+        return lastWord >= from && isPlain((long) LONGS.get(utf8, lastWord));
     }
 
     /** Whether no byte is a control character, a quote or a backslash. Each subtraction borrows if one is. */
@@ -98,9 +99,10 @@ final class JsonText {
         return (borrows & ~word & EACH_BYTE << 7) == 0;
     }
 
-    private static int escapeEach(byte[] out, int start, byte[] utf8) {
+    private static int escapeEach(byte[] out, int start, byte[] utf8, int from, int to) {
         int at = start;
-        for (byte b : utf8) {
+        for (int i = from; i < to; i++) {
+            byte b = utf8[i];
             if ((b & 0xE0) == 0) {
                 at = raw(out, at, ascii("\\u%04x".formatted(b)));
                 continue;

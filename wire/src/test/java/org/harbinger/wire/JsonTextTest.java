@@ -41,7 +41,8 @@ class JsonTextTest {
             for (int place = 0; place < length; place++) {
                 for (char odd : "\0\37 !\"#[\\]\177é".toCharArray()) {
                     String id = "a".repeat(place) + odd + "z".repeat(length - place - 1);
-                    String written = text(out -> JsonText.escaped(out, 0, id.getBytes(UTF_8)));
+                    byte[] among = ("\"" + id + "\"").getBytes(UTF_8);
+                    String written = text(out -> JsonText.escaped(out, 0, among, 1, among.length - 1));
                     assertThat(Json.MAPPER.readValue('"' + written + '"', String.class))
                             .isEqualTo(id);
                 }

@@ -145,7 +145,7 @@ public final class ShardSearch {
         int slot = scope.slots[i];
         float probability = scope.probabilities[i];
         Label label = vouch == null ? Label.UNCHECKED : query.labelFor(probability);
-        int row = rows.add(table.idUtf8(slot), label, probability);
+        int row = table.addRow(slot, rows, label, probability);
         long sentTickMillis = table.copyTo(slot, scope.distancesMeters[i], rows, row);
         if (vouch == null) {
             rows.setReading(row, Double.NaN, 0, 0);

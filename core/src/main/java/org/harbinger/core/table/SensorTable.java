@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
@@ -57,7 +58,6 @@ public final class SensorTable {
 
     private record Columns(
             long[] hot,
-            byte[][] id,
             NarrowColumn version,
             NarrowColumn lastSeq,
             NarrowColumn placedChange,
@@ -66,7 +66,6 @@ public final class SensorTable {
         Columns(int slots) {
             this(
                     new long[slots * STRIDE],
-                    new byte[slots][],
                     new NarrowColumn(slots),
                     new NarrowColumn(slots),
                     new NarrowColumn(slots),
@@ -78,7 +77,6 @@ public final class SensorTable {
         Columns resized(int slots) {
             return new Columns(
                     Arrays.copyOf(hot, slots * STRIDE),
-                    Arrays.copyOf(id, slots),
                     version.copy(),
                     lastSeq.copy(),
                     placedChange.copy(),
@@ -101,7 +99,8 @@ public final class SensorTable {
         }
     }
 
-    private final IdIndex slotById = new IdIndex(this::idUtf8);
+    private final IdColumn ids;
+    private final IdIndex slotById;
     private final Map<Integer, Integer> removedChange = new ConcurrentHashMap<>();
     private final Map<Integer, String> names = new HashMap<>();
     private final Map<String, Integer> gatewayNumbers = new HashMap<>();
@@ -111,13 +110,18 @@ public final class SensorTable {
     private int slots;
 
     public SensorTable(int expectedSensors) {
-        columns = new Columns(expectedSensors);
+        this(new IdColumn(), new Columns(expectedSensors));
     }
 
-    /** A copy that later writes to this table do not change, and that cannot find a slot by id. */
+    private SensorTable(IdColumn ids, Columns columns) {
+        this.ids = ids;
+        this.slotById = new IdIndex(ids);
+        this.columns = columns;
+    }
+
+    /** A copy to read from, which later writes to this table do not change, and which cannot find a slot by id. */
     public SensorTable frozenCopy() {
-        SensorTable copy = new SensorTable(0);
-        copy.columns = columns.resized(slots);
+        SensorTable copy = new SensorTable(ids, columns.resized(slots));
         copy.view = view;
         copy.slots = slots;
         copy.removedChange.putAll(removedChange);
@@ -141,12 +145,12 @@ public final class SensorTable {
 
     /** Adds a sensor that was placed by an earlier change, in a table being restored. */
     public int add(Sensor sensor, long version, int placedChange) {
-        if (slots == columns.id.length) {
+        if (slots * STRIDE == columns.hot.length) {
             columns = columns.resized(slots + Math.max(64, slots / 8));
         }
         int slot = slots++;
         Columns c = columns;
-        c.id[slot] = sensor.id().getBytes(StandardCharsets.UTF_8);
+        ids.add(sensor.id().getBytes(StandardCharsets.UTF_8));
         c.placedChange.set(slot, placedChange);
         c.lastSeq.set(slot, 0);
         c.hot[slot * STRIDE + LAT] = Double.doubleToRawLongBits(sensor.lat());
@@ -364,8 +368,14 @@ public final class SensorTable {
         return new String(idUtf8(slot), StandardCharsets.UTF_8);
     }
 
+    /** Starts a row with a slot's id, and gives the row. */
+    public int addRow(int slot, Rows rows, Label label, float probability) {
+        return ids.addRow(slot, rows, label, probability);
+    }
+
+    /** A copy of the id's bytes. */
     public byte[] idUtf8(int slot) {
-        return columns.id[slot];
+        return ids.get(slot);
     }
 
     public double lat(int slot) {

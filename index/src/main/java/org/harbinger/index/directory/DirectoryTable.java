@@ -1,12 +1,15 @@
 package org.harbinger.index.directory;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.harbinger.core.table.IdColumn;
+import org.harbinger.core.table.IdIndex;
 import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
@@ -22,7 +25,8 @@ import org.harbinger.index.shard.wire.Carried;
 final class DirectoryTable {
     private static final int NO_HOME = 0;
 
-    private final IdSet ids = new IdSet();
+    private final IdColumn ids = new IdColumn();
+    private final IdIndex numbers = new IdIndex(ids);
     private final List<String> kindNames = new ArrayList<>();
     private final Map<Integer, Intent> intents = new TreeMap<>();
     private final Map<Integer, Carried> tombstones = new HashMap<>();
@@ -33,19 +37,18 @@ final class DirectoryTable {
 
     /** The columns, either live or copied. */
     record View(
-            IdSet.View ids,
+            int size,
+            IdColumn ids,
             List<String> kindNames,
             Map<Integer, Intent> intents,
             Map<Integer, Carried> tombstones,
             NarrowColumn epochs,
             long[] cells,
             NarrowColumn kinds) {
-        int size() {
-            return ids.size();
-        }
-
         Row row(int number) {
-            Row.Builder row = Row.newBuilder().setIdBytes(ids.id(number)).setEpoch((int) epochs.get(number));
+            Row.Builder row = Row.newBuilder()
+                    .setIdBytes(UnsafeByteOperations.unsafeWrap(ids.get(number)))
+                    .setEpoch((int) epochs.get(number));
             if (kinds.get(number) != NO_HOME) {
                 row.setHome(Home.newBuilder()
                         .setKind(kindNames.get((int) kinds.get(number) - 1))
@@ -62,13 +65,14 @@ final class DirectoryTable {
 
     /** A view that is good until the next {@link #put}. */
     View view() {
-        return new View(ids.view(), kindNames, intents, tombstones, epochs, cells, kinds);
+        return new View(ids.size(), ids, kindNames, intents, tombstones, epochs, cells, kinds);
     }
 
     /** A view that never changes, for any thread. */
     View copy() {
         return new View(
-                ids.view(),
+                ids.size(),
+                ids,
                 List.copyOf(kindNames),
                 new HashMap<>(intents),
                 new HashMap<>(tombstones),
@@ -79,15 +83,16 @@ final class DirectoryTable {
 
     /** The row of {@code id}; one with epoch 0 and no home if the id is new. */
     Row get(String id) {
-        int number = ids.find(ByteString.copyFromUtf8(id).toByteArray());
-        return number == IdSet.ABSENT ? Row.newBuilder().setId(id).build() : view().row(number);
+        int number = numbers.get(ByteString.copyFromUtf8(id).toByteArray());
+        return number == IdIndex.NONE ? Row.newBuilder().setId(id).build() : view().row(number);
     }
 
     void put(Row row) {
         byte[] id = row.getIdBytes().toByteArray();
-        int number = ids.find(id);
-        if (number == IdSet.ABSENT) {
+        int number = numbers.get(id);
+        if (number == IdIndex.NONE) {
             number = ids.add(id);
+            numbers.put(number);
             makeRoom();
         }
         epochs.set(number, row.getEpoch());
@@ -112,7 +117,7 @@ final class DirectoryTable {
 
     private void makeRoom() {
         if (ids.size() > cells.length) {
-            cells = Arrays.copyOf(cells, IdSet.grown(ids.size()));
+            cells = Arrays.copyOf(cells, IdColumn.grown(ids.size()));
         }
     }
 

@@ -142,12 +142,13 @@ final class PartCodec {
     private static ByteString encode(Rows rows, long nowNanos) {
         int bytes = Integer.BYTES;
         for (int row = 0; row < rows.size(); row++) {
-            bytes += MOST_ROW_BYTES_WITHOUT_ID + rows.idUtf8(row).length;
+            bytes += MOST_ROW_BYTES_WITHOUT_ID + rows.idEnd(row) - rows.idStart(row);
         }
         ByteBuffer out = ByteBuffer.allocate(bytes).putInt(rows.size());
         for (int row = 0; row < rows.size(); row++) {
             Label label = rows.label(row);
-            out.put((byte) rows.idUtf8(row).length).put(rows.idUtf8(row));
+            int idBytes = rows.idEnd(row) - rows.idStart(row);
+            out.put((byte) idBytes).put(rows.idText(), rows.idStart(row), idBytes);
             out.put((byte) label.ordinal()).putFloat(rows.probability(row)).put((byte)
                     rows.reason(row).ordinal());
             out.putDouble(rows.lat(row)).putDouble(rows.lon(row)).putDouble(rows.distanceMeters(row));
