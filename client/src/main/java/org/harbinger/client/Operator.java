@@ -33,6 +33,11 @@ public final class Operator {
     /** A server keeps trying for this long. */
     private static final long WAIT_NANOS = 30_000_000_000L;
 
+    /** A forced recovery sits out several elections, and then compares every shard with the directory. */
+    private static final long RECOVERY_WAIT_NANOS = 600_000_000_000L;
+
+    private static final String RECOVERIES = "/v1/recoveries";
+
     private final Supplier<Lane> lanes;
     private final HttpHeaders headers = new DefaultHttpHeaders();
 
@@ -154,7 +159,7 @@ public final class Operator {
                 spentNanos -> target,
                 headers,
                 body,
-                WAIT_NANOS,
+                target.equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS,
                 (reply, length, server, sentNanos) -> Json.MAPPER.readValue(reply, 0, length, replyType),
                 reply -> true,
                 null);

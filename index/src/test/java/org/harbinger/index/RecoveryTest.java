@@ -162,6 +162,40 @@ class RecoveryTest {
     }
 
     @Test
+    void shouldAlsoRecoverAGroupThatGetsStuckWhileRecoveryLooksAround() {
+        TestCluster cluster = new TestCluster(9, 6);
+        List<Sensor> sensors = cluster.register(400);
+        cluster.settle();
+        Topology topology = cluster.node().topology();
+        List<String> others = cluster.running().stream()
+                .filter(server -> !topology.membersOf(Topology.MAP_GROUP).contains(server))
+                .toList();
+        String lost = others.getFirst();
+        List<String> partners = topology.groups().stream()
+                .filter(group -> group.getMembersList().contains(lost))
+                .flatMap(group -> group.getMembersList().stream())
+                .filter(server -> !server.equals(lost))
+                .distinct()
+                .toList();
+        cluster.machine(lost).crash();
+        restart(cluster, partners.getFirst());
+        cluster.runSeconds(2);
+
+        CompletableFuture<List<String>> recovery =
+                cluster.node(partners.getFirst()).admin().forceRecovery(List.of(lost));
+        cluster.runSeconds(1);
+        restart(cluster, partners.getLast());
+        cluster.await(recovery);
+
+        cluster.assertHolds(sensors);
+    }
+
+    private static void restart(TestCluster cluster, String server) {
+        cluster.machine(server).crash();
+        cluster.start(server);
+    }
+
+    @Test
     void shouldNeitherRefillABudgetNorTurnANumberBackByRestoring() {
         TestCluster old = new TestCluster(5, 3);
         Sensor sensor = old.register(1).getFirst();

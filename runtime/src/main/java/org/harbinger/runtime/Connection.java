@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,10 +62,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     }
 
     /** Takes over a new channel of this connection's loop. */
-    void attach(Channel newChannel, SslContext tls) {
+    void attach(Channel newChannel, SslContext tls, Executor handshakes) {
         channel = newChannel;
         newChannel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        SslHandler handshake = tls.newHandler(newChannel.alloc());
+        SslHandler handshake = tls.newHandler(newChannel.alloc(), handshakes);
         handshake.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
         newChannel.pipeline().addLast(handshake, new FrameCodec(), this);
         Cancellable ticks = loop.repeat(TimeUnit.MILLISECONDS.toNanos(Liveness.TICK_MILLIS), this::tick);

@@ -68,6 +68,7 @@ public final class RealHost implements Host, Network, Closeable {
     private final Map<EventLoop, NettyLoop> wrappers = new HashMap<>();
     private final ExecutorService background;
     private final ExecutorService resolver = newPool("resolve", RESOLVER_THREADS);
+    private final ExecutorService handshakes = newPool("handshake", 1);
     private final Set<TlsEndpoint> endpoints = ConcurrentHashMap.newKeySet();
     private final SecureRandom seeds = new SecureRandom();
 
@@ -180,6 +181,7 @@ public final class RealHost implements Host, Network, Closeable {
     public void close() throws IOException {
         endpoints.forEach(TlsEndpoint::close);
         resolver.shutdownNow();
+        handshakes.shutdownNow();
         acceptor.shutdownGracefully(0, SHUTDOWN_SECONDS, TimeUnit.SECONDS);
         Stream.of(queries, network, state)
                 .map(set -> set.group.shutdownGracefully(0, SHUTDOWN_SECONDS, TimeUnit.SECONDS))
@@ -214,6 +216,11 @@ public final class RealHost implements Host, Network, Closeable {
     /** Threads for name look-ups, which block. */
     Executor resolver() {
         return resolver;
+    }
+
+    /** A thread for TLS handshakes. Hundreds at once would hold a loop for longer than a leader may be silent. */
+    Executor handshakes() {
+        return handshakes;
     }
 
     /** A pool that drops the tasks given to it after it has shut down. */

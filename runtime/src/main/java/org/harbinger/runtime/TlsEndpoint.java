@@ -109,7 +109,7 @@ final class TlsEndpoint implements Endpoint {
     private void accept(Channel channel) {
         Connection connection =
                 new Connection(host.loopOf(channel.eventLoop()), this::deliver, 2 * MAX_UNUSED_TICKS, waitingBytes);
-        connection.attach(channel, credentials.listening());
+        connection.attach(channel, credentials.listening(), host.handshakes());
         accepted.add(connection);
         connection.ended().whenComplete((_, failure) -> {
             accepted.remove(connection);
@@ -158,7 +158,7 @@ final class TlsEndpoint implements Endpoint {
                 .channel(Transport.socketChannel())
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(initializer(channel -> connection.attach(channel, credentials.dialling())));
+                .handler(initializer(channel -> connection.attach(channel, credentials.dialling(), host.handshakes())));
         CompletableFuture.supplyAsync(() -> HostPort.parse(hostPort).resolve(), host.resolver())
                 .thenAccept(remote -> bootstrap.connect(remote).addListener(attempt -> {
                     if (!attempt.isSuccess()) {

@@ -46,6 +46,8 @@ final class Recovery {
     /** Long enough for any election that can succeed. */
     private static final long ELECTION_NANOS = 5_000_000_000L;
 
+    private static final int MOST_ROUNDS = 3;
+
     private final Host host;
     private final Replicas replicas;
     private final MapCache map;
@@ -105,9 +107,7 @@ final class Recovery {
         return Futures.each(
                         map.topology().serverNames(),
                         server -> watch.consult(server).handle((_, _) -> server))
-                .thenCompose(_ -> examine(lost))
-                .thenCompose(found -> recoverMap(found, lost, log))
-                .thenCompose(found -> found.stuck().isEmpty() ? Futures.done() : recoverGroups(found, lost, log))
+                .thenCompose(_ -> recoverStuck(lost, log, MOST_ROUNDS))
                 .thenCompose(_ -> Futures.inTurn(map.topology().groups(), this::restoreRange))
                 .thenCompose(_ -> directory.reconcile())
                 .thenApply(relearnt -> {
@@ -115,6 +115,23 @@ final class Recovery {
                             + " ids.");
                     return List.copyOf(log);
                 });
+    }
+
+    /** A group that changed or lost its leader between the two looks is left for the next round. */
+    private CompletableFuture<Void> recoverStuck(List<String> lost, List<String> log, int roundsLeft) {
+        return examine(lost)
+                .thenCompose(found -> recoverMap(found, lost, log))
+                .thenCompose(found -> (found.stuck().isEmpty() ? Futures.done() : recoverGroups(found, lost, log))
+                        .thenCompose(_ -> {
+                            if (found.stuck().equals(found.last().leaderless())) {
+                                return Futures.done();
+                            }
+                            if (roundsLeft == 1) {
+                                throw new Refusal(
+                                        Refusal.Code.CONFLICT, "groups keep losing their leaders; see status");
+                            }
+                            return recoverStuck(lost, log, roundsLeft - 1);
+                        }));
     }
 
     /** Looks twice, an election apart, and refuses unless every silent server of a stuck group is named as lost. */
@@ -153,7 +170,10 @@ final class Recovery {
         }
         Change newestCopy =
                 Change.newBuilder().setRecovered(map.topology().since(0)).build();
-        return revive(group, found.last(), newestCopy.toByteString(), log).thenCompose(_ -> examine(lost));
+        // The survivor's log may end in changes that no cache has seen.
+        return revive(group, found.last(), newestCopy.toByteString(), log)
+                .thenCompose(_ -> retry(map::refresh))
+                .thenCompose(_ -> examine(lost));
     }
 
     private CompletableFuture<Void> recoverGroups(Findings found, List<String> lost, List<String> log) {

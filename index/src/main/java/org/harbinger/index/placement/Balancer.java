@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.harbinger.index.map.Settings;
+import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.ShardEntry;
 import org.harbinger.index.placement.wire.Heartbeat;
@@ -212,8 +213,8 @@ final class Balancer {
         lightestFirst.sort(Comparator.comparingDouble(layout::burden));
         double average =
                 lightestFirst.stream().mapToDouble(layout::burden).average().orElse(0);
-        List<GroupEntry> movable =
-                new ArrayList<>(layout.groups().stream().filter(this::isHealthy).toList());
+        List<GroupEntry> movable = new ArrayList<>(
+                layout.groups().stream().filter(this::mayEvenOut).toList());
         Map<String, Integer> missesByZone = new HashMap<>();
         for (String target : lightestFirst) {
             String zone = layout.zoneOf(target);
@@ -266,12 +267,17 @@ final class Balancer {
             List<String> servers = new ArrayList<>(group.getWantedList());
             String lightest = Collections.min(servers, Comparator.comparingDouble(layout::leadBurden));
             double spare = layout.leadBurden(servers.getFirst()) - layout.leadBurden(lightest) - layout.weight(group);
-            if (spare > tolerance && moves < MAX_LEADER_MOVES && isHealthy(group)) {
+            if (spare > tolerance && moves < MAX_LEADER_MOVES && mayEvenOut(group)) {
                 Collections.swap(servers, 0, servers.indexOf(lightest));
                 layout.want(group, servers);
                 moves++;
             }
         }
+    }
+
+    /** The map stays put, since every server would have to connect to its new leader. */
+    private boolean mayEvenOut(GroupEntry group) {
+        return group.getId() != Topology.MAP_GROUP && isHealthy(group);
     }
 
     private boolean hasRoom(String server) {

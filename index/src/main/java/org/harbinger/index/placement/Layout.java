@@ -31,6 +31,9 @@ public final class Layout {
     public static final int COPIES = 3;
 
     private static final double EMPTY_WEIGHT = 0.25;
+    /** The map's leader hears from every server. */
+    private static final double SERVERS_PER_MAP_WEIGHT = 50;
+
     /** Below this a shard's queries are noise, and should move nothing. */
     private static final double NOTICEABLE_QUERIES_PER_SECOND = 20;
 
@@ -169,6 +172,9 @@ public final class Layout {
     double weight(GroupEntry group) {
         if (!group.getCreated() || group.getShard().getParent() != 0) {
             return 1;
+        }
+        if (group.getId() == Topology.MAP_GROUP) {
+            return EMPTY_WEIGHT + topology.servers().size() / SERVERS_PER_MAP_WEIGHT;
         }
         GroupLoad load = load(group);
         return EMPTY_WEIGHT

@@ -32,6 +32,9 @@ public final class Reporter {
     private static final double LOAD_MEMORY_SECONDS = 30;
     private static final Duration SURVEY_TIMEOUT = Duration.ofMillis(1_500);
 
+    /** Each server that is asked may need a new connection, and the handshakes take turns. */
+    private static final Duration SURVEY_TIMEOUT_PER_SERVER = Duration.ofMillis(10);
+
     private final Clock clock;
     private final Loop loop;
     private final Rpc rpc;
@@ -79,13 +82,14 @@ public final class Reporter {
 
     /** Asks each of {@code servers} for a report now, and gives those that come in time. Any thread. */
     public CompletableFuture<List<Heartbeat>> survey(List<String> servers) {
+        Duration timeout = SURVEY_TIMEOUT.plus(SURVEY_TIMEOUT_PER_SERVER.multipliedBy(servers.size()));
         return Futures.gather(
                 servers,
                 server -> rpc.call(
                                 server,
                                 Service.REPORT.number(),
                                 Heartbeat.getDefaultInstance().toByteString(),
-                                SURVEY_TIMEOUT)
+                                timeout)
                         .handle((bytes, failure) ->
                                 failure == null ? List.of(Futures.parse(Heartbeat.parser(), bytes)) : List.of()));
     }
