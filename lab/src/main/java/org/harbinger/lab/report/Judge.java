@@ -38,6 +38,7 @@ public final class Judge implements Witness {
     private final QueryBook queries = new QueryBook(faults);
 
     private final List<SurgeBook> surges;
+    private final List<ChoreBook> chores;
 
     public Judge(World world, Timeline timeline) {
         this.world = world;
@@ -48,6 +49,9 @@ public final class Judge implements Witness {
         checker = new Checker(roster, recent, startMillis);
         scorer = new Scorer(roster, new FieldTruth(world.truth(), timeline), recent, faults, startMillis);
         contacts = new ContactBook(world, timeline);
+        chores = world.scenario().events().stream()
+                .flatMap(event -> ChoreBook.of(event, timeline).stream())
+                .toList();
         surges = world.scenario().events(Event.Surge.class).stream()
                 .map(surge -> new SurgeBook(surge, timeline))
                 .toList();
@@ -72,6 +76,7 @@ public final class Judge implements Witness {
             conveyor.add(() -> {
                 queries.add(outcome);
                 surges.forEach(surge -> surge.add(outcome));
+                chores.forEach(chore -> chore.add(outcome));
             });
         }
     }
@@ -117,6 +122,7 @@ public final class Judge implements Witness {
                 queries.totals(),
                 queries.latencies(),
                 surges.stream().map(SurgeBook::effect).toList(),
+                chores.stream().map(ChoreBook::effect).toList(),
                 queries.faultEffects(timeline.originUnixMillis()));
     }
 }

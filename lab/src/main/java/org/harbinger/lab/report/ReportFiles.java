@@ -52,6 +52,7 @@ public final class ReportFiles {
         put("queries", report.queries());
         put("queries.per_s", report.queries().sent() * 1e3 / report.scenario().durationMillis());
         put("surges", report.surges());
+        put("chores", report.chores());
         put("faults", report.faults());
         put("gates", Gates.withoutPoll(report.score()).passes());
     }

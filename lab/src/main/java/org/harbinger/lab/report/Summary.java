@@ -76,6 +76,15 @@ final class Summary {
                 .forEach((name, ms) -> line(
                         "%-14s %,11d %9.1f %9.1f %9.1f %9.1f",
                         name, ms.count(), ms.p50(), ms.p99(), ms.p999(), ms.max()));
+        report.chores()
+                .forEach(chore -> line(
+                        "During the %s at %.0f s: no-wait p50 / p99 / slowest of %.1f / %.1f / %.0f ms; %,d not whole",
+                        chore.event(),
+                        chore.atS(),
+                        chore.noWait().p50(),
+                        chore.noWait().p99(),
+                        chore.noWait().max(),
+                        chore.notWhole()));
         report.surges()
                 .forEach(surge -> line(
                         "Surge at %.0f s: %,.0f a second sent and %,.0f answered whole, with no-wait p50 / p99 of %.0f / %.0f ms;"
