@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * One TLS connection, from before it opens until it ends. Any thread may send or close; the rest runs on its loop.
  *
  * <p>Frames wait in a queue that one task drains, so all that were sent since the loop last came round share a TLS
- * record and a system call.
+ * record and a system call. While the loop itself keeps sending, as it does to confirm reads, frames from other threads
+ * do not wake it: they ride along with its next, or leave after {@link #RIDE_NANOS}.
  */
 final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     /** A frame is dropped if this much is already waiting for the socket. */
@@ -37,6 +38,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
 
     private static final long UNCOUNTED = Long.MIN_VALUE / 2;
     private static final int BATCH_BYTES = 256 << 10;
+    private static final long RIDE_NANOS = 2_500_000;
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
     private final NettyLoop loop;
@@ -48,7 +50,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private final AtomicBoolean drainDue = new AtomicBoolean();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
+    private boolean ownDrainDue;
+    private Cancellable lateDrain = () -> {};
     private @Nullable Channel channel;
+    private volatile boolean usedByOtherThreads;
     private volatile @Nullable Role role;
     private volatile long lastUsedNanos = System.nanoTime();
 
@@ -98,9 +103,27 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         }
         countWaiting(FrameCodec.HEADER_BYTES + frame.length);
         waiting.add(frame);
-        if (!drainDue.getAndSet(true)) {
+        if (loop.inLoop()) {
+            if (!ownDrainDue) {
+                ownDrainDue = true;
+                loop.execute(this::drainOwn);
+            }
+            return;
+        }
+        usedByOtherThreads = true;
+        if (waitingBytes.get() >= BATCH_BYTES || !drainDue.getAndSet(true)) {
             loop.execute(this::drain);
         }
+    }
+
+    private void drainOwn() {
+        ownDrainDue = false;
+        if (usedByOtherThreads) {
+            drainDue.set(true);
+            lateDrain.cancel();
+            lateDrain = loop.schedule(RIDE_NANOS, this::drain);
+        }
+        writeWaiting();
     }
 
     private void countWaiting(long bytes) {
@@ -166,10 +189,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     }
 
     private void drain() {
+        drainDue.set(false);
+        writeWaiting();
+    }
+
+    private void writeWaiting() {
         if (channel == null || role == null) {
             return; // The end of the handshake drains.
         }
-        drainDue.set(false);
         lastUsedNanos = System.nanoTime();
         List<byte[]> batch = new ArrayList<>();
         int batchBytes = 0;

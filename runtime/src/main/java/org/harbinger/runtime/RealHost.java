@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * The {@link Host} of a real process: the system's clocks, Netty's event loops, TCP with mutual TLS, and a data folder.
  * All of its threads are daemons.
  *
- * <p>A host with a disk has three sets of loops: for its state, for queries, and for its endpoints' connections. The
- * kernel then shares the cores among them, and a long task in one set delays no other. One without a disk has one set.
+ * <p>A host with a disk has four sets of loops: for its state, for queries, for the connections of endpoints that
+ * listen, and for those of endpoints that only dial, as to gateways. The kernel then shares the cores among them, and a long task in one set delays no other. One without a disk has one set.
  */
 public final class RealHost implements Host, Network, Closeable {
     /** The exit status of a process that halted itself. */
@@ -56,6 +56,9 @@ public final class RealHost implements Host, Network, Closeable {
     private static final int RESOLVER_THREADS = 4;
     private static final long SHUTDOWN_SECONDS = 2;
     private static final int CORES_PER_NETWORK_LOOP = 4;
+    private static final long QUERY_REST_NANOS = 1_000_000;
+    /** A sensor takes over a hundred milliseconds to answer. */
+    private static final long GATEWAY_REST_NANOS = 5_000_000;
 
     private record Loops(EventLoopGroup group, List<Loop> loops) {}
 
@@ -64,6 +67,7 @@ public final class RealHost implements Host, Network, Closeable {
     private final Loops state;
     private final Loops queries;
     private final Loops network;
+    private final Loops gateways;
     private final EventLoopGroup acceptor = Transport.newEventLoops("accept", 1);
     private final Map<EventLoop, NettyLoop> wrappers = new HashMap<>();
     private final ExecutorService background;
@@ -75,14 +79,16 @@ public final class RealHost implements Host, Network, Closeable {
     private RealHost(int threads, Credentials credentials, @Nullable FileDisk disk) {
         this.credentials = credentials;
         this.disk = disk;
-        this.state = startLoops("loop", threads);
-        this.queries = disk == null ? state : startLoops("query", threads);
-        this.network = disk == null ? state : startLoops("network", Math.ceilDiv(threads, CORES_PER_NETWORK_LOOP));
+        this.state = startLoops("loop", threads, 0);
+        this.queries = disk == null ? state : startLoops("query", threads, QUERY_REST_NANOS);
+        int networkLoops = Math.ceilDiv(threads, CORES_PER_NETWORK_LOOP);
+        this.network = disk == null ? state : startLoops("network", networkLoops, 0);
+        this.gateways = disk == null ? state : startLoops("gateway", networkLoops, GATEWAY_REST_NANOS);
         this.background = newPool("background", Math.max(2, threads));
     }
 
-    private Loops startLoops(String name, int threads) {
-        EventLoopGroup group = Transport.newEventLoops(name, threads);
+    private Loops startLoops(String name, int threads, long restNanos) {
+        EventLoopGroup group = Transport.newEventLoops(name, threads, restNanos);
         List<Loop> loops = new ArrayList<>();
         for (EventExecutor executor : group) {
             NettyLoop loop = new NettyLoop((EventLoop) executor, this::halt);
@@ -156,7 +162,7 @@ public final class RealHost implements Host, Network, Closeable {
 
     @Override
     public Endpoint dial(Receiver receiver) {
-        return newEndpoint(receiver, TlsEndpoint.MAX_CONNECTIONS);
+        return newEndpoint(receiver, TlsEndpoint.MAX_CONNECTIONS, gateways);
     }
 
     @Override
@@ -183,7 +189,7 @@ public final class RealHost implements Host, Network, Closeable {
         resolver.shutdownNow();
         handshakes.shutdownNow();
         acceptor.shutdownGracefully(0, SHUTDOWN_SECONDS, TimeUnit.SECONDS);
-        Stream.of(queries, network, state)
+        Stream.of(queries, network, gateways, state)
                 .map(set -> set.group.shutdownGracefully(0, SHUTDOWN_SECONDS, TimeUnit.SECONDS))
                 .toList()
                 .forEach(Future::awaitUninterruptibly);
@@ -194,18 +200,14 @@ public final class RealHost implements Host, Network, Closeable {
     }
 
     TlsEndpoint newEndpoint(Receiver receiver, int maxConnections) {
+        return newEndpoint(receiver, maxConnections, network);
+    }
+
+    private TlsEndpoint newEndpoint(Receiver receiver, int maxConnections, Loops loops) {
         endpoints.removeIf(TlsEndpoint::isClosed);
-        TlsEndpoint endpoint = new TlsEndpoint(this, credentials, receiver, maxConnections);
+        TlsEndpoint endpoint = new TlsEndpoint(this, loops.group, credentials, receiver, maxConnections);
         endpoints.add(endpoint);
         return endpoint;
-    }
-
-    NettyLoop nextLoop() {
-        return loopOf(network.group.next());
-    }
-
-    EventLoopGroup networkEventLoops() {
-        return network.group;
     }
 
     /** A thread apart from the loops, so that a loop can wait for a port to be bound. */

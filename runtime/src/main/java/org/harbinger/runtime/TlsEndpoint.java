@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -34,6 +35,7 @@ final class TlsEndpoint implements Endpoint {
     private static final int MAX_UNUSED_TICKS = 600;
 
     private final RealHost host;
+    private final EventLoopGroup loops;
     private final Credentials credentials;
     private final Receiver receiver;
     private final int maxConnections;
@@ -45,8 +47,9 @@ final class TlsEndpoint implements Endpoint {
     private volatile String address = "";
     private volatile boolean closed;
 
-    TlsEndpoint(RealHost host, Credentials credentials, Receiver receiver, int maxConnections) {
+    TlsEndpoint(RealHost host, EventLoopGroup loops, Credentials credentials, Receiver receiver, int maxConnections) {
         this.host = host;
+        this.loops = loops;
         this.credentials = credentials;
         this.receiver = receiver;
         this.maxConnections = maxConnections;
@@ -59,7 +62,7 @@ final class TlsEndpoint implements Endpoint {
             throw cannotListen(wanted, new IOException("the host name is unknown"));
         }
         ChannelFuture bound = new ServerBootstrap()
-                .group(host.acceptor(), host.networkEventLoops())
+                .group(host.acceptor(), loops)
                 .channel(Transport.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(initializer(this::accept))
@@ -129,7 +132,7 @@ final class TlsEndpoint implements Endpoint {
             hangUpOnLeastRecentlyUsed();
         }
         boolean retry = previous != null && !previous.wasEstablished();
-        NettyLoop loop = host.nextLoop();
+        NettyLoop loop = host.loopOf(loops.next());
         Connection connection = new Connection(loop, this::deliver, MAX_UNUSED_TICKS, waitingBytes);
         connection.ended().exceptionally(failure -> {
             if (!retry && !connection.wasEstablished()) {

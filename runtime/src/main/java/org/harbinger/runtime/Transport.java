@@ -1,6 +1,7 @@
 package org.harbinger.runtime;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -19,10 +20,16 @@ public final class Transport {
 
     /** Starts event loops on daemon threads named after {@code name}. */
     public static EventLoopGroup newEventLoops(String name, int threads) {
+        return newEventLoops(name, threads, 0);
+    }
+
+    /** Starts loops that, while their sockets are busy, look at them only this often. */
+    static EventLoopGroup newEventLoops(String name, int threads, long restNanos) {
+        IoHandlerFactory sockets = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         return new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory(name, true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                restNanos == 0 ? sockets : loop -> new RestingIoHandler(sockets.newHandler(loop), restNanos));
     }
 
     public static Class<? extends SocketChannel> socketChannel() {

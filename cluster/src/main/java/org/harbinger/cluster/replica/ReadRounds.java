@@ -1,6 +1,5 @@
 package org.harbinger.cluster.replica;
 
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +18,13 @@ import org.harbinger.runtime.Loop;
  * share one frame for each peer, and neither they nor their answers wait for a loop that is applying or planning.
  */
 final class ReadRounds {
-    /** The least time between two batches of rounds. A busy server trades this much latency for far fewer frames. */
-    private static final long GAP_NANOS = Duration.ofMillis(1).toNanos();
+    /**
+     * After a batch of rounds the next waits this long for each group in it, up to a limit. So a busy server trades some
+     * latency for far fewer frames and wake-ups, and a lone client does not.
+     */
+    private static final long GAP_NANOS_PER_GROUP = 500_000;
+
+    private static final long MOST_GAP_NANOS = 2_000_000;
 
     final Loop loop;
     private final Clock clock;
@@ -33,14 +37,14 @@ final class ReadRounds {
     private final Set<Reads> asking = new LinkedHashSet<>();
 
     private long tick;
-    private long lastBatchNanos;
+    private long nextBatchNanos;
 
     ReadRounds(Host host, Rpc rpc, Map<Long, Replica> directory) {
         this.loop = host.networkLoop();
         this.clock = host.clock();
         this.outbox = new Outbox(loop, rpc, Services.READS);
         this.directory = directory;
-        this.lastBatchNanos = clock.monotonicNanos() - GAP_NANOS;
+        this.nextBatchNanos = clock.monotonicNanos();
     }
 
     /** How many ticks have run while questions were open. This falls behind the clock while the loop is stalled. */
@@ -75,14 +79,15 @@ final class ReadRounds {
     }
 
     private void beginRounds() {
-        long waitNanos = lastBatchNanos + GAP_NANOS - clock.monotonicNanos();
+        long waitNanos = nextBatchNanos - clock.monotonicNanos();
         if (waitNanos > 0) {
             loop.schedule(waitNanos, this::beginRounds);
             return;
         }
-        lastBatchNanos = clock.monotonicNanos();
         due.set(false);
-        for (int left = wanting.size(); left > 0; left--) {
+        int groups = wanting.size();
+        nextBatchNanos = clock.monotonicNanos() + Math.min(groups * GAP_NANOS_PER_GROUP, MOST_GAP_NANOS);
+        for (int left = groups; left > 0; left--) {
             Reads reads = wanting.remove();
             if (asking.isEmpty()) {
                 loop.schedule(Lane.TICK_NANOS, this::onTick);
