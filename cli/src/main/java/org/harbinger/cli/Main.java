@@ -43,6 +43,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             ReplayCommand.class,
             CompareCommand.class,
+            StressCommand.class,
             HarnessCommand.class,
             BurnCommand.class,
             ImportCommand.class,

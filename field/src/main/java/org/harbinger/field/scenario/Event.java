@@ -25,7 +25,12 @@ public sealed interface Event {
             OptionalDouble min,
             OptionalDouble max,
             double jitterMeters)
-            implements Event {}
+            implements Event {
+        /** This herd with bursts of another size. */
+        public Herd withQueries(int burst) {
+            return new Herd(atMillis, burst, overMillis, repeatEveryMillis, lastsMillis, kind, radiusMeters, min, max, jitterMeters);
+        }
+    }
 
     /** The query rate is multiplied for a while. */
     record Surge(long atMillis, double times, long lastsMillis) implements Event {}

@@ -3,7 +3,7 @@ package org.harbinger.lab.evidence;
 import org.harbinger.api.Area;
 
 /** Plain spherical geometry, kept apart from the product's so that the two check each other. */
-final class Geometry {
+public final class Geometry {
     /** A sensor this close to an edge may fall on either side, since the index may round its place. */
     static final double EDGE_METERS = 0.05;
 
@@ -13,7 +13,7 @@ final class Geometry {
     private Geometry() {}
 
     /** How far outside the area a point lies, in metres; negative inside. For a box it is exact only in sign. */
-    static double metersOutside(Area area, double lat, double lon) {
+    public static double metersOutside(Area area, double lat, double lon) {
         return switch (area) {
             case Area.Circle circle ->
                 Point.at(circle.lat(), circle.lon()).metersTo(Point.at(lat, lon)) - circle.radiusMeters();

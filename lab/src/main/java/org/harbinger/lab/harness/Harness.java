@@ -5,19 +5,24 @@ import java.util.function.Function;
 import org.harbinger.field.scenario.Scenario;
 
 /**
- * Runs a scenario's traffic, herds, surges and storms against a policy, after an hour's warm-up. Faults and changes to
+ * Runs a scenario's traffic, herds, surges and storms against a policy, after a warm-up. Faults and changes to
  * the registry are left to the full replay. Any number of runs may go on at once.
  *
  * @param sampleShare the share of clients whose answers are scored
  */
-public record Harness(org.harbinger.field.world.World field, double sampleShare) {
+public record Harness(org.harbinger.field.world.World field, double sampleShare, long warmUpMillis) {
+    /** With the usual hour of warm-up. */
+    public Harness(org.harbinger.field.world.World field, double sampleShare) {
+        this(field, sampleShare, Scenario.WARM_UP_MILLIS);
+    }
+
     public Scenario scenario() {
         return field.scenario();
     }
 
     /** Runs one kind on the calling thread. */
     public Result run(String kind, Policy.Factory factory) {
-        return new Run(field, kind, sampleShare).play(factory);
+        return new Run(field, kind, sampleShare, warmUpMillis).play(factory);
     }
 
     /** Runs several kinds in parallel, and pools their results. */

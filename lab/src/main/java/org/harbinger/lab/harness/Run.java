@@ -51,6 +51,7 @@ final class Run implements World {
     private final org.harbinger.field.world.World field;
     private final Kind kind;
     private final double sampleShare;
+    private final long warmUpMillis;
     private final Timeline timeline;
     /** The city's number for each of our sensors, which are in cell order as in a shard. */
     private final int[] inCity;
@@ -71,7 +72,8 @@ final class Run implements World {
     private long waited;
     private long waitedMillis;
 
-    Run(org.harbinger.field.world.World field, String kindName, double sampleShare) {
+    Run(org.harbinger.field.world.World field, String kindName, double sampleShare, long warmUpMillis) {
+        this.warmUpMillis = warmUpMillis;
         this.field = field;
         this.sampleShare = sampleShare;
         City city = field.city();
@@ -91,7 +93,7 @@ final class Run implements World {
         Roster roster = new Roster(new CitySensors(city));
         scorer = new Scorer(
                 roster, new FieldTruth(field.truth(), timeline), recent, new FaultLog(), timeline.originUnixMillis());
-        nowMillis = timeline.unixMillis(-Scenario.WARM_UP_MILLIS);
+        nowMillis = timeline.unixMillis(-warmUpMillis);
     }
 
     private Sensor registration(int sensor) {
@@ -111,7 +113,7 @@ final class Run implements World {
     Result play(Policy.Factory factory) {
         Scenario scenario = field.scenario();
         policy = factory.create(this);
-        Traffic traffic = Traffic.of(scenario, field.city(), Scenario.WARM_UP_MILLIS, sampleShare);
+        Traffic traffic = Traffic.of(scenario, field.city(), warmUpMillis, sampleShare);
         while (traffic.hasNext()) {
             Request request = traffic.next();
             if (request.query().kind().equals(kind.name())) {

@@ -11,14 +11,14 @@ import org.harbinger.lab.load.Machines;
 import org.harbinger.sim.SimDisk;
 
 /** A scenario's faults, done to simulated machines. */
-final class SimMachines implements Machines {
+public final class SimMachines implements Machines {
     private record Copy(Fault fault, String server) {}
 
     private final Rig rig;
     private final Duration clockJump;
     private final Map<Copy, SimDisk.Image> copies = new HashMap<>();
 
-    SimMachines(Rig rig) {
+    public SimMachines(Rig rig) {
         this.rig = rig;
         this.clockJump = Duration.ofHours(rig.simulation().newRandom().nextBoolean() ? 1 : -1);
     }

@@ -1,5 +1,6 @@
 package org.harbinger.lab.report;
 
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ public final class ContactBook {
     /**
      * The cost of a run.
      *
-     * @param peakGatewayLoad the most that one gateway transmitted in five seconds, as a share of its capacity
+     * @param peakGatewayLoad the most that one gateway transmitted in any five seconds, as a share of its capacity
      * @param rereadWithin5s contacts that came within five seconds of an answered one with the same sensor
      */
     public record Totals(
@@ -37,6 +38,10 @@ public final class ContactBook {
     private final int[] byMinute;
     private final int[][] byGatewaySecond;
     private final long[] lastAnsweredMillis;
+    /** By gateway, the times of its transmissions in the last five seconds. */
+    private final LongArrayFIFOQueue[] windows;
+
+    private int fullestWindow;
     private long rereads;
 
     public ContactBook(World world, Timeline timeline) {
@@ -46,6 +51,8 @@ public final class ContactBook {
         byKind = new long[world.scenario().kinds().size()];
         byMinute = new int[(int) Math.ceilDiv(durationMillis, MINUTE_MILLIS)];
         byGatewaySecond = new int[world.city().gateways()][(int) Math.ceilDiv(durationMillis, 1000)];
+        windows = new LongArrayFIFOQueue[world.city().gateways()];
+        Arrays.setAll(windows, _ -> new LongArrayFIFOQueue());
         lastAnsweredMillis = new long[world.city().sensors()];
     }
 
@@ -55,6 +62,12 @@ public final class ContactBook {
             byKind[world.city().kind(contact.sensor())]++;
             byMinute[(int) (millis / MINUTE_MILLIS)]++;
             byGatewaySecond[contact.gateway()][(int) (millis / 1000)]++;
+            LongArrayFIFOQueue window = windows[contact.gateway()];
+            window.enqueue(millis);
+            while (window.firstLong() <= millis - WINDOW_SECONDS * 1000) {
+                window.dequeueLong();
+            }
+            fullestWindow = Math.max(fullestWindow, window.size());
             rereads += contact.timeMillis() - lastAnsweredMillis[contact.sensor()] < WINDOW_SECONDS * 1000 ? 1 : 0;
         }
         if (contact.answered()) {
@@ -80,22 +93,10 @@ public final class ContactBook {
                 total,
                 total / (city.initialSensors() * hours),
                 mostInAnyHour,
-                busiestWindow(1),
-                busiestWindow(WINDOW_SECONDS) / capacity,
+                Arrays.stream(byGatewaySecond).flatMapToInt(Arrays::stream).max().orElse(0),
+                fullestWindow / capacity,
                 rereads,
                 rates,
                 Arrays.stream(byMinute).boxed().toList());
-    }
-
-    private int busiestWindow(int seconds) {
-        int most = 0;
-        for (int[] bySecond : byGatewaySecond) {
-            int sum = 0;
-            for (int second = 0; second < bySecond.length; second++) {
-                sum += bySecond[second] - (second >= seconds ? bySecond[second - seconds] : 0);
-                most = Math.max(most, sum);
-            }
-        }
-        return most;
     }
 }

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.harbinger.api.WireNames;
 
 /**
  * The five gates that a contact figure must pass. {@code quality} and {@code slices} compare with the score of the
@@ -90,8 +89,7 @@ public record Gates(Map<String, List<String>> failures) {
         boolean hourly = part == Slice.Part.HOUR;
         for (Slice slice : ours.slices()) {
             if (slice.part() == part) {
-                String name = slice.kind() + " " + WireNames.of(part) + (hourly ? " " + slice.hour() : "");
-                Pair pair = new Pair(name, slice.errors(), counterpart(slice, poll));
+                Pair pair = new Pair(slice.title(), slice.errors(), counterpart(slice, poll));
                 String family = hourly || pair.isLargeEnough() ? slice.kind() : "";
                 families.computeIfAbsent(family, _ -> new ArrayList<>()).add(pair);
             }
@@ -107,6 +105,15 @@ public record Gates(Map<String, List<String>> failures) {
             }
         }
         return failures;
+    }
+
+    /** Whether a part has enough queries, over all kinds, for {@link #slices} to judge any of it. */
+    public static boolean isJudged(Slice.Part part, Score score) {
+        return score.slices().stream()
+                        .filter(slice -> slice.part() == part)
+                        .mapToDouble(slice -> slice.errors().weight())
+                        .sum()
+                >= LEAST_SLICE_WEIGHT;
     }
 
     /** Each gate's name, and whether it passed. */

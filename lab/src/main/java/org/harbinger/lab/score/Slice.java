@@ -1,11 +1,18 @@
 package org.harbinger.lab.score;
 
+import org.harbinger.api.WireNames;
+
 /**
  * A part of one kind's answers that is judged by itself.
  *
  * @param hour from the start of measuring, for {@link Part#HOUR}; otherwise 0
  */
 public record Slice(String kind, Part part, int hour, Errors errors) {
+    /** Such as "bike-dock hour 3". */
+    public String title() {
+        return kind + " " + WireNames.of(part) + (part == Part.HOUR ? " " + hour : "");
+    }
+
     /** How a slice is chosen. */
     public enum Part {
         HOUR,

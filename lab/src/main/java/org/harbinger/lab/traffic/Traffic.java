@@ -37,6 +37,7 @@ public final class Traffic implements Iterator<Request> {
     private final long fromNanos;
     private final long toNanos;
     private final PriorityQueue<Source> sources = new PriorityQueue<>(Comparator.comparingLong(s -> s.dueNanos));
+    private final List<Bursts> herds = new ArrayList<>();
     private long nextCensusNanos;
 
     /**
@@ -46,6 +47,13 @@ public final class Traffic implements Iterator<Request> {
      */
     public static Traffic of(Scenario scenario, City city, long warmUpMillis, double sampleShare) {
         return new Traffic(scenario, city, -warmUpMillis, scenario.durationMillis(), sampleShare, Slot.ONLY);
+    }
+
+    /** The circle that holds every query of one of a scenario's herds. */
+    public static Area.Circle reachOf(Scenario scenario, City city, Event.Herd herd) {
+        Traffic traffic = of(scenario, city, 0, 1);
+        Bursts bursts = traffic.herds.get(scenario.events(Event.Herd.class).indexOf(herd));
+        return traffic.places.circleNear(bursts.place, 0, herd.radiusMeters() + herd.jitterMeters(), bursts.random);
     }
 
     /** The scenario with another steady rate of queries. */
@@ -71,7 +79,8 @@ public final class Traffic implements Iterator<Request> {
         toNanos = toMillis * NANOS_PER_MILLI;
         List<Source> all = new ArrayList<>(List.of(new Steady(Origin.MIX), new Steady(Origin.VERIFICATION)));
         for (Event.Herd herd : scenario.events(Event.Herd.class)) {
-            all.add(new Bursts(herd, all.size()));
+            herds.add(new Bursts(herd, all.size()));
+            all.add(herds.getLast());
         }
         all.forEach(this::advance);
     }
