@@ -31,7 +31,8 @@ final class StressCommand implements Callable<Integer> {
         Replay.Setup setup = options.setup();
         World world = options.worldOptions.world();
         Files.createDirectories(options.out);
-        Stress stress = Stress.run(world, options.models(world), setup, spec.commandLine().getErr()::println);
+        Stress stress = Stress.run(
+                world, options.models(world), setup, spec.commandLine().getErr()::println);
         PrintWriter console = spec.commandLine().getOut();
         console.print(stress.write(options.out));
         console.flush();

@@ -46,21 +46,33 @@ class StressCommandTest {
         int exit = Main.commandLine()
                 .setOut(console)
                 .setErr(console)
-                .execute("stress", scenario.toString(), "--effort=quick", "--servers=4", "--warm-up=30s", "--out=" + folder);
+                .execute(
+                        "stress",
+                        scenario.toString(),
+                        "--effort=quick",
+                        "--servers=4",
+                        "--warm-up=30s",
+                        "--out=" + folder);
 
         JsonNode report = ReportFiles.JSON.readTree(folder.resolve("report.json"));
         JsonNode twin = ReportFiles.JSON.readTree(folder.resolve("twin/report.json"));
         Map<String, JsonNode> targets = report.get("targets")
                 .valueStream()
                 .collect(Collectors.toMap(target -> target.get("name").asString(), target -> target));
-        assertThat(report.at("/queries/sent").asInt() - twin.at("/queries/sent").asInt()).isEqualTo(250);
+        assertThat(report.at("/queries/sent").asInt() - twin.at("/queries/sent").asInt())
+                .isEqualTo(250);
         assertThat(report.at("/herded/run/sensors").asInt()).isBetween(1, 399);
         assertThat(report.at("/orphaned/run/sensors").asInt()).isEqualTo(400);
         assertThat(targets.get("contacts over the fault-free ones").get("value").asDouble())
-                .isEqualTo(report.at("/orphaned/run/contacts").asDouble() / report.at("/orphaned/twin/contacts").asDouble());
-        assertThat(targets.get("seconds until there are three copies").get("value").asDouble()).isBetween(1.0, 120.0);
+                .isEqualTo(report.at("/orphaned/run/contacts").asDouble()
+                        / report.at("/orphaned/twin/contacts").asDouble());
+        assertThat(targets.get("seconds until there are three copies")
+                        .get("value")
+                        .asDouble())
+                .isBetween(1.0, 120.0);
         // The run ends before the storm is five minutes old.
-        assertThat(targets.get("slices failed from 5 minutes").get("met").asBoolean()).isFalse();
+        assertThat(targets.get("slices failed from 5 minutes").get("met").asBoolean())
+                .isFalse();
         assertThat(exit).isOne();
     }
 }

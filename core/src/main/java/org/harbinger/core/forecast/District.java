@@ -6,6 +6,7 @@ import static org.harbinger.core.forecast.Profile.UP;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
+import org.harbinger.core.forecast.Onset.Posterior;
 import org.harbinger.core.forecast.Onset.Warning;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +15,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Calm, a district watches for a front in either direction. Once one is confirmed it watches only for the way
  * back. When that has settled, or after an hour, the storm is past: the district is calm again, but remembers it for
- * the sensors that have not been read since. {@link #storm} and {@link #past} may be read by any thread.
+ * the sensors that have not been read since.
+ *
+ * <p>A district at a storm's rim, or with very few sensors, may never have the evidence to confirm it. It borrows a
+ * neighbour's storm as its {@link #fringe}, and learns only where that reaches. {@link #storm}, {@link #fringe} and
+ * {@link #past} may be read by any thread.
  */
 final class District {
-    static final int BYTES = Evidence.BYTES + 2 * Storm.BYTES + Long.BYTES + 2 * Integer.BYTES;
+    static final int BYTES = Evidence.BYTES + Onset.BYTES + Cover.BYTES + 3 * Storm.BYTES + Long.BYTES + Float.BYTES;
     /** A front that is less likely than this is ignored. */
     static final float SUSPECT_CHANCE = 1e-3f;
+
+    /** A storm is lent only at this age. Until then its front may simply be on its way. */
+    static final long LEND_MILLIS = 30_000;
 
     private static final double DEGREES = 0.015;
     private static final int COLUMNS = (int) Math.round(360 / DEGREES);
@@ -35,6 +43,9 @@ final class District {
 
     private static final long LONGEST_STORM_MILLIS = Profile.HOUR_MILLIS;
 
+    /** The share of a district that its own storm is expected to reach. */
+    private static final float USUAL_COVER = 0.95f;
+
     /** A storm that ended at some moment. */
     record Past(Storm storm, long endMillis) {}
 
@@ -43,13 +54,21 @@ final class District {
     final IntArrayList members = new IntArrayList();
 
     final Evidence evidence = new Evidence();
+    /** When a gradual arrival began, which is earlier than {@link #evidence} shows. */
+    final Onset start = new Onset();
+
+    final Cover cover = new Cover();
     volatile @Nullable Storm storm;
+    volatile @Nullable Storm fringe;
     volatile @Nullable Past past;
 
-    /** The sensors that have shown whether the storm reached them, and those that it did. */
-    private int witnesses;
+    /** When a member was last read. This and the next are not stored, since only the patrol goes by them. */
+    long readMillis;
+    /** In calm, the logarithm of how much likelier its readings are if a front has lately passed. */
+    float ownLogRatio;
 
-    private int covered;
+    /** The share of the district that its fringe was expected to reach. */
+    private volatile float fringeCover = USUAL_COVER;
 
     District(int key) {
         this.key = key;
@@ -59,6 +78,13 @@ final class District {
         int row = (int) ((lat + 90) / DEGREES);
         int column = (int) ((lon + 180) / DEGREES);
         return row * COLUMNS + column % COLUMNS;
+    }
+
+    /** The cell of its district's {@link Cover} in which a point lies. */
+    static int cellOf(double lat, double lon) {
+        int row = (int) ((lat + 90) / DEGREES * Cover.SIDE);
+        int column = (int) ((lon + 180) / DEGREES * Cover.SIDE);
+        return row % Cover.SIDE * Cover.SIDE + column % Cover.SIDE;
     }
 
     int neighbourKey(int north, int east) {
@@ -75,52 +101,101 @@ final class District {
     /** The storm that may lie between a reading and now. Any thread. */
     @Nullable
     Storm stormSince(long lastMillis) {
+        Storm own = storm;
+        Storm borrowed = fringe;
+        if (borrowed != null && (own == null || own.arrival().chance() < 0.9f)) {
+            return borrowed;
+        }
         Past before = past;
-        return before != null && lastMillis < before.endMillis && confirmed() == null ? before.storm : storm;
+        return before != null && lastMillis < before.endMillis && confirmed() == null ? before.storm : own;
     }
 
-    void noteCover(boolean reached) {
-        witnesses++;
-        covered += reached ? 1 : 0;
+    /** The chance that one of the district's storms reaches a sensor in a cell. Any thread, roughly. */
+    @SuppressWarnings("ReferenceEquality")
+    float reach(int cell, Storm which) {
+        return cover.chance(cell, which == storm ? USUAL_COVER : fringeCover);
     }
 
-    /** The share of its sensors that the storm reaches, which is low at the storm's rim. Any thread, roughly. */
-    float cover() {
-        return Math.min(1, (covered + 1.9f) / (witnesses + 2));
+    /** Takes on a neighbour's storm. {@code surrounded} is the share of the neighbours that have it. */
+    void borrow(Storm lent, float surrounded) {
+        if (fringe == null) {
+            cover.clear();
+        }
+        fringeCover = USUAL_COVER * surrounded * surrounded;
+        fringe = lent;
+    }
+
+    /** Whether this district had the storm itself, and has seen it leave. */
+    boolean hasSeenOff(Storm lent) {
+        Past before = past;
+        return fringe == null
+                && before != null
+                && before.storm.departure().chance() > 0.5f
+                && before.endMillis > lent.arrival().middleMillis();
+    }
+
+    /** No neighbour has a storm now. */
+    void stopBorrowing(long nowMillis) {
+        Storm borrowed = fringe;
+        // A young storm that the neighbours have dropped was a false alarm.
+        if (borrowed != null && nowMillis - borrowed.arrival().middleMillis() > Onset.WINDOW_MILLIS) {
+            past = new Past(borrowed.departure().chance() > 0.5f ? borrowed : borrowed.lasting(), nowMillis);
+        }
+        fringe = null;
     }
 
     /** Weighs the evidence while no arrival is confirmed. */
     void watchForArrival(long nowMillis, float wideUnrestChance, IntFunction<Warning> warningByDirection) {
         float rival =
                 evidence.rivalLogOdds(nowMillis, UNRESTS_PER_HOUR + wideUnrestChance * UNRESTS_PER_HOUR_IN_WIDE_UNREST);
-        Front up = front(UP, nowMillis, ARRIVALS_PER_HOUR, warningByDirection.apply(UP), rival);
-        Front down = front(DOWN, nowMillis, ARRIVALS_PER_HOUR, warningByDirection.apply(DOWN), rival);
-        int direction = up.chance() >= down.chance() ? UP : DOWN;
-        Front arrival = direction == UP ? up : down;
+        Posterior up = evidence.of(UP).posterior(nowMillis, ARRIVALS_PER_HOUR, warningByDirection.apply(UP));
+        Posterior down = evidence.of(DOWN).posterior(nowMillis, ARRIVALS_PER_HOUR, warningByDirection.apply(DOWN));
+        int direction = up.logOdds() >= down.logOdds() ? UP : DOWN;
+        Front arrival = (direction == UP ? up : down).against(rival);
+        ownLogRatio = Math.max(up.ownLogRatio(), down.ownLogRatio());
         if (arrival.confirmed()) {
             evidence.of(Profile.opposite(direction)).ruleOutThePast();
+            start.blur(evidence.of(direction));
         }
-        if (storm == null && arrival.chance() >= SUSPECT_CHANCE) {
-            witnesses = 0;
-            covered = 0;
+        Storm borrowed = fringe;
+        if (borrowed == null
+                ? storm == null && arrival.chance() >= SUSPECT_CHANCE
+                : arrival.confirmed() && !isSame(borrowed, direction, arrival)) {
+            cover.clear();
+        }
+        if (arrival.confirmed()) {
+            fringe = null;
+            fringeCover = USUAL_COVER;
         }
         storm = arrival.chance() < SUSPECT_CHANCE ? null : new Storm(direction, arrival, Front.NONE);
     }
 
-    /** Weighs the evidence during a confirmed storm, whose fronts take {@code riseMillis} to have their full effect. */
-    void follow(Storm current, long nowMillis, long riseMillis, Warning arrivals, Warning departures) {
+    /** Whether the witnesses of a borrowed storm were read after the district's own arrival. */
+    private static boolean isSame(Storm borrowed, int direction, Front arrival) {
+        return borrowed.direction() == direction
+                && arrival.middleMillis() <= borrowed.arrival().middleMillis() + LEND_MILLIS;
+    }
+
+    /** Weighs the evidence during a confirmed storm. */
+    void follow(Storm current, long nowMillis, Shift shift, Warning arrivals, Warning departures) {
         Front arrival = current.arrival();
         Front departure = current.departure();
         if (nowMillis - arrival.middleMillis() < SHARPEN_MILLIS && departure.chance() < 0.5f) {
-            arrival = front(current.direction(), nowMillis, ARRIVALS_PER_HOUR, arrivals, 0);
+            arrival = front(evidence.of(current.direction()), nowMillis, ARRIVALS_PER_HOUR, arrivals);
+            if (shift.isGradual()) {
+                arrival = arrival.timedAs(front(start, nowMillis, ARRIVALS_PER_HOUR, arrivals));
+            } else {
+                start.blur(evidence.of(current.direction()));
+            }
         }
         if (!departure.confirmed() || nowMillis - departure.middleMillis() < SHARPEN_MILLIS) {
-            departure = front(Profile.opposite(current.direction()), nowMillis, DEPARTURES_PER_HOUR, departures, 0);
+            departure = front(
+                    evidence.of(Profile.opposite(current.direction())), nowMillis, DEPARTURES_PER_HOUR, departures);
         }
         Storm next = new Storm(current.direction(), arrival, arrival.confirmed() ? departure : Front.NONE);
         boolean settled = departure.chance() > 1 - SUSPECT_CHANCE
                 && departure.confirmed()
-                && nowMillis - departure.middleMillis() > Onset.WINDOW_MILLIS + riseMillis;
+                && nowMillis - departure.middleMillis() > Onset.WINDOW_MILLIS + shift.riseMillis();
         long ageMillis = Math.abs(nowMillis - arrival.middleMillis());
         boolean drift = ageMillis > SHARPEN_MILLIS && arrival.slackMillis() > MOST_SLACK_MILLIS;
         if (settled || drift || ageMillis > LONGEST_STORM_MILLIS) {
@@ -137,27 +212,35 @@ final class District {
         evidence.clear();
     }
 
-    private Front front(int direction, long nowMillis, float usualPerHour, Warning warning, float rivalLogOdds) {
-        return evidence.of(direction)
-                .posterior(nowMillis, usualPerHour, warning)
-                .against(rivalLogOdds);
+    private static Front front(Onset onset, long nowMillis, float usualPerHour, Warning warning) {
+        return onset.posterior(nowMillis, usualPerHour, warning).against(0);
     }
 
     void write(ByteBuffer out) {
-        evidence.write(out.putInt(witnesses).putInt(covered));
+        cover.write(out);
+        evidence.write(out);
         Past before = past;
         Storm.write(out, storm);
         Storm.write(out, before == null ? null : before.storm);
         out.putLong(before == null ? 0 : before.endMillis);
+        start.write(out.putFloat(fringeCover));
+        Storm.write(out, fringe);
     }
 
-    void read(ByteBuffer in) {
-        witnesses = in.getInt();
-        covered = in.getInt();
+    void read(ByteBuffer in, int version) {
+        cover.read(in, version);
         evidence.read(in);
         storm = Storm.read(in);
         Storm before = Storm.read(in);
         long endMillis = in.getLong();
         past = before == null ? null : new Past(before, endMillis);
+        if (version == 1) {
+            Storm current = storm;
+            start.blur(evidence.of(current == null ? UP : current.direction()));
+        } else {
+            fringeCover = in.getFloat();
+            start.read(in);
+            fringe = Storm.read(in);
+        }
     }
 }

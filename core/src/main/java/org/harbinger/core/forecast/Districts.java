@@ -33,6 +33,9 @@ final class Districts {
     /** The warning that about four neighbours give. */
     private static final float OVERTAKING_ODDS = 2;
 
+    /** At the edge of a shard or of a city, the districts that are missing count as calm up to this number. */
+    private static final int FEWEST_NEIGHBOURS = 5;
+
     private final ShiftStudy[] studies;
     private final Int2ObjectLinkedOpenHashMap<District> byKey = new Int2ObjectLinkedOpenHashMap<>();
     private final Evidence wide = new Evidence();
@@ -47,6 +50,7 @@ final class Districts {
     private final List<District> alarms = new ArrayList<>();
     private float wideUnrestChance;
     private long sweptMillis;
+    private boolean fringed;
 
     Districts(ShiftStudy[] studies) {
         this.studies = studies;
@@ -113,8 +117,8 @@ final class Districts {
         } else {
             int direction = storm.direction();
             Warning departures = warning(district, direction, Storm::departure, wideDepartures[direction]);
-            long riseMillis = studies[direction].shift().riseMillis();
-            district.follow(storm, nowMillis, riseMillis, arrivalWarning(district, direction), departures);
+            district.follow(
+                    storm, nowMillis, studies[direction].shift(), arrivalWarning(district, direction), departures);
         }
         boolean justConfirmed = storm == null && district.confirmed() != null;
         if (justConfirmed || (!shapesForecasts(before) && shapesForecasts(district.storm))) {
@@ -173,6 +177,45 @@ final class Districts {
         due.forEach(district -> weigh(district, nowMillis));
         due.removeIf(district -> district.storm == null);
         stormy = due;
+        if (fringed || due.stream().anyMatch(district -> district.confirmed() != null)) {
+            fringed = false;
+            for (District district : byKey.values()) {
+                lendTo(district, nowMillis);
+                fringed |= district.fringe != null;
+            }
+        }
+    }
+
+    /** Gives a district with no storm of its own that of the largest district beside it that has one. */
+    private void lendTo(District district, long nowMillis) {
+        if (district.confirmed() != null || district.members.isEmpty()) {
+            return;
+        }
+        Storm lent = null;
+        int lenderSize = 0;
+        int neighbours = 0;
+        int hit = 0;
+        for (int at = 0; at < 9; at++) {
+            District other = byKey.get(district.neighbourKey(at / 3 - 1, at % 3 - 1));
+            if (other != null && other != district && !other.members.isEmpty()) {
+                Storm storm = other.confirmed();
+                neighbours++;
+                hit += storm == null ? 0 : 1;
+                boolean ripe = storm != null && nowMillis - storm.arrival().middleMillis() >= District.LEND_MILLIS;
+                if (ripe && other.members.size() > lenderSize) {
+                    lent = storm;
+                    lenderSize = other.members.size();
+                }
+            }
+        }
+        if (lent == null) {
+            district.stopBorrowing(nowMillis);
+        } else if (!district.hasSeenOff(lent)) {
+            if (district.fringe == null) {
+                alarms.add(district);
+            }
+            district.borrow(lent, (float) hit / Math.max(neighbours, FEWEST_NEIGHBOURS));
+        }
     }
 
     /** Renews the shift and the shard's own warnings in one direction. Returns whether calm districts are warned. */
@@ -237,7 +280,7 @@ final class Districts {
     }
 
     /** Sensors may be added before or after. */
-    void read(ByteBuffer in) {
+    void read(ByteBuffer in, int version) {
         sweptMillis = in.getLong();
         wideUnrestChance = in.getFloat();
         wide.read(in);
@@ -246,9 +289,11 @@ final class Districts {
             wideDepartures[direction] = new Warning(in.getFloat(), in.getLong());
         }
         stormy = new ArrayList<>();
+        fringed = false;
         for (int count = in.getInt(); count > 0; count--) {
             District district = byKey.computeIfAbsent(in.getInt(), District::new);
-            district.read(in);
+            district.read(in, version);
+            fringed |= district.fringe != null;
             if (district.storm != null) {
                 stormy.add(district);
             }

@@ -7,25 +7,29 @@ import org.harbinger.api.Refusal;
 
 /** The frame of each stored forecast format: a letter, a version, the family, the content, and a CRC32C of those. */
 enum Envelope {
-    SENSOR_MODEL('S', "model"),
-    KIND_MODEL('K', "kind model"),
-    SHARED_STATE('F', "forecast state");
+    SENSOR_MODEL('S', 1, "model"),
+    KIND_MODEL('K', 1, "kind model"),
+    /** Version 2 added the start and the rim of a storm. */
+    SHARED_STATE('F', 2, "forecast state");
 
-    private static final byte VERSION = 1;
     private static final int HEADER_BYTES = 3;
 
     private final byte letter;
+    /** The one that is written. Earlier ones are still read. */
+    private final byte version;
+
     private final String title;
 
-    Envelope(char letter, String title) {
+    Envelope(char letter, int version, String title) {
         this.letter = (byte) letter;
+        this.version = (byte) version;
         this.title = title;
     }
 
     /** A buffer that is ready for up to {@code contentBytes}, and then for {@link #seal}. */
     ByteBuffer begin(Family family, int contentBytes) {
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + contentBytes + Integer.BYTES);
-        return out.put(letter).put(VERSION).put(familyCode(family));
+        return out.put(letter).put(version).put(familyCode(family));
     }
 
     static byte[] seal(ByteBuffer out) {
@@ -39,13 +43,18 @@ enum Envelope {
     ByteBuffer open(Family family, byte[] bytes) {
         int contentBytes = bytes.length - HEADER_BYTES - Integer.BYTES;
         require(contentBytes >= 0 && bytes[0] == letter, "is not in Harbinger's format for it");
-        if (bytes[1] != VERSION) {
-            throw Refusal.invalid(title, "has format version " + bytes[1] + ", and this server reads " + VERSION);
+        if (bytes[1] < 1 || bytes[1] > version) {
+            throw Refusal.invalid(title, "has format version " + bytes[1] + ", and this server reads " + version);
         }
         ByteBuffer in = ByteBuffer.wrap(bytes);
         require(in.getInt(bytes.length - Integer.BYTES) == checksum(bytes), "is damaged: its checksum is wrong");
         require(bytes[2] == familyCode(family), "was fitted for a kind of another family");
         return in.position(HEADER_BYTES).limit(HEADER_BYTES + contentBytes);
+    }
+
+    /** Of bytes that {@link #open} has accepted. */
+    static int versionOf(byte[] bytes) {
+        return bytes[1];
     }
 
     void require(boolean valid, String problem) {

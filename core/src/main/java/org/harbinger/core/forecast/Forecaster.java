@@ -35,7 +35,7 @@ public final class Forecaster implements ShardSearch.Odds {
         this.table = table;
         rows = new ModelRows(kind);
         learner = new Learner(kind);
-        watch = new StormWatch(kind);
+        watch = new StormWatch(kind, table);
         sentinels = new Sentinels(table, rows, watch);
     }
 
@@ -99,7 +99,7 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /**
      * On the leader, a few times a second: fills {@code out} with sensors to read now for a storm's sake, and returns
-     * how many. In calm there are none, and there are never more than 20 a second.
+     * how many. In calm they only patrol districts that nobody reads; a storm takes at most 20 a second.
      */
     public int sentinels(long nowMillis, int[] out) {
         return sentinels.choose(nowMillis, out);
@@ -159,7 +159,7 @@ public final class Forecaster implements ShardSearch.Odds {
     public void importShared(byte[] shared) {
         ByteBuffer in = Envelope.SHARED_STATE.open(kind.family(), shared);
         learner.read(in);
-        watch.read(in);
+        watch.read(in, Envelope.versionOf(shared));
         forgetCurves();
     }
 
@@ -236,8 +236,7 @@ public final class Forecaster implements ShardSearch.Odds {
             return desk.curve.atLeast(desk.track.value, edge, ageMillis);
         }
         desk.load(slot);
-        return desk.outlook.atLeast(
-                storm, watch.shiftOf(storm), watch.districts().of(slot).cover(), edge, ageMillis);
+        return desk.outlook.atLeast(storm, watch.shiftOf(storm), watch.cover(slot, storm), edge, ageMillis);
     }
 
     private @Nullable Storm stormOver(Desk desk, int slot) {
@@ -303,7 +302,7 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** Whether a confirmed storm is over the sensor's district, or left it within the last few minutes. */
     public boolean inStorm(int slot) {
-        return watch.districts().of(slot).confirmed() != null;
+        return watch.covers(slot);
     }
 
     /** From 0 in calm to 1 when the sensor's district has raised an alarm and its shift is not yet known. */

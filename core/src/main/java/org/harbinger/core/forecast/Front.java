@@ -21,6 +21,11 @@ record Front(float chance, long middleMillis, int slackMillis, boolean confirmed
         return middleMillis + slackMillis;
     }
 
+    /** This front, at the time of another estimate. */
+    Front timedAs(Front other) {
+        return new Front(chance, other.middleMillis, other.slackMillis, confirmed);
+    }
+
     void write(ByteBuffer out) {
         out.putFloat(chance).putLong(middleMillis).putInt(slackMillis).put((byte) (confirmed ? 1 : 0));
     }

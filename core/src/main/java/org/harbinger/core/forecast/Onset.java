@@ -2,6 +2,7 @@ package org.harbinger.core.forecast;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongToDoubleFunction;
 
 /**
  * The evidence that values in some area shifted one way, for each ten seconds of the last five minutes.
@@ -12,7 +13,7 @@ import java.util.Arrays;
  */
 final class Onset {
     private static final int BINS = 32;
-    private static final int BIN_MILLIS = 10_000;
+    static final int BIN_MILLIS = 10_000;
     static final long WINDOW_MILLIS = BINS * BIN_MILLIS;
     static final int BYTES = Long.BYTES + BINS * Float.BYTES;
 
@@ -22,6 +23,9 @@ final class Onset {
     private static final float NEIGHBOUR_LAG_MILLIS = 10_000;
 
     private static final float SLOW_SHARE = 0.1f;
+
+    private static final int UNSEEN_BINS = 2;
+    private static final float MOST_BLURRED_LOG_RATIO = 8;
 
     /** What the surroundings suggest: the odds of a front here, and when it was there. */
     record Warning(float odds, long aboutMillis) {
@@ -52,6 +56,36 @@ final class Onset {
         }
     }
 
+    /** Takes a reading with a ratio of its own for each moment. */
+    void add(long timeMillis, LongToDoubleFunction ratioByMoment) {
+        moveTo(timeMillis);
+        for (long bin = newestBin - BINS + 1; bin <= newestBin; bin++) {
+            double ratio = ratioByMoment.applyAsDouble(bin * BIN_MILLIS + BIN_MILLIS / 2);
+            logRatios[Math.floorMod(bin, BINS)] += Maths.log((float) ratio);
+        }
+    }
+
+    /** Becomes a loose copy of other evidence, in which the shift may have begun a little before it showed. */
+    void blur(Onset other) {
+        newestBin = other.newestBin;
+        float floor = other.top() - MOST_BLURRED_LOG_RATIO;
+        for (long bin = newestBin - BINS + 1; bin <= newestBin; bin++) {
+            float best = floor;
+            for (long shown = bin; shown <= Math.min(newestBin, bin + UNSEEN_BINS); shown++) {
+                best = Math.max(best, other.logRatios[Math.floorMod(shown, BINS)]);
+            }
+            logRatios[Math.floorMod(bin, BINS)] = best;
+        }
+    }
+
+    private float top() {
+        float top = logRatios[0];
+        for (float logRatio : logRatios) {
+            top = Math.max(top, logRatio);
+        }
+        return top;
+    }
+
     /** Readings are committed a little out of order. A long way back is a clock that was set, and a fresh start. */
     private void moveTo(long timeMillis) {
         long bin = timeMillis / BIN_MILLIS;
@@ -77,10 +111,7 @@ final class Onset {
     /** Weighs the evidence against odds of {@code usualPerHour} fronts an hour, plus a warning. */
     Posterior posterior(long nowMillis, float usualPerHour, Warning warning) {
         moveTo(nowMillis);
-        float top = logRatios[0];
-        for (float logRatio : logRatios) {
-            top = Math.max(top, logRatio);
-        }
+        float top = top();
         float priorOdds = 0;
         float odds = 0;
         float[] oddsUpTo = new float[BINS];

@@ -3,13 +3,14 @@ package org.harbinger.core.forecast;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.Shift.Pull;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lays a storm over a sensor's calm forecast.
  *
  * <p>The result is a mixture of three cases: no storm, one that is still on, and one that has gone. Each storm case
  * averages a fixed set of scenarios that spread over what is unsure: when each front passed, how fast it acts, and how
- * far it moves this sensor. A sensor that was read during the storm has shown its own size, and gives that back. The
+ * far it moves this sensor. A sensor that was read during the storm has shown something of its own size, and gives that back. The
  * scenarios do not depend on the edge, so ranges still agree with each other.
  */
 final class Outlook {
@@ -46,14 +47,24 @@ final class Outlook {
                 ? 0
                 : storm.departure().chance();
         goneChance = goneChance > 1 - LEAST_CHANCE ? 1 : goneChance;
-        float on = goneChance < 1 ? average(storm, shift, false, edge, ageMillis, calm) : 0;
-        float gone = goneChance > 0 ? average(storm, shift, true, edge, ageMillis, calm) : 0;
-        boolean shown = knowsOwnSize(shift, Shift.strength(storm, track.lastMillis, (float) shift.riseMillis()));
-        return Math.clamp(
-                calm + storm.arrival().chance() * (shown ? 1 : cover) * (on + goneChance * (gone - on) - calm), 0, 1);
+        float strength = Shift.strength(storm, track.lastMillis, (float) shift.riseMillis());
+        Displacement own = kind.family() == Family.TWO_STATE || shift.sizes().length == 0
+                ? null
+                : new Displacement(storm.direction(), shift, model, curve.unit);
+        float on = goneChance < 1 ? average(storm, shift, own, false, edge, ageMillis, calm) : 0;
+        float gone = goneChance > 0 ? average(storm, shift, own, true, edge, ageMillis, calm) : 0;
+        float reach = !knowsOwnSize(shift, strength) ? cover : own == null ? 1 : own.reach(strength, cover);
+        return Math.clamp(calm + storm.arrival().chance() * reach * (on + goneChance * (gone - on) - calm), 0, 1);
     }
 
-    private float average(Storm storm, Shift shift, boolean departed, double edge, long ageMillis, float calm) {
+    private float average(
+            Storm storm,
+            Shift shift,
+            @Nullable Displacement own,
+            boolean departed,
+            double edge,
+            long ageMillis,
+            float calm) {
         boolean displaced = model.isDisplaced(storm.direction(), curve.unit);
         double wall = model.wall(storm.direction());
         float atWall = wall >= edge ? 1 : 0;
@@ -65,8 +76,10 @@ final class Outlook {
                 boolean held = now > 0 && track.value == wall;
                 sum += held ? calm + shift.share(Pull.hold(displaced)) * (atWall - calm) : calm;
             } else if (kind.family() != Family.TWO_STATE) {
-                float size = knowsOwnSize(shift, then) ? ownSize(shift, then, scenario) : size(storm, shift, scenario);
-                sum += shifted(shift, size * (now - then), edge, ageMillis);
+                float size = own != null && knowsOwnSize(shift, then)
+                        ? own.sizeIn(scenario, then, draw(scenario, 5))
+                        : size(shift, scenario);
+                sum += shifted(shift, Profile.sign(storm.direction()) * size * (now - then), edge, ageMillis);
             } else if (now > then) {
                 sum += calm + shift.share(Pull.ARRIVAL) * (atWall - calm);
             } else {
@@ -86,12 +99,8 @@ final class Outlook {
     }
 
     private static float strength(Storm storm, Shift shift, boolean departed, int scenario, long timeMillis) {
-        float riseMillis = (float) shift.riseMillis() * (1 + 0.08f * draw(scenario, 7));
-        // A gradual departure shows only once it has moved things a little, so it began earlier than it seems.
-        float unseenMillis = 0.06f * riseMillis * (1 + draw(scenario, 11));
-        float gone = departed
-                ? Shift.risen(since(storm.departure(), draw(scenario, 19), timeMillis) + unseenMillis, riseMillis)
-                : 0;
+        float riseMillis = (float) shift.riseMillis() * (1 + 0.04f * draw(scenario, 7));
+        float gone = departed ? Shift.risen(since(storm.departure(), draw(scenario, 19), timeMillis), riseMillis) : 0;
         return Shift.risen(since(storm.arrival(), draw(scenario, 13), timeMillis), riseMillis) - gone;
     }
 
@@ -100,23 +109,11 @@ final class Outlook {
     }
 
     /** Until sizes have been seen, they run from one usual movement to fifty. */
-    private float size(Storm storm, Shift shift, int scenario) {
+    private float size(Shift shift, int scenario) {
         float[] sizes = shift.sizes();
-        float size = sizes.length == 0
+        return sizes.length == 0
                 ? curve.unit * Maths.exp(4f * scenario / SCENARIOS)
                 : sizes[scenario] * shift.scaleFor(model);
-        return Profile.sign(storm.direction()) * size;
-    }
-
-    /** The value that it would have in calm is itself a guess, off by about a usual movement. */
-    private float ownSize(Shift shift, float strength, int scenario) {
-        float value = (float) track.value;
-        float doubt = draw(scenario, 1) * curve.unit;
-        if (!shift.multiplies()) {
-            return (value - track.calmValue + 2 * doubt) / strength;
-        }
-        boolean positive = value > 0 && track.calmValue > 0;
-        return positive ? (Maths.log(value / track.calmValue) + Maths.limit(2 * doubt / value, 1)) / strength : 0;
     }
 
     private float shifted(Shift shift, float change, double edge, long ageMillis) {

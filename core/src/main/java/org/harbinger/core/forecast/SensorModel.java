@@ -70,11 +70,8 @@ final class SensorModel {
         float after = Maths.narrow(value);
         float scale = shift.multiplies() && before > 0 && after > 0 ? Math.clamp(after / before, 0.1f, 10) : 1;
         float calmValue = then == 0 ? before : track.calmValue;
-        // The rise time is learnt late, so soon after a gradual front any change may still be its doing.
-        boolean moving = then != now
-                || (riseMillis > 0
-                        && now > 0
-                        && track.lastMillis - storm.arrival().middleMillis() < Onset.WINDOW_MILLIS);
+        // The end of a gradual rise and the start of its fall are seen late, so any change may be the storm's doing.
+        boolean moving = then != now || (riseMillis > 0 && now > 0);
         if (then == now || kind.family() == Family.TWO_STATE) {
             track.observe(value, timeMillis, profile);
         } else {

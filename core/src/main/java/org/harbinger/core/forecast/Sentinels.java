@@ -1,13 +1,15 @@
 package org.harbinger.core.forecast;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.harbinger.api.Family;
 import org.harbinger.core.forecast.ModelRows.Desk;
 import org.harbinger.core.table.SensorTable;
 
 /**
- * Picks the few reads that a storm needs for its own sake: to settle a suspected front, to measure the shift, and to
+ * Picks the few reads that a storm needs for its own sake: to find one (see {@link Patrol}), to settle a suspected front, to measure the shift, and to
  * notice the end. Only the leader uses it, and it keeps nothing that a new leader would miss. Writer thread only.
  */
 final class Sentinels {
@@ -27,6 +29,7 @@ final class Sentinels {
     private final SensorTable table;
     private final ModelRows rows;
     private final StormWatch watch;
+    private final Patrol patrol;
     private long lastMillis;
     private long draws;
     private float owed;
@@ -35,15 +38,30 @@ final class Sentinels {
         this.table = table;
         this.rows = rows;
         this.watch = watch;
+        patrol = new Patrol(table, watch.districts());
     }
 
     int choose(long nowMillis, int[] out) {
         float seconds = Math.clamp(nowMillis - lastMillis, 0, 1000) / 1000f;
         lastMillis = nowMillis;
+        IntArrayList chosen = new IntArrayList();
+        Consumer<District> visit = district -> {
+            int slot = witness(district, nowMillis);
+            if (slot != SensorTable.NO_SLOT && chosen.size() < out.length) {
+                chosen.add(slot);
+            }
+        };
+        followStorms(nowMillis, seconds, visit);
+        patrol.turn(nowMillis, seconds, this::draw, visit);
+        chosen.getElements(0, out, 0, chosen.size());
+        return chosen.size();
+    }
+
+    private void followStorms(long nowMillis, float seconds, Consumer<District> visit) {
         List<District> stormy = watch.districts().stormy();
         if (stormy.isEmpty()) {
             owed = 0.99f; // The first sentinel goes at once.
-            return 0;
+            return;
         }
         int sensors =
                 stormy.stream().mapToInt(district -> district.members.size()).sum();
@@ -54,19 +72,14 @@ final class Sentinels {
             total += perSecond(stormy.get(i), watchPerSensor, nowMillis);
             ratesSoFar[i] = total;
         }
-        int count = 0;
         for (owed += Math.min(total, MOST_PER_SECOND) * seconds; owed >= 1; owed--) {
             float target = total * draw(1 << 20) / (1 << 20);
             int at = 0;
             while (at + 1 < ratesSoFar.length && ratesSoFar[at] <= target) {
                 at++;
             }
-            int slot = witness(stormy.get(at), nowMillis);
-            if (slot != SensorTable.NO_SLOT && count < out.length) {
-                out[count++] = slot;
-            }
+            visit.accept(stormy.get(at));
         }
-        return count;
     }
 
     private float perSecond(District district, float watchPerSensor, long nowMillis) {
@@ -100,19 +113,36 @@ final class Sentinels {
         Storm storm = district.storm;
         int best = SensorTable.NO_SLOT;
         float bestWorth = 0;
-        for (int tries = 0; storm != null && !district.members.isEmpty() && tries < CANDIDATES; tries++) {
+        for (int tries = 0; !district.members.isEmpty() && tries < CANDIDATES; tries++) {
             int slot = district.members.getInt(draw(district.members.size()));
             if (table.misses(slot) == 0 && !table.has(slot, SensorTable.PAUSED | SensorTable.CHARGED)) {
                 Desk desk = rows.deskOf(slot);
                 synchronized (desk) {
                     desk.load(slot);
-                    float worth = desk.track.isEmpty() ? 0 : worth(desk.model, storm, nowMillis);
+                    float worth = desk.track.isEmpty()
+                            ? 0
+                            : storm == null ? patrolWorth(desk.model, nowMillis) : worth(desk.model, storm, nowMillis);
                     best = worth > bestWorth ? slot : best;
                     bestWorth = Math.max(worth, bestWorth);
                 }
             }
         }
         return best;
+    }
+
+    /** The less a sensor should have moved since it was read, the more it can surprise. A lead needs new voters. */
+    private static float patrolWorth(SensorModel model, long nowMillis) {
+        long ageMillis = model.track.ageMillis(nowMillis);
+        if (ageMillis < Onset.WINDOW_MILLIS) {
+            return 0;
+        }
+        float rate = 0;
+        for (int direction = Profile.UP; direction <= Profile.DOWN; direction++) {
+            rate += model.profile.canMove(direction, model.track.value)
+                    ? model.profile.rateAt(direction, nowMillis)
+                    : 0;
+        }
+        return 1 / (1e-20f + rate * model.profile.exposure(ageMillis, nowMillis - ageMillis / 2));
     }
 
     /** A witness was last read before the front, has room to move with it, and was read lately enough to surprise. */

@@ -54,6 +54,19 @@ record Shift(float[] sizes, Basis basis, long riseMillis, float[] shares) {
         return basis == Basis.LEVEL;
     }
 
+    /** Whether its fronts are known to take time, and by how much they move a value. */
+    boolean isGradual() {
+        return riseMillis > 0 && sizes.length > 0;
+    }
+
+    /** The change from one value to another: a difference, or if it multiplies the logarithm of a bounded factor. */
+    float between(double from, double to) {
+        if (!multiplies()) {
+            return Maths.narrow(to - from);
+        }
+        return from > 0 ? Maths.log((float) Math.clamp(to / from, 0.01, 100)) : 0;
+    }
+
     /** What to multiply sizes by for a sensor. */
     float scaleFor(SensorModel model) {
         return basis == Basis.SIZE ? model.size() : 1;

@@ -11,7 +11,8 @@ import org.harbinger.core.forecast.Shift.Pull;
  * Learns the {@link Shift} of a shard's storms in one direction, from pairs of readings in their districts.
  *
  * <p>Sizes are the last few seen, so no shape is assumed. Its {@link Basis} is the one on which they agree
- * best. The rise time is the candidate that explains the most of the changes, by least squares.
+ * best. The rise time is the candidate that explains the most of the changes: roughly by least squares, and then
+ * exactly from sensors that were read twice since the front.
  */
 final class ShiftStudy {
     private static final int SAMPLES = 128;
@@ -21,8 +22,13 @@ final class ShiftStudy {
     /** A first guess at a share counts as this many readings. */
     private static final float GUESS_WEIGHT = 4;
 
+    /** How much, as a log likelihood, explaining all of the changes by least squares counts. */
+    private static final float SQUARES_WEIGHT = 40;
+    /** A rise is taken to have ended once that is likelier than its going on by this much, in logarithm. */
+    private static final float ENDED_LOG_RATIO = 3;
+
     private static final float[] RISE_MILLIS = new float[RISES];
-    static final int BYTES = Integer.BYTES + 1 + Shift.BYTES + (3 * SAMPLES + 3 * RISES + 2 * PULLS) * Float.BYTES;
+    static final int BYTES = Integer.BYTES + 1 + Shift.BYTES + (3 * SAMPLES + 4 * RISES + 2 * PULLS) * Float.BYTES;
 
     static {
         for (int i = 1; i < RISES; i++) {
@@ -41,6 +47,9 @@ final class ShiftStudy {
     private final float[][] riseSums = new float[3][RISES];
     /** By pull, how many more sensors went its way than calm would explain, and how many could have. */
     private final float[][] pullSums = new float[2][PULLS];
+
+    /** By candidate rise time, the logarithm of the likelihood of those second readings. */
+    private final float[] riseFits = new float[RISES];
 
     private final float[][] fields = {
         differences, relatives, sinceMillis, riseSums[0], riseSums[1], riseSums[2], pullSums[0], pullSums[1]
@@ -81,12 +90,19 @@ final class ShiftStudy {
             // Past the counts that matter it only goes round the ring.
             samples = samples + 1 == 3 * SAMPLES ? 2 * SAMPLES : samples + 1;
         }
-        for (int i = 0; kind.family() == Family.CONTINUOUS && storm.arrival().confirmed() && i < RISES; i++) {
+        boolean rising = storm.arrival().confirmed() && storm.departure().chance() < 0.1f;
+        for (int i = 0; kind.family() == Family.CONTINUOUS && rising && i < RISES; i++) {
             float change = Shift.strength(storm, timeMillis, RISE_MILLIS[i])
                     - Shift.strength(storm, model.track.lastMillis, RISE_MILLIS[i]);
             riseSums[0][i] += change * change;
             riseSums[1][i] += change * difference;
             riseSums[2][i] += Float.isNaN(relative) ? 0 : change * relative;
+        }
+    }
+
+    void noteRise(Ramp ramp) {
+        for (int i = 0; ramp.knowsOwnSize() && i < RISES; i++) {
+            riseFits[i] += ramp.fitOfRise(RISE_MILLIS[i]);
         }
     }
 
@@ -110,6 +126,7 @@ final class ShiftStudy {
         if (stormy && !active) {
             samples = 0;
             Arrays.stream(fields).forEach(field -> Arrays.fill(field, 0));
+            Arrays.fill(riseFits, 0);
         }
         active = stormy;
         if (stormy) {
@@ -139,16 +156,25 @@ final class ShiftStudy {
 
     /** While a level is still rising all long times fit alike, and the longest is taken so that it goes on rising. */
     private float bestRise(float[] products) {
-        int best = 0;
-        float bestFit = 0;
+        float[] squares = new float[RISES];
+        float mostSquares = 0;
         for (int i = 0; i < RISES; i++) {
-            float fit = products[i] > 0 ? products[i] * (products[i] / riseSums[0][i]) : 0;
-            if (fit > 0 && fit >= bestFit * (1 - 1e-5f)) {
-                best = i;
-                bestFit = Math.max(fit, bestFit);
-            }
+            squares[i] = products[i] > 0 ? products[i] * (products[i] / riseSums[0][i]) : 0;
+            mostSquares = Math.max(mostSquares, squares[i]);
         }
-        return RISE_MILLIS[best];
+        if (mostSquares == 0) {
+            return 0;
+        }
+        float[] fits = new float[RISES];
+        int best = 0;
+        for (int i = 0; i < RISES; i++) {
+            fits[i] = riseFits[i] + SQUARES_WEIGHT * squares[i] / mostSquares;
+            best = fits[i] > fits[best] ? i : best;
+        }
+        if (fits[0] > fits[best] - 1) {
+            return 0;
+        }
+        return RISE_MILLIS[fits[RISES - 1] > fits[best] - ENDED_LOG_RATIO ? RISES - 1 : best];
     }
 
     /** Empty if there are too few, or if many are NaN. */
@@ -183,12 +209,16 @@ final class ShiftStudy {
     void write(ByteBuffer out) {
         Floats.write(out.putInt(samples).put((byte) (active ? 1 : 0)), fields);
         shift.write(out);
+        Floats.write(out, riseFits);
     }
 
-    void read(ByteBuffer in) {
+    void read(ByteBuffer in, int version) {
         samples = in.getInt();
         active = in.get() != 0;
         Floats.read(in, fields);
         shift = Shift.read(in);
+        if (version > 1) {
+            Floats.read(in, riseFits);
+        }
     }
 }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.Shift.Pull;
+import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +19,18 @@ import org.jspecify.annotations.Nullable;
  * and is kept out of the sensor's habits.
  */
 final class StormWatch {
+    /** A sensor at a storm's rim counts as in it above this chance. */
+    private static final float LEAST_COVER = 0.2f;
+    /** A gradual front has not clearly moved anything before this. */
+    private static final long SHOWN_MILLIS = 30_000;
+
     private final Kind kind;
+    private final SensorTable table;
     private final Districts districts;
     private final ShiftStudy[] studies = new ShiftStudy[2];
 
-    StormWatch(Kind kind) {
+    StormWatch(Kind kind, SensorTable table) {
+        this.table = table;
         this.kind = kind;
         Arrays.setAll(studies, direction -> new ShiftStudy(kind, direction));
         districts = new Districts(studies);
@@ -37,6 +45,22 @@ final class StormWatch {
         return studies[storm.direction()].shift();
     }
 
+    /** The chance that a storm of the sensor's district reaches it. Any thread. */
+    float cover(int slot, Storm storm) {
+        return districts.of(slot).reach(cellOf(slot), storm);
+    }
+
+    /** Whether the sensor's district has a confirmed storm, or one next door may well reach it. Any thread. */
+    boolean covers(int slot) {
+        District district = districts.of(slot);
+        Storm fringe = district.fringe;
+        return district.confirmed() != null || (fringe != null && cover(slot, fringe) > LEAST_COVER);
+    }
+
+    private int cellOf(int slot) {
+        return District.cellOf(table.lat(slot), table.lon(slot));
+    }
+
     boolean needsSamples(Storm storm) {
         return studies[storm.direction()].needsSamples();
     }
@@ -46,20 +70,25 @@ final class StormWatch {
     Storm note(int slot, Testimony reading) {
         District district = districts.of(slot);
         long lastMillis = reading.model.track.lastMillis;
-        vote(district, reading, lastMillis);
+        district.readMillis = reading.timeMillis;
+        vote(slot, reading, lastMillis);
         districts.assess(district, reading.timeMillis);
         Storm storm = district.stormSince(lastMillis);
         if (storm == null || storm.arrival().chance() < 0.5f || !Outlook.matters(storm, shiftOf(storm), lastMillis)) {
             return null;
         }
-        if (district.storm != null) {
-            studySize(district, storm, reading, lastMillis);
+        boolean passedBy = studyCover(slot, storm, reading, lastMillis);
+        if (storm.equals(district.storm)) {
+            if (!passedBy) {
+                studySize(slot, storm, reading);
+            }
             studyPulls(storm, reading, lastMillis);
         }
         return storm;
     }
 
-    private void vote(District district, Testimony reading, long lastMillis) {
+    private void vote(int slot, Testimony reading, long lastMillis) {
+        District district = districts.of(slot);
         long timeMillis = reading.timeMillis;
         District.Past past = district.past;
         if (past != null && !shiftOf(past.storm()).isSteady(past.storm(), lastMillis, timeMillis)) {
@@ -67,6 +96,10 @@ final class StormWatch {
         }
         Storm storm = district.confirmed();
         if (storm == null) {
+            Storm fringe = district.fringe;
+            if (fringe != null && fringe.departure().chance() > 0.1f) {
+                return;
+            }
             float up = reading.arrivalRatio(UP, studies[UP].shift());
             float down = reading.arrivalRatio(DOWN, studies[DOWN].shift());
             district.evidence.add(lastMillis, timeMillis, up, down);
@@ -74,25 +107,41 @@ final class StormWatch {
             return;
         }
         int direction = storm.direction();
-        district.evidence.of(direction).add(lastMillis, timeMillis, reading.arrivalRatio(direction, shiftOf(storm)));
-        if (lastMillis > storm.arrival().latestMillis()) {
-            Onset back = district.evidence.of(Profile.opposite(direction));
-            back.add(lastMillis, timeMillis, reading.departureRatio(storm, shiftOf(storm)));
+        Shift shift = shiftOf(storm);
+        Onset back = district.evidence.of(Profile.opposite(direction));
+        district.evidence.of(direction).add(lastMillis, timeMillis, reading.arrivalRatio(direction, shift));
+        boolean seenInStorm = lastMillis > storm.arrival().latestMillis();
+        if (shift.isGradual()) {
+            Ramp ramp = new Ramp(storm, shift, cover(slot, storm), reading);
+            district.start.add(timeMillis, ramp::arrivalRatio);
+            if (seenInStorm) {
+                back.add(timeMillis, ramp::departureRatio);
+            }
+        } else if (seenInStorm) {
+            back.add(lastMillis, timeMillis, reading.departureRatio(storm));
         }
     }
 
-    /** A sensor that the storm passed by tells how much of the district is covered, and nothing of the size. */
-    private void studySize(District district, Storm storm, Testimony reading, long lastMillis) {
-        ShiftStudy study = studies[storm.direction()];
+    /** Returns whether the storm passed the sensor by, in which case it tells nothing of the size. */
+    private boolean studyCover(int slot, Storm storm, Testimony reading, long lastMillis) {
+        Shift shift = shiftOf(storm);
         boolean witness = kind.family() != Family.TWO_STATE
                 && storm.arrivedBetween(lastMillis, reading.timeMillis)
-                && study.hasRoom(reading.model);
-        boolean passedBy = witness && reading.isUnmoved(storm.direction());
-        if (witness) {
-            district.noteCover(!passedBy);
+                && studies[storm.direction()].hasRoom(reading.model);
+        long shownMillis = shift.riseMillis() == 0 ? Onset.BIN_MILLIS : SHOWN_MILLIS;
+        if (witness && reading.timeMillis - storm.arrival().latestMillis() > shownMillis) {
+            districts.of(slot).cover.note(cellOf(slot), reading.wasReached(storm, shift));
         }
-        if (!passedBy) {
-            study.noteChange(storm, reading.model, reading.value, reading.timeMillis);
+        return witness && reading.isUnmoved(storm.direction());
+    }
+
+    private void studySize(int slot, Storm storm, Testimony reading) {
+        ShiftStudy study = studies[storm.direction()];
+        study.noteChange(storm, reading.model, reading.value, reading.timeMillis);
+        if (study.shift().isGradual()
+                && storm.arrival().confirmed()
+                && storm.departure().chance() < 0.1f) {
+            study.noteRise(new Ramp(storm, study.shift(), cover(slot, storm), reading));
         }
     }
 
@@ -131,9 +180,9 @@ final class StormWatch {
         districts.write(out);
     }
 
-    void read(ByteBuffer in) {
-        studies[UP].read(in);
-        studies[DOWN].read(in);
-        districts.read(in);
+    void read(ByteBuffer in, int version) {
+        studies[UP].read(in, version);
+        studies[DOWN].read(in, version);
+        districts.read(in, version);
     }
 }

@@ -68,6 +68,11 @@ final class Testimony {
         return 1 - (direction == Profile.UP ? chanceBelow(wall) : chanceAbove(wall));
     }
 
+    /** The size of the sensor's usual movement. */
+    float unit() {
+        return curve.unit;
+    }
+
     boolean wasDisplaced(int direction) {
         return model.isDisplaced(direction, curve.unit);
     }
@@ -75,6 +80,15 @@ final class Testimony {
     /** Whether the reading is much as calm would have had it. */
     boolean isUnmoved(int direction) {
         return beyond(direction) + same / 2 > UNMOVED_TAILS * tail;
+    }
+
+    /** Whether a reading from after a storm's arrival has moved, and by a good part of what the storm does. */
+    boolean wasReached(Storm storm, Shift shift) {
+        float[] sizes = shift.sizes();
+        float small = sizes.length == 0 ? 0 : sizes[sizes.length / 8] * shift.scaleFor(model);
+        float least = 0.4f * small * Shift.strength(storm, timeMillis, (float) shift.riseMillis());
+        return !isUnmoved(storm.direction())
+                && Profile.sign(storm.direction()) * shift.between(track.value, value) >= least;
     }
 
     private float beyond(int direction) {
@@ -92,8 +106,8 @@ final class Testimony {
         return family == Family.CONTINUOUS && wasDisplaced(direction) ? 1 : ratio(direction, REACH);
     }
 
-    /** For the end of a storm. Noise is no evidence of that: the sensor must give back some of its displacement. */
-    float departureRatio(Storm storm, Shift shift) {
+    /** For a sudden end of a storm. Noise is no evidence of that: the sensor must give back some of its displacement. */
+    float departureRatio(Storm storm) {
         int back = Profile.opposite(storm.direction());
         boolean displaced = wasDisplaced(storm.direction());
         if (family == Family.TWO_STATE) {
@@ -106,12 +120,8 @@ final class Testimony {
             return 1;
         }
         float reach = displaced ? REACH : REACH_IF_MISSED;
-        // Well under what the first twenty seconds of a departure would give back.
-        double least = 0.4 * Shift.risen(20_000, (float) shift.riseMillis()) * (track.calmValue - track.value);
-        if (Profile.sign(back) * (value - track.value - least) > 0) {
-            return ratio(back, reach);
-        }
-        return shift.riseMillis() == 0 ? 1 - reach : Math.min(1, ratio(back, reach));
+        double least = 0.4 * (track.calmValue - track.value);
+        return Profile.sign(back) * (value - track.value - least) > 0 ? ratio(back, reach) : 1 - reach;
     }
 
     /** For a front that moves the sensor with a chance of {@code reach}, by an amount that is not known. */

@@ -91,12 +91,40 @@ class StormTest {
     void aLevelThatRisesOverMinutesIsFollowedWithoutReadingEveryGauge() {
         Town town = calmTown(Kind.RIVER_GAUGE);
         long front = town.now;
-        blow(town, (slot, calm) -> calm + (8 + slot % 3) * Math.min(1, (town.now - front) / (5.0 * MINUTE)));
+        long back = front + 9 * MINUTE;
+        blow(town, (slot, calm) -> calm + (8 + slot % 3) * (risen(town.now - front) - risen(town.now - back)));
         town.run(MINUTE, 3);
-        for (int minute = 2; minute < 9; minute++) {
+        for (int minute = 2; minute < 16; minute++) {
             town.run(MINUTE, 3);
             assertRight(town);
         }
+    }
+
+    private static double risen(long sinceMillis) {
+        return Math.clamp(sinceMillis / (5.0 * MINUTE), 0, 1);
+    }
+
+    @ParameterizedTest
+    @FieldSource("CASES")
+    void aStormWhereNobodyAsksIsFoundByAPatrolThatCostsLittle(Case storm) {
+        Town town = new Town(storm.kind, SIZE);
+        town.loadHistory(1);
+        town.run(HOUR, 0);
+        assertThat(town.sentinelReads).isBetween(SIZE / 20, SIZE / 3);
+
+        blow(town, storm.weather);
+        town.run(5 * MINUTE, 0);
+        assertThat(town.mark(town.usualRange(), StormTest::isHit).sureAndWrong())
+                .isLessThan(0.025);
+    }
+
+    @Test
+    void aStripTooThinToRaiseItsDistrictsAlarmIsNotLeftSureAndWrong() {
+        Town town = calmTown(Kind.RIVER_GAUGE);
+        IntPredicate strip = slot -> !isHit(slot) && slot < 0.62 * SIZE;
+        town.weather = (slot, calm) -> isHit(slot) || strip.test(slot) ? calm + 8 : calm;
+        town.run(8 * MINUTE, 3);
+        assertThat(town.mark(town.usualRange(), strip).sureAndWrong()).isLessThan(0.025);
     }
 
     @Test

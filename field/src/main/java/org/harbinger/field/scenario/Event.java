@@ -28,7 +28,17 @@ public sealed interface Event {
             implements Event {
         /** This herd with bursts of another size. */
         public Herd withQueries(int burst) {
-            return new Herd(atMillis, burst, overMillis, repeatEveryMillis, lastsMillis, kind, radiusMeters, min, max, jitterMeters);
+            return new Herd(
+                    atMillis,
+                    burst,
+                    overMillis,
+                    repeatEveryMillis,
+                    lastsMillis,
+                    kind,
+                    radiusMeters,
+                    min,
+                    max,
+                    jitterMeters);
         }
     }
 

@@ -93,7 +93,10 @@ public final class ContactBook {
                 total,
                 total / (city.initialSensors() * hours),
                 mostInAnyHour,
-                Arrays.stream(byGatewaySecond).flatMapToInt(Arrays::stream).max().orElse(0),
+                Arrays.stream(byGatewaySecond)
+                        .flatMapToInt(Arrays::stream)
+                        .max()
+                        .orElse(0),
                 fullestWindow / capacity,
                 rereads,
                 rates,

@@ -23,7 +23,8 @@ final class Findings {
     }
 
     void slices(Score ours, Score poll) {
-        out.format("%n%-30s %9s %8s %8s %8s %8s%n", "Slice, in percent", "queries", "missed", "poll's", "false", "poll's");
+        out.format(
+                "%n%-30s %9s %8s %8s %8s %8s%n", "Slice, in percent", "queries", "missed", "poll's", "false", "poll's");
         for (Slice slice : ours.slices()) {
             Errors own = slice.errors();
             Errors polled = Gates.counterpart(slice, poll);
@@ -41,14 +42,19 @@ final class Findings {
     void verdict(Gates gates, List<Target> targets, boolean passed) {
         out.format("%n");
         gates.failures()
-                .forEach((gate, why) -> out.format("Gate %s: %s%n", gate, why.isEmpty() ? "passed" : String.join("; ", why)));
+                .forEach((gate, why) ->
+                        out.format("Gate %s: %s%n", gate, why.isEmpty() ? "passed" : String.join("; ", why)));
         out.format("%n%-52s %11s %11s%n", "Target", "measured", "at most");
         for (Target target : targets) {
             out.format(
                     "%-52s %,11.3f %,11.3f  %s%n",
-                    target.event() + ": " + target.name(), target.value(), target.most(), target.met() ? "met" : "MISSED");
+                    target.event() + ": " + target.name(),
+                    target.value(),
+                    target.most(),
+                    target.met() ? "met" : "MISSED");
         }
-        out.format("%s%n", passed ? "Every promise, gate and target holds." : "NOT every promise, gate and target holds.");
+        out.format(
+                "%s%n", passed ? "Every promise, gate and target holds." : "NOT every promise, gate and target holds.");
     }
 
     @Override

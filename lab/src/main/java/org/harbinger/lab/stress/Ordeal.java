@@ -22,7 +22,12 @@ final class Ordeal {
     private static final long PROGRESS_MILLIS = 300_000;
 
     /** A count is null if the scenario has no such event. Only the first herd and the first loss are followed. */
-    record Outcome(Report report, ReportFiles files, Tap.@Nullable Count herded, Tap.@Nullable Count orphaned, double repairSeconds) {}
+    record Outcome(
+            Report report,
+            ReportFiles files,
+            Tap.@Nullable Count herded,
+            Tap.@Nullable Count orphaned,
+            double repairSeconds) {}
 
     private final World world;
     private final Replay.Setup setup;
@@ -41,7 +46,10 @@ final class Ordeal {
         Scenario scenario = world.scenario();
         replay.setUp();
         replay.judge().onContact(contact -> taps.forEach(tap -> tap.add(contact)));
-        Tap herded = scenario.events(Event.Herd.class).stream().findFirst().map(this::tapOf).orElse(null);
+        Tap herded = scenario.events(Event.Herd.class).stream()
+                .findFirst()
+                .map(this::tapOf)
+                .orElse(null);
         if (herded != null) {
             taps.add(herded);
         }
@@ -49,7 +57,10 @@ final class Ordeal {
             orphaned = tap;
             taps.add(tap);
         });
-        scenario.events(Event.Fault.class).stream().filter(Loss::isLoss).findFirst().ifPresent(loss::follow);
+        scenario.events(Event.Fault.class).stream()
+                .filter(Loss::isLoss)
+                .findFirst()
+                .ifPresent(loss::follow);
         Schedule schedule = new Schedule(replay.client(), replay.timeline());
         for (long millis = -setup.warmUp().toMillis(); millis < scenario.durationMillis(); millis += PROGRESS_MILLIS) {
             String line = (twin ? "The twin" : "The replay") + " is at minute " + millis / 60_000 + ".";

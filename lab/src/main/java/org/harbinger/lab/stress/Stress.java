@@ -61,9 +61,13 @@ public final class Stress {
     /** The two replays run one after the other, since one of a large city fills a heap. */
     public static Stress run(World world, ModelCache models, Replay.Setup setup, Consumer<String> progress) {
         Scenario scenario = world.scenario();
-        Baselines baselines = new Baselines(new Harness(world, setup.sampleShare(), POLL_WARM_UP_MILLIS), models::models);
+        Baselines baselines =
+                new Baselines(new Harness(world, setup.sampleShare(), POLL_WARM_UP_MILLIS), models::models);
         CompletableFuture<Result> poll = CompletableFuture.supplyAsync(
-                () -> scenario.kinds().stream().map(baselines::poll).reduce(Result::plus).orElseThrow(),
+                () -> scenario.kinds().stream()
+                        .map(baselines::poll)
+                        .reduce(Result::plus)
+                        .orElseThrow(),
                 task -> Thread.ofPlatform().daemon().start(task));
         Ordeal.Outcome run = new Ordeal(world, models, setup).run(false, progress);
         Ordeal.Outcome twin = null;
@@ -84,23 +88,34 @@ public final class Stress {
         double aboveCalm = Double.NaN;
         if (first > 0 && last < byMinute.size()) {
             int calm = Collections.min(byMinute.subList(0, first));
-            aboveCalm = byMinute.subList(first, last + 1).stream().mapToInt(count -> count - calm).sum();
+            aboveCalm = byMinute.subList(first, last + 1).stream()
+                    .mapToInt(count -> count - calm)
+                    .sum();
         }
         add("storm", "contacts above calm in the first minute", aboveCalm, STORM_CONTACTS_PER_SENSOR * storm.sensors());
         add("storm", "busiest gateway's load over 5 s", report.contacts().peakGatewayLoad(), 0.8);
-        report.score().kinds().forEach((kind, score) ->
-                add("storm", kind + " calibration from 2 minutes", score.stormCalibrationError(), 0.03));
+        report.score()
+                .kinds()
+                .forEach((kind, score) ->
+                        add("storm", kind + " calibration from 2 minutes", score.stormCalibrationError(), 0.03));
         addSlices("storm", "slices failed from 5 minutes", Slice.Part.SETTLED_STORM);
     }
 
     private void judgeHerd(Tap.Count herded, Tap.Count small) {
         add("herd", "contacts over those of bursts of " + TWIN_BURST, ratio(herded, small), 1.2);
-        add("herd", "answered sensors read again within 5 s", (double) report.contacts().rereadWithin5s(), 0);
+        add(
+                "herd",
+                "answered sensors read again within 5 s",
+                (double) report.contacts().rereadWithin5s(),
+                0);
         addSlices("herd", "slices failed in the last burst", Slice.Part.LAST_BURST);
     }
 
     private void judgeRecovery(Tap.Count orphaned, Tap.Count spared) {
-        long wholeAgainMillis = report.faults().stream().mapToLong(fault -> fault.wholeAgainMs()).max().orElse(0);
+        long wholeAgainMillis = report.faults().stream()
+                .mapToLong(fault -> fault.wholeAgainMs())
+                .max()
+                .orElse(0);
         add("recovery", "contacts over the fault-free ones", ratio(orphaned, spared), 1.1);
         add("recovery", "seconds until answers are whole", (double) wholeAgainMillis / 1e3, 2);
         add("recovery", "seconds until there are three copies", run.repairSeconds(), 120);
@@ -121,7 +136,9 @@ public final class Stress {
 
     /** Whether no promise was broken, every gate passed and every target was met. */
     public boolean passed() {
-        return report.failures().isEmpty() && gates.allPass() && targets.stream().allMatch(Target::met);
+        return report.failures().isEmpty()
+                && gates.allPass()
+                && targets.stream().allMatch(Target::met);
     }
 
     /** Writes the replay's files with all five gates and the targets, and {@code targets.txt}. Returns the text. */
