@@ -50,7 +50,8 @@ final class ReplayOptions {
     Replay.Setup setup() {
         Scenario scenario = worldOptions.scenario();
         double share = sampleShare == null ? Replay.Setup.usualSampleShare(scenario) : sampleShare;
-        return Replay.Setup.production(servers, Duration.ofMillis(Durations.parseMillis(warmUp)), share);
+        return Replay.Setup.production(servers, Duration.ofMillis(Durations.parseMillis(warmUp)), share)
+                .sizedFor(scenario);
     }
 
     /** Fits the city's models, or finds them in the cache. */

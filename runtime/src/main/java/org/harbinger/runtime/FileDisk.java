@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -33,6 +34,8 @@ public final class FileDisk implements Disk, Closeable {
 
     /** Closing any descriptor of a file drops the process's lock on it, so a second opener must not get that far. */
     private static final Set<Path> OPEN_FOLDERS = ConcurrentHashMap.newKeySet();
+
+    private static final ScopedValue<Boolean> MAY_BLOCK = ScopedValue.newInstance();
 
     private final Path folder;
     private final FileChannel lock;
@@ -114,6 +117,15 @@ public final class FileDisk implements Disk, Closeable {
         OPEN_FOLDERS.remove(folder);
     }
 
+    /** Runs a task on a sync thread, where its own syncs run in place. A closed disk drops it. */
+    void execute(Runnable task) {
+        try {
+            syncs.execute(() -> ScopedValue.where(MAY_BLOCK, true).run(task));
+        } catch (RejectedExecutionException closed) {
+            // The process is ending.
+        }
+    }
+
     private void claimFor(String clusterId) throws IOException {
         Path marker = folder.resolve(CLUSTER_FILE);
         if (!Files.exists(marker)) {
@@ -136,8 +148,9 @@ public final class FileDisk implements Disk, Closeable {
 
     private CompletableFuture<Void> onSyncThread(Work work) {
         CompletableFuture<Void> done = new CompletableFuture<>();
+        Executor executor = MAY_BLOCK.isBound() ? Runnable::run : syncs;
         try {
-            syncs.execute(() -> {
+            executor.execute(() -> {
                 try {
                     work.run();
                     done.complete(null);

@@ -27,6 +27,14 @@ public interface Host {
     /** Runs long or blocking work, in no set order. An exception that escapes a task halts the process. */
     Executor background();
 
+    /**
+     * Like {@link #background}, for brief writes to the disk, which then wait behind no long work. A sync that one of
+     * them begins may block it, and so need no other thread.
+     */
+    default Executor diskWriter() {
+        return background();
+    }
+
     /** A new generator, for use by one thread at a time. */
     RandomGenerator newRandom();
 

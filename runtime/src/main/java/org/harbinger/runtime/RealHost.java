@@ -144,6 +144,11 @@ public final class RealHost implements Host, Network, Closeable {
     }
 
     @Override
+    public Executor diskWriter() {
+        return task -> Objects.requireNonNull(disk).execute(NettyLoop.guarded(task, this::halt));
+    }
+
+    @Override
     public RandomGenerator newRandom() {
         return new SplittableRandom(seeds.nextLong());
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +40,16 @@ class FileDiskTest {
                 assertThat(in.readAllBytes()).containsExactly(1, 2, 5, 6);
             }
             assertThat(disk.list()).isEmpty();
+        }
+    }
+
+    @Test
+    void aSyncBegunOnTheDisksOwnThreadIsOverWhenItReturns() throws IOException {
+        try (FileDisk disk = FileDisk.open(folder, "ours");
+                AppendFile file = disk.append("log")) {
+            file.write(1);
+            var state = CompletableFuture.supplyAsync(() -> file.sync().state(), disk::execute);
+            assertThat(state.join()).isEqualTo(Future.State.SUCCESS);
         }
     }
 

@@ -15,6 +15,7 @@ final class SimFile {
     private byte[] bytes = NOTHING;
     private int size;
     private int syncedSize;
+    private boolean trimmed;
 
     /** The synced bytes that an unsynced truncation cut off, and may bring back. They follow {@link #syncedSize}. */
     private byte[] cutOff = NOTHING;
@@ -37,7 +38,7 @@ final class SimFile {
 
     void append(byte[] source, int offset, int length) {
         if (size + length > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(size + length, size + size / 2));
+            bytes = Arrays.copyOf(bytes, Math.max(size + length, size + size / (trimmed ? 8 : 2)));
         }
         System.arraycopy(source, offset, bytes, size, length);
         size += length;
@@ -94,9 +95,12 @@ final class SimFile {
         bytes[random.nextInt(size)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
     }
 
-    /** Gives back the room that was kept for growth. */
+    /** Gives back the room that was kept for growth. A file that is opened again keeps a little from then on. */
     void trim() {
-        bytes = Arrays.copyOf(bytes, size);
+        if (!trimmed) {
+            trimmed = true;
+            bytes = Arrays.copyOf(bytes, size);
+        }
     }
 
     /** A copy in which every byte is synced. */

@@ -62,7 +62,7 @@ public final class SharedLog {
         this.segments = recovery.segments();
         this.segment = recovery.lastSegment();
         this.offset = recovery.intactBytes();
-        host.background().execute(() -> write(LogBlock.getDefaultInstance(), RECOVERED));
+        host.diskWriter().execute(() -> write(LogBlock.getDefaultInstance(), RECOVERED));
     }
 
     /** Queues a record, which is durable once {@link #durableTicket} has reached the result. */
@@ -73,7 +73,7 @@ public final class SharedLog {
             queuedBytes.addAndGet(sizeBytes);
             if (!writing) {
                 writing = true;
-                host.background().execute(this::writeNext);
+                host.diskWriter().execute(this::writeNext);
             }
             return ++lastTicket;
         }
@@ -169,7 +169,7 @@ public final class SharedLog {
         synchronized (writer) {
             closeFile();
         }
-        host.loops().getFirst().schedule(RETRY_NANOS, () -> host.background().execute(() -> write(block, ticket)));
+        host.loops().getFirst().schedule(RETRY_NANOS, () -> host.diskWriter().execute(() -> write(block, ticket)));
     }
 
     private void written(LogBlock block, int sizeBytes) {
@@ -202,7 +202,7 @@ public final class SharedLog {
             listeners.clear();
             writing = !queue.isEmpty();
             if (writing) {
-                host.background().execute(this::writeNext);
+                host.diskWriter().execute(this::writeNext);
             }
         }
         due.forEach(Runnable::run);

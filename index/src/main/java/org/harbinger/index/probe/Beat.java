@@ -8,13 +8,13 @@ import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 
 /**
- * Runs tasks on a loop at the next multiple of 10 ms. Thread-safe.
+ * Runs tasks on a loop at the next multiple of 25 ms. Thread-safe.
  *
- * <p>A sensor takes ten times that to answer, so what leaders hear and propose can wait for it. All of a server's loops
+ * <p>A sensor takes five times that to answer, so what leaders hear and propose can wait for it. All of a server's loops
  * keep the same beat, and one wake-up, frame and fsync then serves many contacts.
  */
 public final class Beat implements Executor {
-    private static final long PERIOD_NANOS = 10_000_000;
+    private static final long PERIOD_NANOS = 25_000_000;
 
     private final Loop loop;
     private final Clock clock;
@@ -34,20 +34,31 @@ public final class Beat implements Executor {
 
     private void awaitBeat() {
         if (!due.get() && due.compareAndSet(false, true)) {
-            loop.schedule(PERIOD_NANOS - Math.floorMod(clock.monotonicNanos(), PERIOD_NANOS), this::strike);
+            setTimer();
         }
     }
 
-    /** The second pass runs what the first led to, so a report is proposed on the beat that hears it. */
+    private void setTimer() {
+        loop.schedule(PERIOD_NANOS - Math.floorMod(clock.monotonicNanos(), PERIOD_NANOS), this::strike);
+    }
+
+    /**
+     * The second pass runs what the first led to, so a request is proposed on the beat that hears it. A busy beat sets
+     * the next itself, since another thread would have to wake the loop to do that.
+     */
     private void strike() {
+        if (tasks.isEmpty()) {
+            due.set(false);
+            if (!tasks.isEmpty()) {
+                awaitBeat();
+            }
+            return;
+        }
         for (int pass = 0; pass < 2; pass++) {
             for (int left = tasks.size(); left > 0; left--) {
                 tasks.remove().run();
             }
         }
-        due.set(false);
-        if (!tasks.isEmpty()) {
-            awaitBeat();
-        }
+        setTimer();
     }
 }

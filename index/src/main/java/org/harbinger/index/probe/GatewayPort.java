@@ -13,7 +13,7 @@ import org.harbinger.runtime.Role;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A server's one way to the gateways. It hands each report to the prober that asked, on that prober's beat. */
+/** A server's one way to the gateways. It hands each report to the prober that asked, on the connection's thread. */
 public final class GatewayPort {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayPort.class);
 
@@ -24,8 +24,8 @@ public final class GatewayPort {
         endpoint = network.dial(this::receive);
     }
 
-    void listen(long sender, Beat beat, Consumer<Report> listener) {
-        listeners.put(sender, report -> beat.execute(() -> listener.accept(report)));
+    void listen(long sender, Consumer<Report> listener) {
+        listeners.put(sender, listener);
     }
 
     void leave(long sender) {

@@ -32,10 +32,10 @@ final class Petition {
     private @Nullable SensorTable tableOfSlots;
     private boolean readMeanwhile;
 
-    Petition(Prober prober, AskReads ask) {
+    Petition(Prober prober, AskReads ask, long arrivedMillis) {
         this.prober = prober;
         this.ask = ask;
-        this.arrivedMillis = prober.monotonicMillis();
+        this.arrivedMillis = arrivedMillis;
         this.refusals = new Reason[ask.getReadsCount()];
         this.slots = new int[ask.getReadsCount()];
     }

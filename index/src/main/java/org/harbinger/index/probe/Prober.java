@@ -6,8 +6,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Reason;
@@ -42,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A charge whose outcome never comes, or that another leader made, is closed once its gateway shows that the probe
  * can no longer be transmitted. Until then the sensor is not read.
+ *
+ * <p>A report that no query awaits wakes nobody. It is heard at the next task, and its outcomes share the next entry,
+ * which is at most one planning period away.
  */
 public final class Prober implements Reads {
     /** A busy gateway soon has room again, and a shard soon has a leader again. */
@@ -61,8 +66,11 @@ public final class Prober implements Reads {
     /** An open charge being watched since a moment and a request. {@code sent} if its probe is this prober's. */
     private record Watched(long seq, long sinceMillis, long nonce, boolean sent) {}
 
+    private record Arrival(Report report, long atMillis) {}
+
     private final Loop loop;
     private final Beat beat;
+    private final Queue<Arrival> inbox = new ConcurrentLinkedQueue<>();
     private final Clock clock;
     private final GatewayPort port;
     private final Supplier<Topology> topology;
@@ -102,10 +110,10 @@ public final class Prober implements Reads {
         this.port = port;
         this.topology = topology;
         this.reign = new Reign(reignId, group, clock);
-        this.waiters = new Waiters(group.loop());
+        this.waiters = new Waiters(group.loop(), this::queueFlush);
         this.planning = group.loop().repeat(PLAN_PERIOD_NANOS, this::plan);
         this.settledMillis = monotonicMillis() - SETTLE_PERIOD_MILLIS;
-        port.listen(reignId, beat, this::hear);
+        port.listen(reignId, this::receive);
         state.contents().planner().lead(clock.wallMillis());
         group.loop().execute(this::plan);
     }
@@ -146,11 +154,11 @@ public final class Prober implements Reads {
     }
 
     /** Offers a query's wants to the planner, and waits for those that are being read. */
-    public CompletableFuture<ReadsReply> request(AskReads ask) {
+    public CompletableFuture<ReadsReply> request(AskReads ask, long arrivedNanos) {
         if (!beginTask()) {
             return CompletableFuture.failedFuture(Patience.notYet("the shard's leader has yet to begin its reign"));
         }
-        return new Petition(this, ask).start();
+        return new Petition(this, ask, Math.floorDiv(arrivedNanos, 1_000_000)).start();
     }
 
     /** Whether a query with this much time left should try a busy gateway again, after {@link #BUSY_PAUSE_NANOS}. */
@@ -250,9 +258,10 @@ public final class Prober implements Reads {
         return Ledger.isResting(table.sentTickMillis(slot), tickMillis);
     }
 
-    /** Reads the clocks and the map. False if this prober may not act. */
+    /** Reads the clocks, the map and the gateways' reports. False if this prober may not act. */
     boolean beginTask() {
         if (stopped || !reign.establish(state.time(), this::plan)) {
+            inbox.clear();
             return false;
         }
         nowMillis = monotonicMillis();
@@ -261,6 +270,9 @@ public final class Prober implements Reads {
         if (map.version() != mapVersion) {
             mapVersion = map.version();
             links.values().forEach(link -> link.configure(map.gateway(link.id()), nowMillis));
+        }
+        for (Arrival arrival = inbox.poll(); arrival != null; arrival = inbox.poll()) {
+            hear(arrival.report, Math.min(arrival.atMillis, nowMillis));
         }
         return true;
     }
@@ -278,6 +290,9 @@ public final class Prober implements Reads {
                 .planner()
                 .setQualityPollSeconds(topology.get().settings().qualityPollSeconds());
         state.contents().planner().plan(clock.wallMillis(), this);
+        if (hasNews()) {
+            queueFlush();
+        }
     }
 
     private void settle() {
@@ -298,22 +313,28 @@ public final class Prober implements Reads {
                 return;
             }
             if (link.hasSettled(charge, open.nonce) || link.unregisteredMillis(nowMillis) > GATEWAY_GONE_MILLIS) {
-                close(Close.newBuilder().setId(id).setSeq(open.seq).setEnding(Ending.ENDING_UNKNOWN));
+                nextEntry.addCloses(
+                        Close.newBuilder().setId(id).setSeq(open.seq).setEnding(Ending.ENDING_UNKNOWN));
             } else {
                 link.ask(nowMillis);
             }
         });
-        if (state.needsTick()) {
-            queueFlush();
+    }
+
+    /** On the connection's thread. */
+    private void receive(Report report) {
+        inbox.add(new Arrival(report, monotonicMillis()));
+        if (report.getOutcomesList().stream().anyMatch(outcome -> waiters.isAwaited(outcome.getSensor()))) {
+            beat.execute(this::queueFlush);
         }
     }
 
-    private void hear(Report report) {
+    private void hear(Report report, long arrivedMillis) {
         GatewayLink link = links.get(report.getGateway());
-        if (link == null || !beginTask()) {
+        if (link == null) {
             return;
         }
-        link.hear(report, nowMillis);
+        link.hear(report, arrivedMillis);
         for (Outcome outcome : report.getOutcomesList()) {
             OpenCharge charge = state.openCharges().get(outcome.getSensor());
             // Another boot cannot know what this one did with a repeated frame.
@@ -323,7 +344,7 @@ public final class Prober implements Reads {
                         .setSeq(outcome.getSeq())
                         .setEnding(endingOf(outcome.getResult()))
                         .setValue(outcome.getValue());
-                close(outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close);
+                nextEntry.addCloses(outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close);
             }
         }
     }
@@ -339,9 +360,8 @@ public final class Prober implements Reads {
         };
     }
 
-    private void close(Close.Builder close) {
-        nextEntry.addCloses(close);
-        queueFlush();
+    private boolean hasNews() {
+        return nextEntry.getChargesCount() + nextEntry.getClosesCount() > 0 || state.needsTick();
     }
 
     /** Everything decided up to a beat shares an entry. */
@@ -354,10 +374,14 @@ public final class Prober implements Reads {
 
     private void flush() {
         flushQueued = false;
+        boolean acting = beginTask();
+        if (!hasNews()) {
+            return;
+        }
         Contacts.Builder entry = nextEntry;
         nextEntry = Contacts.newBuilder();
         List<Charge> charges = entry.getChargesList();
-        if (!beginTask()) {
+        if (!acting) {
             transmit(charges, List.of());
             return;
         }

@@ -1,10 +1,10 @@
 package org.harbinger.index.probe;
 
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Loop;
 
@@ -16,10 +16,18 @@ final class Waiters {
     }
 
     private final Loop loop;
-    private final Map<String, Set<Waiter>> bySensor = new HashMap<>();
+    private final Runnable onWait;
+    private final Map<String, Set<Waiter>> bySensor = new ConcurrentHashMap<>();
 
-    Waiters(Loop loop) {
+    /** {@code onWait} runs as each wait begins, since its outcomes may be in already. */
+    Waiters(Loop loop, Runnable onWait) {
         this.loop = loop;
+        this.onWait = onWait;
+    }
+
+    /** Any thread. */
+    boolean isAwaited(String id) {
+        return bySensor.containsKey(id);
     }
 
     /** Completes once each of {@code ids} has been {@linkplain #release released}, or the time is up. */
@@ -33,6 +41,7 @@ final class Waiters {
                     id -> bySensor.computeIfPresent(id, (_, all) -> all.remove(waiter) && all.isEmpty() ? null : all));
             waiter.done.complete(null);
         });
+        onWait.run();
         return waiter.done.thenRun(timer::cancel);
     }
 

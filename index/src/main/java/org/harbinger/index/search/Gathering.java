@@ -27,8 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class Gathering {
     /** How long one set of reads is waited for before asking again, so that one lost reply stalls nothing. */
     private static final int WAVE_MILLIS = 350;
-    /** A wait with less left could not bring a reading. Half is kept for the leader, who hears requests on a beat. */
+    /** A wait with less left could not bring a reading. It is longer than the leader's beat. */
     private static final int LEAST_WAIT_MILLIS = 40;
+    /** Kept for the request's way to the leader, and the reply's way back. */
+    private static final int REPLY_MILLIS = 10;
 
     private static final Reason[] REASONS = Reason.values();
 
@@ -141,7 +143,7 @@ final class Gathering {
         if (leftMillis == 0) {
             return CompletableFuture.completedFuture(false);
         }
-        int leadersMillis = leftMillis - LEAST_WAIT_MILLIS / 2;
+        int leadersMillis = leftMillis - REPLY_MILLIS;
         ByteString ask = part.wants().toBuilder()
                 .setWaitMs(Math.min(WAVE_MILLIS, leadersMillis))
                 .setLeftMs(leadersMillis)

@@ -64,13 +64,15 @@ public final class Shards {
         this.tidiedNanos = new AtomicLong(clock.monotonicNanos());
         rpc.register(Service.READ_SENSORS.number(), (_, message) -> {
             AskReads ask = Futures.parse(AskReads.parser(), message);
-            return onLeader(ask.getGroup(), prober -> prober.request(ask).thenApply(ReadsReply::toByteString));
+            long arrivedNanos = clock.monotonicNanos();
+            return onLeader(
+                    ask.getGroup(), prober -> prober.request(ask, arrivedNanos).thenApply(ReadsReply::toByteString));
         });
         rpc.register(Service.DEMAND.number(), (_, message) -> {
             DemandNews news = Futures.parse(DemandNews.parser(), message);
             Group group = replicas.local(news.getGroup());
             if (group != null && group.machine() instanceof ShardMachine machine) {
-                group.loop().execute(() -> machine.hear(news));
+                beatOf(group).execute(() -> machine.hear(news));
             }
             return CompletableFuture.completedFuture(ByteString.EMPTY);
         });
@@ -130,7 +132,7 @@ public final class Shards {
                 .toByteString();
         for (String server : leading ? topology.get().membersOf(group.id()) : List.of(leader)) {
             if (!server.equals(rpc.self())) {
-                rpc.send(server, Service.DEMAND.number(), news);
+                beatOf(group).execute(() -> rpc.send(server, Service.DEMAND.number(), news));
             }
         }
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.harbinger.cluster.ClusterConfig;
+import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
@@ -31,6 +32,7 @@ public final class Replay {
     private static final Duration LEAST_SET_UP = Duration.ofSeconds(60);
     private static final int SENSORS_SET_UP_A_SECOND = 10_000;
     private static final int QUIET_SECONDS = 5;
+    private static final int SENSORS_A_PARTITION = 125_000;
 
     /**
      * What a scenario leaves open.
@@ -64,6 +66,20 @@ public final class Replay {
         /** The product with its default settings. */
         public static Setup production(int servers, Duration warmUp, double sampleShare) {
             return new Setup(servers, warmUp, sampleShare, Founding.withDefaults(NO_TOKEN), UnaryOperator.identity());
+        }
+
+        /**
+         * Gives a small city that meets no fault as few directory groups as a large one has for so many sensors. No
+         * query or contact touches them, so all that they would add is heartbeats.
+         */
+        public Setup sizedFor(Scenario scenario) {
+            int partitions = Math.ceilDiv(scenario.city().sensors(), SENSORS_A_PARTITION);
+            if (partitions >= founding.directoryPartitions()
+                    || !scenario.events(Event.Fault.class).isEmpty()) {
+                return this;
+            }
+            Founding smaller = new Founding(founding.operatorTokenHash(), founding.settings(), partitions);
+            return new Setup(servers, warmUp, sampleShare, smaller, storage);
         }
     }
 

@@ -98,6 +98,11 @@ public final class FaultyHost implements Host, Clock, Network {
     }
 
     @Override
+    public Executor diskWriter() {
+        return real.diskWriter();
+    }
+
+    @Override
     public RandomGenerator newRandom() {
         return real.newRandom();
     }
