@@ -29,7 +29,10 @@ public final class Reporter {
     private static final long PERIOD_NANOS = 1_000_000_000;
     private static final long URGENT_PERIOD_NANOS = 100_000_000;
     private static final long WARM_UP_NANOS = 30_000_000_000L;
-    private static final double LOAD_MEMORY_SECONDS = 30;
+    /** Long enough that a herd does not set replicas moving. */
+    private static final double LOAD_MEMORY_SECONDS = 120;
+
+    private static final double LEAST_WATCHED_SECONDS = 30;
     private static final Duration SURVEY_TIMEOUT = Duration.ofMillis(1_500);
 
     /** Each server that is asked may need a new connection, and the handshakes take turns. */
@@ -45,17 +48,16 @@ public final class Reporter {
     /** By group; owned by the loop. */
     private Map<Long, Rate> rates = new HashMap<>();
 
-    /** An exponential average of how fast a count grows. */
-    private record Rate(long count, long atNanos, double perSecond) {
+    /** An exponential average of how fast a count grows: its recent growth, over the recent time that was watched. */
+    private record Rate(long count, long atNanos, double growth, double seconds) {
         Rate at(long newCount, long nowNanos) {
-            double seconds = (nowNanos - atNanos) / 1e9;
-            double kept = StrictMath.exp(-seconds / LOAD_MEMORY_SECONDS);
-            return seconds <= 0
-                    ? this
-                    : new Rate(
-                            newCount,
-                            nowNanos,
-                            kept * perSecond + (1 - kept) * Math.max(0, newCount - count) / seconds);
+            double passed = (nowNanos - atNanos) / 1e9;
+            double kept = StrictMath.exp(-passed / LOAD_MEMORY_SECONDS);
+            return new Rate(newCount, nowNanos, kept * growth + Math.max(0, newCount - count), kept * seconds + passed);
+        }
+
+        double perSecond() {
+            return growth / Math.max(seconds, LEAST_WATCHED_SECONDS);
         }
     }
 
@@ -115,7 +117,7 @@ public final class Reporter {
             ReplicaReport.Builder report = describe(group);
             if (group.machine() instanceof ShardMachine shard) {
                 long served = shard.queriesServed();
-                Rate rate = rates.getOrDefault(group.id(), new Rate(served, nowNanos, 0))
+                Rate rate = rates.getOrDefault(group.id(), new Rate(served, nowNanos, 0, 0))
                         .at(served, nowNanos);
                 newRates.put(group.id(), rate);
                 ShardInfo info = shard.info();

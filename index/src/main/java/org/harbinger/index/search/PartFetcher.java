@@ -37,6 +37,9 @@ final class PartFetcher {
     private static final long HEDGE_NANOS = 40_000_000;
 
     private static final long LARGE_HEDGE_NANOS = 250_000_000;
+    /** Even a server that answers others may have lost this request. */
+    private static final long LATEST_HEDGE_NANOS = 2_000_000_000;
+
     private static final long SUSPICION_NANOS = 2_000_000_000;
     private static final long REPLY_MILLIS = 4_000;
 
@@ -44,6 +47,7 @@ final class PartFetcher {
     private final LocalParts local;
     private final Supplier<Topology> topology;
     private final Clock clock;
+    private final Paces paces;
     private final AtomicInteger turn = new AtomicInteger();
     /** Servers that lately lost a race, with the time. They are asked last. */
     private final Map<String, Long> suspects = new ConcurrentHashMap<>();
@@ -56,6 +60,7 @@ final class PartFetcher {
         this.local = local;
         this.topology = topology;
         this.clock = clock;
+        this.paces = new Paces(clock, HEDGE_NANOS);
     }
 
     /** The parts, in order of cell, tile the request's range exactly. Call it on {@code loop}, where it completes. */
@@ -156,11 +161,22 @@ final class PartFetcher {
             timer.cancel();
             while (asked < servers.size()) {
                 if (!silent.contains(ask(!silent.containsAll(pending)))) {
-                    timer = loop.schedule(hedgeNanos(), this::askNext);
+                    hedgeLater(clock.monotonicNanos());
                     return;
                 }
             }
             finishIfHopeless();
+        }
+
+        private void hedgeLater(long askedAtNanos) {
+            timer = loop.schedule(hedgeNanos(), () -> {
+                if (pending.stream().anyMatch(paces::isPlodding)
+                        && clock.monotonicNanos() - askedAtNanos < LATEST_HEDGE_NANOS) {
+                    hedgeLater(askedAtNanos);
+                } else {
+                    askNext();
+                }
+            });
         }
 
         /** Asks the next server, and names it. */
@@ -183,6 +199,9 @@ final class PartFetcher {
                 if (failure == null || refused) {
                     silent.remove(server);
                 }
+                if (failure == null && request.query().area() instanceof Area.Circle) {
+                    paces.answered(server, askedAtNanos);
+                }
                 if (!result.isDone()) {
                     hear(
                             reply == null
@@ -200,7 +219,7 @@ final class PartFetcher {
                     && part.standing() != Part.Standing.UNCONFIRMED) {
                 for (String earlier : servers.subList(0, servers.indexOf(server))) {
                     suspects.put(earlier, clock.monotonicNanos());
-                    if (pending.contains(earlier)) {
+                    if (pending.contains(earlier) && !paces.isPlodding(earlier)) {
                         silent.add(earlier);
                     }
                 }

@@ -170,7 +170,7 @@ class SearchTest {
 
         assertThat(herd.stream().map(cluster::await).distinct())
                 .contains("true 5")
-                .isSubsetOf("true 5", "UNAVAILABLE");
+                .isSubsetOf("true 5", "OVER_QUOTA");
         assertThat(cluster.search(coordinator, everything()).complete()).isTrue();
     }
 
