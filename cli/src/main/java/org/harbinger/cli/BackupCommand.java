@@ -7,12 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.client.Operator;
+import org.harbinger.transfer.Pages;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.SensorState;
@@ -43,19 +42,12 @@ final class BackupCommand implements Runnable {
     /** Gives the number of sensors saved: all that stayed registered, each as it was at some moment of the call. */
     static long save(Operator operator, Path file) {
         BackupFile.Catalog catalog = catalogOf(operator);
-        AtomicLong count = new AtomicLong();
-        Stream<List<SensorState>> pages = Stream.iterate(
-                        page(operator, null),
-                        Objects::nonNull,
-                        page -> page.nextCursor() == null ? null : page(operator, page.nextCursor()))
-                .map(page -> coveredBy(catalog, page.sensors()))
-                .peek(sensors -> count.addAndGet(sensors.size()));
+        Pages pages = new Pages(cursor -> page(operator, catalog, cursor));
         try {
-            BackupFile.write(file, catalog, pages);
+            return BackupFile.write(file, catalog, pages);
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
-        return count.get();
     }
 
     static BackupFile.Catalog catalogOf(Operator operator) {
@@ -78,12 +70,15 @@ final class BackupCommand implements Runnable {
                         new TypeReference<List<BackupFile.Key>>() {}));
     }
 
-    private static SensorState.Page page(Operator operator, @Nullable String cursor) {
-        return operator.listSensors(cursor, Operator.BATCH_ROWS, true).join();
+    private static SensorState.Page page(Operator operator, BackupFile.Catalog catalog, @Nullable String cursor) {
+        SensorState.Page page =
+                operator.listSensors(cursor, Operator.BATCH_ROWS, true).join();
+        requireCovered(catalog, page.sensors());
+        return page;
     }
 
     /** Refuses to write a backup that could not be restored. */
-    private static List<SensorState> coveredBy(BackupFile.Catalog catalog, List<SensorState> sensors) {
+    private static void requireCovered(BackupFile.Catalog catalog, List<SensorState> sensors) {
         Set<String> kinds = catalog.kinds().stream().map(Kind::name).collect(Collectors.toSet());
         Set<String> gateways = catalog.gateways().stream().map(Gateway::id).collect(Collectors.toSet());
         for (SensorState state : sensors) {
@@ -94,6 +89,5 @@ final class BackupCommand implements Runnable {
                                 + " was added or removed during the backup; nothing was saved, so run it again");
             }
         }
-        return sensors;
     }
 }

@@ -11,10 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -48,10 +49,18 @@ final class BackupFile {
     /** An app's key, without its secret. */
     record Key(String name, double queriesPerSecond, String secretHash) {}
 
+    /** Models hardly compress, so the usual level takes far longer for little. */
+    private static final class QuickGzip extends GZIPOutputStream {
+        QuickGzip(OutputStream out) throws IOException {
+            super(out, BUFFER_BYTES);
+            def.setLevel(Deflater.BEST_SPEED);
+        }
+    }
+
     private BackupFile() {}
 
-    /** Creates {@code file}, for its owner only. It appears only once it is whole and on disk. */
-    static void write(Path file, Catalog catalog, Stream<List<SensorState>> pages) throws IOException {
+    /** Creates {@code file}, for its owner only, and counts its sensors. It appears only once it is whole and on disk. */
+    static long write(Path file, Catalog catalog, Iterator<List<SensorState>> pages) throws IOException {
         if (Files.exists(file)) {
             throw new IOException(file + " exists, and a backup never replaces a file");
         }
@@ -60,10 +69,13 @@ final class BackupFile {
             throw new IOException("there is no folder " + folder);
         }
         Path draft = Files.createTempFile(folder, ".backup", null);
+        long sensors = 0;
         try {
-            try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft), BUFFER_BYTES)) {
+            try (OutputStream out = new QuickGzip(Files.newOutputStream(draft))) {
                 out.write(Json.lines(List.of(catalog)));
-                for (List<SensorState> page : (Iterable<List<SensorState>>) pages::iterator) {
+                while (pages.hasNext()) {
+                    List<SensorState> page = pages.next();
+                    sensors += page.size();
                     out.write(Json.lines(page));
                 }
             }
@@ -71,6 +83,7 @@ final class BackupFile {
                 written.force(true);
             }
             Files.move(draft, file);
+            return sensors;
         } finally {
             Files.deleteIfExists(draft);
         }

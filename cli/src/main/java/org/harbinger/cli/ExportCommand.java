@@ -8,10 +8,12 @@ import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -64,6 +66,9 @@ final class ExportCommand implements Callable<Integer> {
             Path partial = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
             try {
                 long count = writeTo(Files.newOutputStream(partial));
+                try (FileChannel written = FileChannel.open(partial, StandardOpenOption.WRITE)) {
+                    written.force(true); // Or a power cut could leave neither this export nor the one that it replaces.
+                }
                 Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
                 System.out.printf(Locale.ROOT, "Wrote %,d sensors to %s%n", count, file);
             } finally {

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -32,8 +33,9 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         scope = ScopeType.INHERIT,
         footerHeading = "%nExample:%n",
-        footer = "  harbinger demo",
-        subcommands = {
+        footer = "  harbinger demo")
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             FieldCommand.class,
             InitCommand.class,
@@ -61,18 +63,28 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             CheckCommand.class,
             FaultyIndexCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Main {
+            CommandLine.HelpCommand.class);
+
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        // Building every subcommand would take longer than most of them run.
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> args.length > 0
+                        && type != CommandLine.HelpCommand.class
+                        && type.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        System.exit(commandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(args));
     }
 
     /** The whole command tree, with its error handling. */
     static CommandLine commandLine() {
+        return commandLine(SUBCOMMANDS);
+    }
+
+    private static CommandLine commandLine(List<Class<?>> subcommands) {
         CommandLine root = new CommandLine(new Main());
+        subcommands.forEach(type -> root.addSubcommand(new CommandLine(type)));
         Map<String, IHelpSectionRenderer> sections = new HashMap<>(root.getHelpSectionMap());
         // An example that was wrapped to the terminal's width could not be pasted.
         sections.put(

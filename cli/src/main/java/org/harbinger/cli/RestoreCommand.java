@@ -17,6 +17,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.cli.BackupFile.Catalog;
 import org.harbinger.client.Operator;
+import org.harbinger.transfer.Pipeline;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.SensorState;
@@ -59,7 +60,11 @@ final class RestoreCommand implements Runnable {
             operator.call("POST", "/v1/restores", Map.of("highest_seq", highestSeq.get()))
                     .join();
             restoreCatalog(operator, saved);
-            BackupFile.read(file, batch -> added.addAndGet(restoreSensors(operator, batch)));
+            try (Pipeline pipeline = new Pipeline()) {
+                BackupFile.read(
+                        file, batch -> pipeline.submit(() -> restoreSensors(operator, batch), added::addAndGet));
+                pipeline.finish();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
@@ -90,7 +95,7 @@ final class RestoreCommand implements Runnable {
         }
     }
 
-    private static int restoreSensors(Operator operator, List<SensorState> batch) {
+    private static long restoreSensors(Operator operator, List<SensorState> batch) {
         Map<String, SensorState> present = new HashMap<>();
         operator.sensors(batch.stream().map(state -> state.sensor().id()).toList(), false)
                 .join()

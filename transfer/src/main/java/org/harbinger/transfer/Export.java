@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.Writer;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.harbinger.api.Sensor;
 import org.harbinger.wire.Json;
@@ -34,16 +33,12 @@ public final class Export {
         this.csv = CsvWriter.builder().bufferSize(0).build(out);
     }
 
-    /** Writes the {@code wanted} sensors, each page while the next is fetched, and says how many there were. */
+    /** Writes the {@code wanted} sensors, and says how many there were. */
     public long run(Registry registry, Predicate<Sensor> wanted, Progress progress) throws IOException {
-        CompletableFuture<SensorState.Page> next = CompletableFuture.completedFuture(registry.list(null));
+        Pages pages = new Pages(registry::list);
         out.write(opening());
-        while (next != null) {
-            SensorState.Page page = next.join();
-            next = page.nextCursor() == null
-                    ? null
-                    : CompletableFuture.supplyAsync(() -> registry.list(page.nextCursor()));
-            for (SensorState state : page.sensors()) {
+        while (pages.hasNext()) {
+            for (SensorState state : pages.next()) {
                 if (wanted.test(state.sensor())) {
                     write(state.sensor());
                 }

@@ -9,14 +9,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Keeps a few batches under way. Their results are handled in order, on the one thread that uses the pipeline. */
-final class Pipeline implements AutoCloseable {
+public final class Pipeline implements AutoCloseable {
     static final int IN_FLIGHT = 4;
 
     private final ExecutorService workers = Executors.newFixedThreadPool(IN_FLIGHT);
     private final Deque<Runnable> completions = new ArrayDeque<>();
 
     /** Waits for room. A failure of an earlier batch is thrown here. */
-    <T> void submit(Supplier<T> work, Consumer<T> then) {
+    public <T> void submit(Supplier<T> work, Consumer<T> then) {
         if (completions.size() == IN_FLIGHT) {
             completions.remove().run();
         }
@@ -24,7 +24,7 @@ final class Pipeline implements AutoCloseable {
         completions.add(() -> then.accept(result.join()));
     }
 
-    void finish() {
+    public void finish() {
         while (!completions.isEmpty()) {
             completions.remove().run();
         }

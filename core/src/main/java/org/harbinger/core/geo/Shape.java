@@ -21,11 +21,18 @@ public final class Shape {
     private final double cosCentreLat;
     private final double radiusMeters;
     private final double radiusDegrees;
+    private final double holeDegrees;
     // The least and most that a degree of longitude is worth, in degrees of arc, anywhere in the circle.
     private final double leastLonScale;
     private final double mostLonScale;
 
     public Shape(Area area) {
+        this(area, 0);
+    }
+
+    /** With a hint that a search may pass over the points nearer than {@code holeMeters} to a circle's centre. */
+    public Shape(Area area, double holeMeters) {
+        holeDegrees = holeMeters / Area.EARTH_RADIUS_METERS / RADIANS;
         Area.Box box = switch (area) {
             case Area.Circle circle -> boxAround(circle);
             case Area.Box itself -> itself;
@@ -56,7 +63,8 @@ public final class Shape {
      * map with the least scale of longitude there, and no longer than on one with the most.
      */
     public boolean mayOverlap(double minLat, double maxLat, double minLon, double maxLon) {
-        if (!boundsOverlap(minLat, maxLat, minLon, maxLon)) {
+        if (!boundsOverlap(minLat, maxLat, minLon, maxLon)
+                || (holeDegrees > 0 && isWithin(holeDegrees, minLat, maxLat, minLon, maxLon))) {
             return false;
         }
         double northward = gap(minLat - centreLat, centreLat - maxLat);
@@ -71,9 +79,13 @@ public final class Shape {
             boolean lonInside = west <= east ? minLon >= west && maxLon <= east : minLon >= west || maxLon <= east;
             return lonInside && minLat >= south && maxLat <= north;
         }
+        return holeDegrees == 0 && isWithin(radiusDegrees, minLat, maxLat, minLon, maxLon);
+    }
+
+    private boolean isWithin(double degrees, double minLat, double maxLat, double minLon, double maxLon) {
         double northward = gap(maxLat - centreLat, centreLat - minLat);
         double eastward = gap(maxLon - centreLon, centreLon - minLon) * mostLonScale;
-        return Math.sqrt(northward * northward + eastward * eastward) < radiusDegrees - SLACK_DEGREES;
+        return Math.sqrt(northward * northward + eastward * eastward) < degrees - SLACK_DEGREES;
     }
 
     private static double gap(double one, double other) {

@@ -30,6 +30,9 @@ final class Study {
 
     private static final int MOST_THINNING = 8;
     private static final float COUNT_WEIGHT = 12;
+    /** One for each shard would grow to that shard's size, at 16 bytes a sensor. */
+    private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
+
     private static final Standing[] STANDINGS = Standing.values();
     private static final int SENSORS_PER_DRAW = 128;
     private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
@@ -45,7 +48,6 @@ final class Study {
     private final Places places;
     private final Prices prices;
     private final RandomGenerator random;
-    private final Scope scope = new Scope();
     private final ArrayDeque<Sample> waiting = new ArrayDeque<>();
     private List<Sample> studied = new ArrayList<>();
 
@@ -90,7 +92,8 @@ final class Study {
             places.count(query.area(), sample.getWeight());
             int standsFor = leading ? 1 : Math.clamp(sample.getSensors() / FOLLOWER_SENSORS, 1, MOST_THINNING);
             if (standsFor == 1 || random.nextInt(standsFor) == 0) {
-                study(sample, query, standsFor, leading, nowMillis);
+                Scope scope = SCOPE.get();
+                study(sample, query, scope, standsFor, leading, nowMillis);
                 visits += Sampler.visits(scope);
             }
             if (leading && studied.size() < MOST_WAITING) {
@@ -112,7 +115,7 @@ final class Study {
         }
     }
 
-    private void study(Sample sample, Query query, int standsFor, boolean leading, long nowMillis) {
+    private void study(Sample sample, Query query, Scope scope, int standsFor, boolean leading, long nowMillis) {
         if (query.mode() == Mode.TOP) {
             search.scope(query, nowMillis, scope);
         } else {

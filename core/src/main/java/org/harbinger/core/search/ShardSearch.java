@@ -56,6 +56,12 @@ public final class ShardSearch {
         table.find(new Shape(area), change, scope);
     }
 
+    /** As {@link #find}, but may leave out the sensors nearer than {@code holeMeters} to the circle's centre. */
+    public void findBeyond(Area.Circle circle, double holeMeters, int change, Scope scope) {
+        scope.size = 0;
+        table.find(new Shape(circle, holeMeters), change, scope);
+    }
+
     /** Fills {@code scope} with the sensors in an area now, with neither forecasts nor distances. */
     public void findUnmeasured(Area area, Scope scope) {
         scope.size = 0;

@@ -59,6 +59,25 @@ class SensorTableTest {
                 .isSorted();
     }
 
+    @Property(seed = "5", tries = 20)
+    void aHoleHidesMostSensorsInsideItAndNoOthers(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        double lat = random.nextDouble(-85, 85);
+        SensorTable table = new SensorTable(0);
+        for (int i = 0; i < 3000; i++) {
+            table.add(Sensor.of("s" + i, "k", "g", lat + random.nextDouble(0.1), random.nextDouble(0.1)), 1);
+        }
+        table.publish();
+        Area.Circle circle = new Area.Circle(lat, 0, 30_000);
+        double holeMeters = random.nextDouble(7_000, 11_000);
+        Map<Integer, Double> passedOver = new HashMap<>();
+
+        table.find(new Shape(circle), 1, passedOver::put);
+        table.find(new Shape(circle, holeMeters), 1, (slot, _) -> passedOver.remove(slot));
+
+        assertThat(passedOver.values()).hasSizeGreaterThan(500).allMatch(meters -> meters < holeMeters);
+    }
+
     @Test
     void aReaderNeverSeesHalfOfAReading() throws InterruptedException {
         SensorTable table = new SensorTable(1);

@@ -25,12 +25,18 @@ import org.jspecify.annotations.Nullable;
  * <p>The first page reads every shard in scope and <em>pins</em> the change that each showed. Later pages list the
  * sensors as of those changes, with their current labels, so a sensor that moves or is registered meanwhile is neither
  * repeated nor skipped. The cursor carries the pins, so any server can go on.
+ *
+ * <p>A later page of a circle searches only a ring: outwards from the page before, over a little more area than that
+ * took, and wider if that does not fill it. Otherwise every page would cost as much as the whole circle.
  */
 final class Listing {
     /** With more shards than this in cell order, it is cheaper to count first and fetch rows only from the first few. */
     private static final int MOST_SHARDS_AT_ONCE = 3;
 
     private static final int MOST_MOVERS_IN_CURSOR = 200;
+
+    private static final double RING_SLACK = 1.5;
+    private static final double RING_GROWTH = 4;
 
     private final Coordinator coordinator;
     private final Query query;
@@ -97,19 +103,8 @@ final class Listing {
                 pins.size() <= 2 * topology.shardsOf(query.kind()).size() + 16, "cursor", "names too many shards");
         int needed = inCellOrder ? pinsForOnePage(cursor) : pins.size();
         Pin firstUnasked = needed < pins.size() ? pins.get(needed) : null;
-        PagePosition after = cursor.hasAfter() ? cursor.getAfter() : null;
-        Gathering.Round round = () -> {
-            List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
-            for (Pin pin : pins.subList(0, needed)) {
-                for (ShardRange range : Coordinator.rangesOf(
-                        query.kind(), pin.getFromCell(), pin.getFromCell() + pin.getCells(), topology)) {
-                    pieces.add(gathering.fetch(query, range, query.limit(), pin.getChange(), after, 0));
-                }
-            }
-            return PartFetcher.concat(pieces);
-        };
         return gathering
-                .settle(round)
+                .settle(() -> fetchPage(cursor, pins.subList(0, needed), RING_SLACK * cursor.getPageSquareMeters()))
                 .thenApplyAsync(
                         all -> {
                             if (all.stream().anyMatch(part -> part.standing() == Part.Standing.EXPIRED)) {
@@ -129,6 +124,41 @@ final class Listing {
                             return page(cursor, parts, firstUnasked, missing);
                         },
                         coordinator.background());
+    }
+
+    private CompletableFuture<List<Part>> fetchPage(Cursor cursor, List<Pin> pins, double ringSquareMeters) {
+        PagePosition after = cursor.hasAfter() ? cursor.getAfter() : null;
+        Query ring = narrowed(cursor.getAfter(), ringSquareMeters);
+        List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
+        for (Pin pin : pins) {
+            for (ShardRange range : Coordinator.rangesOf(
+                    query.kind(), pin.getFromCell(), pin.getFromCell() + pin.getCells(), topology)) {
+                pieces.add(gathering.fetch(ring, range, query.limit(), pin.getChange(), after, 0));
+            }
+        }
+        return PartFetcher.concat(pieces).thenCompose(all -> {
+            long found = all.stream()
+                    .mapToLong(part -> (long) part.rows().size() + part.rowsLeft())
+                    .sum();
+            // A row beyond the page shows that the ring reached its end, and that there is another page.
+            return ring.equals(query) || found > query.limit() || all.stream().anyMatch(Part::wantsReads)
+                    ? CompletableFuture.completedFuture(all)
+                    : fetchPage(cursor, pins, RING_GROWTH * ringSquareMeters);
+        });
+    }
+
+    private Query narrowed(PagePosition after, double ringSquareMeters) {
+        if (!(query.area() instanceof Area.Circle circle) || !(ringSquareMeters >= 1)) {
+            return query;
+        }
+        double outerMeters = Math.sqrt(square(PageOrder.meters(after)) + ringSquareMeters);
+        return outerMeters < circle.radiusMeters()
+                ? query.withArea(new Area.Circle(circle.lat(), circle.lon(), outerMeters))
+                : query;
+    }
+
+    private static double square(double meters) {
+        return meters * meters;
     }
 
     /** In cell order, a page comes from the first few pins. Part of the very first may have been listed already. */
@@ -165,6 +195,10 @@ final class Listing {
                     .setAfter(after)
                     .addAllUnlistedMovers(unlisted)
                     .addAllListedMovers(listed);
+            if (!inCellOrder) {
+                onward.setPageSquareMeters(
+                        (float) (square(PageOrder.meters(after)) - square(PageOrder.meters(cursor.getAfter()))));
+            }
             cursor.getPinsList().stream()
                     .filter(pin -> !inCellOrder || pin.getFromCell() + pin.getCells() > after.getKey())
                     .forEach(onward::addPins);

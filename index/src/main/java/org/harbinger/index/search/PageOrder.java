@@ -19,6 +19,12 @@ final class PageOrder {
         return Double.isNaN(distanceMeters) ? Cells.of(lat, lon) : Double.doubleToRawLongBits(distanceMeters);
     }
 
+    /** The distance of a position in a circle's listing. */
+    static double meters(PagePosition position) {
+        double meters = Double.longBitsToDouble(position.getKey());
+        return meters > 0 ? meters : 0;
+    }
+
     /** The first {@code limit} of some keys and ids that come after a position. */
     static Selection select(
             long[] keys, java.util.function.IntFunction<byte[]> ids, @Nullable PagePosition after, int limit) {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
@@ -133,6 +134,8 @@ final class PartMaker {
         boolean top = query.mode() == Mode.TOP;
         if (top) {
             search.scope(query, nowMillis, scope);
+        } else if (request.after() != null && query.area() instanceof Area.Circle circle) {
+            search.findBeyond(circle, PageOrder.meters(request.after()), change, scope);
         } else {
             search.find(query.area(), change, scope);
         }

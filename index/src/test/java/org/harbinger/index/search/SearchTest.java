@@ -71,6 +71,34 @@ class SearchTest {
     }
 
     @Test
+    void pagesOfACircleAreFullAndInOrderAcrossCrowdsAndGaps() {
+        TestCluster cluster = new TestCluster(3, 3);
+        Random random = new Random(3);
+        List<Sensor> sensors = new ArrayList<>();
+        for (int i = 0; i < 400; i++) {
+            double spread = List.of(0.0, 1e-4, 0.003, 0.1).get(i % 4);
+            double lat = 51.5 + 0.02 * (i % 3) + spread * random.nextDouble();
+            sensors.add(Sensor.of("d" + i, KIND, "north", lat, -0.125 + spread * random.nextDouble()));
+        }
+        cluster.await(cluster.registry().putAll(sensors));
+        cluster.settle();
+        Shape city = new Shape(CITY);
+        sensors.sort(Comparator.comparingDouble((Sensor sensor) -> city.measure(sensor.lat(), sensor.lon()))
+                .thenComparing(Sensor::id));
+
+        Query query = everything().withArea(CITY).withLimit(20);
+        for (int from = 0; from < sensors.size(); from += 20) {
+            Answer page = cluster.search("s" + from % 3, query);
+            assertThat(ids(page))
+                    .containsExactlyInAnyOrderElementsOf(sensors.subList(from, from + 20).stream()
+                            .map(Sensor::id)
+                            .toList());
+            query = query.withCursor(page.nextCursor());
+        }
+        assertThat(query.cursor()).isNull();
+    }
+
+    @Test
     void verifiesTheNearestAcrossShardsOnEveryServerAndOnlyForFiveSeconds() {
         TestCluster cluster = new TestCluster(2, 5);
         List<Sensor> sensors = cluster.register(300);
