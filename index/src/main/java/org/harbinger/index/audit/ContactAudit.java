@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -186,7 +187,7 @@ public final class ContactAudit {
         try {
             for (String name : host.disk().list()) {
                 if (name.startsWith(PREFIX) && name.endsWith("-" + bucketOf(id))) {
-                    read(name, record -> {
+                    read(name, id, record -> {
                         if (record.getClose().getId().equals(id)) {
                             found.addRecords(record);
                         }
@@ -199,8 +200,9 @@ public final class ContactAudit {
         return found.build().toByteString();
     }
 
-    /** Stops at the first block that is torn or damaged. */
-    private void read(String name, Consumer<AuditRecord> sink) throws IOException {
+    /** Parses only the blocks whose bytes hold the id. Stops at the first block that is torn or damaged. */
+    private void read(String name, String id, Consumer<AuditRecord> sink) throws IOException {
+        String idField = Close.newBuilder().setId(id).build().toByteString().toString(StandardCharsets.ISO_8859_1);
         try (InputStream in = host.disk().read(name)) {
             for (byte[] head = in.readNBytes(8); head.length == 8; head = in.readNBytes(8)) {
                 ByteBuffer fields = ByteBuffer.wrap(head);
@@ -208,7 +210,9 @@ public final class ContactAudit {
                 if (Checksum.crc32c(block) != fields.getInt()) {
                     return;
                 }
-                AuditBlock.parseFrom(block).getRecordsList().forEach(sink);
+                if (new String(block, StandardCharsets.ISO_8859_1).contains(idField)) {
+                    AuditBlock.parseFrom(block).getRecordsList().forEach(sink);
+                }
             }
         }
     }
