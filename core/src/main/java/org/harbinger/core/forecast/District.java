@@ -27,7 +27,7 @@ final class District {
     static final float SUSPECT_CHANCE = 1e-3f;
 
     /** A storm is lent only at this age. Until then its front may simply be on its way. */
-    static final long LEND_MILLIS = 30_000;
+    private static final long LEND_MILLIS = 30_000;
 
     private static final double DEGREES = 0.015;
     private static final int COLUMNS = (int) Math.round(360 / DEGREES);
@@ -54,21 +54,22 @@ final class District {
     final IntArrayList members = new IntArrayList();
 
     final Evidence evidence = new Evidence();
-    /** When a gradual arrival began, which is earlier than {@link #evidence} shows. */
-    final Onset start = new Onset();
-
     final Cover cover = new Cover();
     volatile @Nullable Storm storm;
     volatile @Nullable Storm fringe;
     volatile @Nullable Past past;
 
-    /** When a member was last read. This and the next are not stored, since only the patrol goes by them. */
+    /** When a member was last read. This and the next two are not stored, since only the patrol goes by them. */
     long readMillis;
     /** In calm, the logarithm of how much likelier its readings are if a front has lately passed. */
     float ownLogRatio;
+    /** The direction of that front. */
+    int leaning;
 
     /** The share of the district that its fringe was expected to reach. */
     private volatile float fringeCover = USUAL_COVER;
+
+    private @Nullable Onset start;
 
     District(int key) {
         this.key = key;
@@ -89,6 +90,14 @@ final class District {
 
     int neighbourKey(int north, int east) {
         return (key / COLUMNS + north) * COLUMNS + Math.floorMod(key + east, COLUMNS);
+    }
+
+    /** When a confirmed arrival began, if it is gradual: earlier than {@link #evidence} shows. Calm needs no room for it. */
+    Onset start() {
+        if (start == null) {
+            start = new Onset();
+        }
+        return start;
     }
 
     /** The storm if its arrival is confirmed. */
@@ -116,22 +125,28 @@ final class District {
         return cover.chance(cell, which == storm ? USUAL_COVER : fringeCover);
     }
 
-    /** Takes on a neighbour's storm. {@code surrounded} is the share of the neighbours that have it. */
-    void borrow(Storm lent, float surrounded) {
-        if (fringe == null) {
+    /** Whether a neighbour's storm is fresh, or is the one already borrowed. An old local shift must hide nothing. */
+    boolean mayBorrow(Storm lent, long nowMillis) {
+        long ageMillis = nowMillis - lent.arrival().middleMillis();
+        return ageMillis >= LEND_MILLIS && (ageMillis < Onset.WINDOW_MILLIS || isBorrowed(lent));
+    }
+
+    private boolean isBorrowed(Storm lent) {
+        Storm borrowed = fringe;
+        return borrowed != null
+                && borrowed.direction() == lent.direction()
+                && Math.abs(borrowed.arrival().middleMillis() - lent.arrival().middleMillis()) < Onset.WINDOW_MILLIS;
+    }
+
+    /** Takes on a storm that a share of the neighbours have. Returns whether it is new here. */
+    boolean borrow(Storm lent, float surrounded) {
+        boolean fresh = !isBorrowed(lent);
+        if (fresh) {
             cover.clear();
         }
         fringeCover = USUAL_COVER * surrounded * surrounded;
         fringe = lent;
-    }
-
-    /** Whether this district had the storm itself, and has seen it leave. */
-    boolean hasSeenOff(Storm lent) {
-        Past before = past;
-        return fringe == null
-                && before != null
-                && before.storm.departure().chance() > 0.5f
-                && before.endMillis > lent.arrival().middleMillis();
+        return fresh;
     }
 
     /** No neighbour has a storm now. */
@@ -152,10 +167,11 @@ final class District {
         Posterior down = evidence.of(DOWN).posterior(nowMillis, ARRIVALS_PER_HOUR, warningByDirection.apply(DOWN));
         int direction = up.logOdds() >= down.logOdds() ? UP : DOWN;
         Front arrival = (direction == UP ? up : down).against(rival);
-        ownLogRatio = Math.max(up.ownLogRatio(), down.ownLogRatio());
+        ownLogRatio = (direction == UP ? up : down).ownLogRatio();
+        leaning = direction;
         if (arrival.confirmed()) {
             evidence.of(Profile.opposite(direction)).ruleOutThePast();
-            start.blur(evidence.of(direction));
+            start().blur(evidence.of(direction));
         }
         Storm borrowed = fringe;
         if (borrowed == null
@@ -183,9 +199,9 @@ final class District {
         if (nowMillis - arrival.middleMillis() < SHARPEN_MILLIS && departure.chance() < 0.5f) {
             arrival = front(evidence.of(current.direction()), nowMillis, ARRIVALS_PER_HOUR, arrivals);
             if (shift.isGradual()) {
-                arrival = arrival.timedAs(front(start, nowMillis, ARRIVALS_PER_HOUR, arrivals));
+                arrival = arrival.timedAs(front(start(), nowMillis, ARRIVALS_PER_HOUR, arrivals));
             } else {
-                start.blur(evidence.of(current.direction()));
+                start().blur(evidence.of(current.direction()));
             }
         }
         if (!departure.confirmed() || nowMillis - departure.middleMillis() < SHARPEN_MILLIS) {
@@ -209,6 +225,7 @@ final class District {
     void end(Storm ended, long nowMillis) {
         past = new Past(ended, nowMillis);
         storm = null;
+        start = null;
         evidence.clear();
     }
 
@@ -223,7 +240,7 @@ final class District {
         Storm.write(out, storm);
         Storm.write(out, before == null ? null : before.storm);
         out.putLong(before == null ? 0 : before.endMillis);
-        start.write(out.putFloat(fringeCover));
+        (confirmed() == null ? new Onset() : start()).write(out.putFloat(fringeCover));
         Storm.write(out, fringe);
     }
 
@@ -234,13 +251,13 @@ final class District {
         Storm before = Storm.read(in);
         long endMillis = in.getLong();
         past = before == null ? null : new Past(before, endMillis);
-        if (version == 1) {
-            Storm current = storm;
-            start.blur(evidence.of(current == null ? UP : current.direction()));
-        } else {
+        Storm current = confirmed();
+        if (version > 1) {
             fringeCover = in.getFloat();
-            start.read(in);
+            (current == null ? new Onset() : start()).read(in);
             fringe = Storm.read(in);
+        } else if (current != null) {
+            start().blur(evidence.of(current.direction()));
         }
     }
 }

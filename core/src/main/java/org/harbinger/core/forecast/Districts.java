@@ -191,8 +191,8 @@ final class Districts {
         if (district.confirmed() != null || district.members.isEmpty()) {
             return;
         }
+        District lender = null;
         Storm lent = null;
-        int lenderSize = 0;
         int neighbours = 0;
         int hit = 0;
         for (int at = 0; at < 9; at++) {
@@ -201,20 +201,17 @@ final class Districts {
                 Storm storm = other.confirmed();
                 neighbours++;
                 hit += storm == null ? 0 : 1;
-                boolean ripe = storm != null && nowMillis - storm.arrival().middleMillis() >= District.LEND_MILLIS;
-                if (ripe && other.members.size() > lenderSize) {
-                    lent = storm;
-                    lenderSize = other.members.size();
-                }
+                boolean better = storm != null
+                        && district.mayBorrow(storm, nowMillis)
+                        && (lender == null || other.members.size() > lender.members.size());
+                lender = better ? other : lender;
+                lent = better ? storm : lent;
             }
         }
         if (lent == null) {
             district.stopBorrowing(nowMillis);
-        } else if (!district.hasSeenOff(lent)) {
-            if (district.fringe == null) {
-                alarms.add(district);
-            }
-            district.borrow(lent, (float) hit / Math.max(neighbours, FEWEST_NEIGHBOURS));
+        } else if (district.borrow(lent, (float) hit / Math.max(neighbours, FEWEST_NEIGHBOURS))) {
+            alarms.add(district);
         }
     }
 

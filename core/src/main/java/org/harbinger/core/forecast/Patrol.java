@@ -7,8 +7,8 @@ import org.harbinger.core.table.SensorTable;
 
 /**
  * Visits the districts that nobody reads, where a storm would otherwise go unnoticed and leave every forecast sure and
- * wrong. Sensors are drawn at random, and a district is visited if it has had no reading for a minute, so a busy city
- * pays nothing.
+ * wrong. Sensors are drawn at random, and a district is visited if it has had no reading for two minutes, so a busy
+ * one pays nothing.
  *
  * <p>One reading cannot raise an alarm. So a district whose evidence leans toward a front is a lead, and is visited
  * again until the evidence falls back or the sentinels take over: a sequential test, which in calm ends in a read or
@@ -18,11 +18,14 @@ final class Patrol {
     /** This bounds the cost, but for leads: a sensor is drawn about five times a day. */
     private static final float DRAWS_PER_SENSOR_SECOND = 0.2f / 3600;
 
-    private static final long UNWATCHED_MILLIS = 60_000;
+    private static final long UNWATCHED_MILLIS = 120_000;
     /** By now the reading of a visit has been learnt. */
     private static final long REPLY_MILLIS = 2000;
 
+    /** What the first reading must show for a lead, and what the evidence must stay above. */
     private static final float LEAD_LOG_RATIO = 1.1f;
+
+    private static final float DROPPED_LOG_RATIO = 0.3f;
     private static final int MOST_VISITS = 12;
     private static final int MOST_LEADS = 16;
 
@@ -42,7 +45,7 @@ final class Patrol {
     void turn(long nowMillis, float seconds, IntUnaryOperator draw, Consumer<District> visit) {
         while (!leads.isEmpty() && Math.abs(nowMillis - leads.element().sinceMillis) >= REPLY_MILLIS) {
             Lead lead = leads.remove();
-            if (lead.visits < MOST_VISITS && isSuspect(lead.district, nowMillis)) {
+            if (lead.visits < MOST_VISITS && isSuspect(lead, nowMillis)) {
                 visit.accept(lead.district);
                 leads.add(new Lead(lead.district, nowMillis, lead.visits + 1));
             }
@@ -57,11 +60,14 @@ final class Patrol {
         }
     }
 
-    private static boolean isWatched(District district, long nowMillis) {
+    /** Whether a district has had a reading lately. */
+    static boolean isWatched(District district, long nowMillis) {
         return Math.abs(nowMillis - district.readMillis) < UNWATCHED_MILLIS;
     }
 
-    private static boolean isSuspect(District district, long nowMillis) {
-        return district.storm == null && isWatched(district, nowMillis) && district.ownLogRatio > LEAD_LOG_RATIO;
+    private static boolean isSuspect(Lead lead, long nowMillis) {
+        District district = lead.district;
+        float least = lead.visits == 1 ? LEAD_LOG_RATIO : DROPPED_LOG_RATIO;
+        return district.storm == null && isWatched(district, nowMillis) && district.ownLogRatio > least;
     }
 }

@@ -19,8 +19,6 @@ final class Ramp {
     private static final float BEND = 0.04f;
 
     private static final float USUAL_GAP_MILLIS = 120_000;
-    /** A rise that turned back sooner than this could not be told from a sudden shift that stayed. */
-    private static final long SHORTEST_STORM_MILLIS = 90_000;
 
     private final Storm storm;
     private final float riseMillis;
@@ -56,7 +54,8 @@ final class Ramp {
     /** How much likelier it is if the storm began to leave at a moment, than if it is still on. */
     float departureRatio(long startMillis) {
         long arrivalMillis = storm.arrival().middleMillis();
-        if (startMillis < arrivalMillis + SHORTEST_STORM_MILLIS) {
+        // A fall during the rise would look just like the end of the rise, which is the simpler explanation.
+        if ((float) (startMillis - arrivalMillis) < riseMillis) {
             return 1;
         }
         float then = risen(earlierMillis, arrivalMillis);

@@ -20,6 +20,8 @@ final class Sentinels {
     private static final float WATCH_PER_SENSOR_SECOND = 1f / 2000;
 
     private static final float MOST_WATCH_PER_SECOND = 3;
+    /** While a level rises it is watched this many times as closely, to see where it stops. */
+    private static final float RISING_WATCH = 5;
     /** The watch slows to half once a storm is this old. */
     private static final float PATIENCE_MILLIS = 1_200_000;
 
@@ -65,11 +67,11 @@ final class Sentinels {
         }
         int sensors =
                 stormy.stream().mapToInt(district -> district.members.size()).sum();
-        float watchPerSensor = Math.min(WATCH_PER_SENSOR_SECOND, MOST_WATCH_PER_SECOND / Math.max(1, sensors));
+        float mostPerSensor = MOST_WATCH_PER_SECOND / Math.max(1, sensors);
         float[] ratesSoFar = new float[stormy.size()];
         float total = 0;
         for (int i = 0; i < ratesSoFar.length; i++) {
-            total += perSecond(stormy.get(i), watchPerSensor, nowMillis);
+            total += perSecond(stormy.get(i), mostPerSensor, nowMillis);
             ratesSoFar[i] = total;
         }
         for (owed += Math.min(total, MOST_PER_SECOND) * seconds; owed >= 1; owed--) {
@@ -82,7 +84,7 @@ final class Sentinels {
         }
     }
 
-    private float perSecond(District district, float watchPerSensor, long nowMillis) {
+    private float perSecond(District district, float mostPerSensor, long nowMillis) {
         Storm storm = district.storm;
         if (storm == null
                 || district.members.isEmpty()
@@ -98,7 +100,9 @@ final class Sentinels {
         }
         float ageMillis = (float) (nowMillis - storm.arrival().middleMillis());
         boolean measuring = watch.needsSamples(storm) && ageMillis < Onset.WINDOW_MILLIS / 2f;
-        float steady = watchPerSensor * district.members.size() / (1 + ageMillis / PATIENCE_MILLIS);
+        boolean rising = ageMillis < (float) watch.shiftOf(storm).riseMillis();
+        float perSensor = Math.min(WATCH_PER_SENSOR_SECOND * (rising ? RISING_WATCH : 1), mostPerSensor);
+        float steady = perSensor * district.members.size() / (1 + ageMillis / PATIENCE_MILLIS);
         float suspicion =
                 storm.departure().chance() < 0.05f ? 0 : doubt(storm.departure().chance());
         return steady + URGENT_PER_SECOND * (measuring ? 1 : suspicion);
@@ -121,7 +125,9 @@ final class Sentinels {
                     desk.load(slot);
                     float worth = desk.track.isEmpty()
                             ? 0
-                            : storm == null ? patrolWorth(desk.model, nowMillis) : worth(desk.model, storm, nowMillis);
+                            : storm == null
+                                    ? patrolWorth(desk.model, district, nowMillis)
+                                    : worth(desk.model, storm, nowMillis);
                     best = worth > bestWorth ? slot : best;
                     bestWorth = Math.max(worth, bestWorth);
                 }
@@ -130,10 +136,11 @@ final class Sentinels {
         return best;
     }
 
-    /** The less a sensor should have moved since it was read, the more it can surprise. A lead needs new voters. */
-    private static float patrolWorth(SensorModel model, long nowMillis) {
+    /** The less a sensor should have moved since it was read, the more it can surprise. A lead needs new voters, with room to move its way. */
+    private static float patrolWorth(SensorModel model, District district, long nowMillis) {
         long ageMillis = model.track.ageMillis(nowMillis);
-        if (ageMillis < Onset.WINDOW_MILLIS) {
+        boolean stuck = Patrol.isWatched(district, nowMillis) && model.track.value == model.wall(district.leaning);
+        if (ageMillis < Onset.WINDOW_MILLIS || stuck) {
             return 0;
         }
         float rate = 0;

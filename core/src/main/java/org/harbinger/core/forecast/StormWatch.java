@@ -113,7 +113,7 @@ final class StormWatch {
         boolean seenInStorm = lastMillis > storm.arrival().latestMillis();
         if (shift.isGradual()) {
             Ramp ramp = new Ramp(storm, shift, cover(slot, storm), reading);
-            district.start.add(timeMillis, ramp::arrivalRatio);
+            district.start().add(timeMillis, ramp::arrivalRatio);
             if (seenInStorm) {
                 back.add(timeMillis, ramp::departureRatio);
             }

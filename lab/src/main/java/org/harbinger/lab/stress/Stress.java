@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.World;
@@ -58,26 +59,30 @@ public final class Stress {
         }
     }
 
-    /** The two replays run one after the other, since one of a large city fills a heap. */
+    /** Runs the replay, its twin and the poller side by side, so the heap must hold two cities if there is a twin. */
     public static Stress run(World world, ModelCache models, Replay.Setup setup, Consumer<String> progress) {
         Scenario scenario = world.scenario();
         Baselines baselines =
                 new Baselines(new Harness(world, setup.sampleShare(), POLL_WARM_UP_MILLIS), models::models);
-        CompletableFuture<Result> poll = CompletableFuture.supplyAsync(
-                () -> scenario.kinds().stream()
-                        .map(baselines::poll)
-                        .reduce(Result::plus)
-                        .orElseThrow(),
-                task -> Thread.ofPlatform().daemon().start(task));
+        var poll = inBackground(() -> scenario.kinds().stream()
+                .map(baselines::poll)
+                .reduce(Result::plus)
+                .orElseThrow());
+        Scenario mild = scenario.withEvents(scenario.events().stream()
+                .map(event -> event instanceof Event.Herd herd ? herd.withQueries(TWIN_BURST) : event)
+                .toList());
+        boolean twinned = !scenario.events(Event.Herd.class).isEmpty()
+                || scenario.events(Event.Fault.class).stream().anyMatch(Loss::isLoss);
+        var twin = twinned
+                ? inBackground(() -> new Ordeal(World.of(mild, world.traces()), models, setup).run(true, progress))
+                : null;
         Ordeal.Outcome run = new Ordeal(world, models, setup).run(false, progress);
-        Ordeal.Outcome twin = null;
-        if (run.herded() != null || run.orphaned() != null) {
-            Scenario mild = scenario.withEvents(scenario.events().stream()
-                    .map(event -> event instanceof Event.Herd herd ? herd.withQueries(TWIN_BURST) : event)
-                    .toList());
-            twin = new Ordeal(World.of(mild, world.traces()), models, setup).run(true, progress);
-        }
-        return new Stress(run, twin, poll.join().score());
+        return new Stress(run, twin == null ? null : twin.join(), poll.join().score());
+    }
+
+    private static <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(
+                work, task -> Thread.ofPlatform().daemon().start(task));
     }
 
     /** Calm is the cheapest whole minute before the front. A front within a minute is charged both that it touches. */
