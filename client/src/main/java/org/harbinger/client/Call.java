@@ -94,7 +94,7 @@ final class Call<T> {
                 && lane.mayRepeat(attempts.getLast().link, nowNanos)) {
             return true;
         }
-        if (lateNanos > SLOW_NANOS && !hedged && lane.mayHedge()) {
+        if (lateNanos > SLOW_NANOS && !hedged && (attempts.getLast().link.isCold(nowNanos) || lane.mayHedge())) {
             hedged = true;
             return true;
         }

@@ -31,6 +31,7 @@ final class Link implements Connection.Listener {
     /** A server that comes back gets its share over this many times as long as it was away. */
     private static final int RAMP_PER_ABSENCE = 4;
 
+    private static final long COLD_RAMP_NANOS = 4_000_000_000L;
     private static final long LONGEST_RAMP_NANOS = 30_000_000_000L;
 
     private final URI server;
@@ -87,17 +88,31 @@ final class Link implements Connection.Listener {
     }
 
     /** A new process is slow until its code is compiled, and one that was paused has a backlog. */
+    private boolean isRampingUp(long nowNanos) {
+        return nowNanos - changedNanos < rampNanos;
+    }
+
+    /** Whether it is back from an absence that was too long to be the stall of an overloaded server. */
+    boolean isCold(long nowNanos) {
+        return isRampingUp(nowNanos) && rampNanos >= COLD_RAMP_NANOS;
+    }
+
     private boolean isInShare(long nowNanos) {
-        long backNanos = nowNanos - changedNanos;
-        return backNanos >= rampNanos || ThreadLocalRandom.current().nextLong(rampNanos + 1) < backNanos;
+        return !isRampingUp(nowNanos) || ThreadLocalRandom.current().nextLong(rampNanos + 1) < nowNanos - changedNanos;
     }
 
     void setDown(boolean nowDown, long nowNanos) {
-        if (down != nowDown) {
-            down = nowDown;
-            rampNanos = down ? 0 : Math.clamp(RAMP_PER_ABSENCE * (nowNanos - changedNanos), 0, LONGEST_RAMP_NANOS);
-            changedNanos = nowNanos;
+        if (down == nowDown) {
+            return;
         }
+        if (nowDown) {
+            // A cold server often falls silent again. It then starts over, with what was left of its ramp.
+            rampNanos = Math.max(0, rampNanos - (nowNanos - changedNanos));
+        } else {
+            rampNanos = Math.clamp(RAMP_PER_ABSENCE * (nowNanos - changedNanos), rampNanos, LONGEST_RAMP_NANOS);
+        }
+        down = nowDown;
+        changedNanos = nowNanos;
     }
 
     /** Prefers other servers for a while, twice as long at each relapse: this one is alive, but answers worse. */

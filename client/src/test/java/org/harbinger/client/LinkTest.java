@@ -22,6 +22,18 @@ class LinkTest {
         assertThat(timesPreferred(link, nowNanos + 25 * SECOND_NANOS)).isEqualTo(1_000);
     }
 
+    @Test
+    void aBriefSilenceDoesNotCutTheRampShort() {
+        Link link = new Link(URI.create("http://127.0.0.1:1"), new Bootstrap(), null, SECOND_NANOS, 1);
+        long nowNanos = System.nanoTime();
+        link.setDown(true, nowNanos);
+        link.setDown(false, nowNanos + 5 * SECOND_NANOS);
+        link.setDown(true, nowNanos + 6 * SECOND_NANOS);
+        link.setDown(false, nowNanos + 6 * SECOND_NANOS + 1);
+
+        assertThat(timesPreferred(link, nowNanos + 8 * SECOND_NANOS)).isLessThan(200);
+    }
+
     private static long timesPreferred(Link link, long nowNanos) {
         return IntStream.range(0, 1_000).filter(_ -> link.isPreferred(nowNanos)).count();
     }

@@ -13,9 +13,11 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Refusal.Code;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.admin.ClusterStatus.ServerStatus;
 import org.harbinger.index.map.Topology;
+import org.harbinger.sim.Conditions;
 import org.junit.jupiter.api.Test;
 
 /** Shards split, and replicas follow servers as they come and go, on a simulated cluster. */
@@ -81,6 +83,32 @@ class PlacementTest {
         }
 
         assertThat(split.join()).isEqualTo(2);
+    }
+
+    @Test
+    void shouldKeepTheChargesMadeWhileAShardIsBeingSplit() {
+        TestCluster cluster = new TestCluster(9, 3);
+        List<Sensor> sensors = cluster.register(60);
+        cluster.settle();
+        // A slow network leaves time for charges between the steps.
+        cluster.sim.network().setConditions(new Conditions(Duration.ofMillis(15), Duration.ZERO, 0, 0, 0, Duration.ZERO));
+
+        CompletableFuture<Integer> split = cluster.admin().splitBusiest(1);
+        cluster.sim.runUntil(
+                () -> cluster.node().topology().groups().stream()
+                        .anyMatch(group -> group.getCreated() && group.getShard().getParent() != 0),
+                Duration.ofSeconds(5));
+        for (Sensor sensor : sensors) {
+            cluster.startSearch("s0", TestCluster.verifying(sensor));
+            cluster.sim.runFor(Duration.ofMillis(5));
+        }
+        assertThat(cluster.await(split)).isOne();
+        cluster.runSeconds(12);
+        sensors.forEach(cluster::demand);
+
+        assertThat(cluster.transmissions.values())
+                .hasSize(60)
+                .allSatisfy(sent -> assertThat(sent).extracting(Transmission::seq).doesNotHaveDuplicates());
     }
 
     @Test

@@ -196,10 +196,12 @@ public final class TestCluster {
 
     /** Asks for a verified reading of one sensor, as far as its budget allows. */
     public Answer demand(Sensor sensor) {
+        return search(running().getLast(), verifying(sensor));
+    }
+
+    public static Query verifying(Sensor sensor) {
         Area spot = new Area.Circle(sensor.lat(), sensor.lon(), 1);
-        return search(
-                running().getLast(),
-                Query.of(sensor.kind(), spot, Range.atLeast(5), Mode.RELIABLE).withThresholds(1, 0));
+        return Query.of(sensor.kind(), spot, Range.atLeast(5), Mode.RELIABLE).withThresholds(1, 0);
     }
 
     public static List<String> ids(Answer answer) {

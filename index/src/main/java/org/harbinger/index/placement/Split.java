@@ -2,6 +2,8 @@ package org.harbinger.index.placement;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.ShardCalls;
@@ -40,6 +42,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Split {
     private static final Logger LOG = LoggerFactory.getLogger(Split.class);
+
+    private static final long POLL_NANOS = 25_000_000;
+    private static final int MOST_POLLS = 80;
 
     private final GroupTasks tasks;
     private final MapCache map;
@@ -92,8 +97,16 @@ public final class Split {
     /** Does the other steps. */
     CompletableFuture<Topology> finish(GroupEntry child) {
         long parent = child.getShard().getParent();
-        return shards.submit(parent, seal(child))
+        long atCell = child.getShard().getFromCell();
+        return poll(
+                        () -> shards.submit(parent, seal(child)),
+                        atParent -> !atParent.getState().isEmpty() || atParent.getInfo().getToCell() <= atCell,
+                        MOST_POLLS)
                 .thenCompose(atParent -> shards.submit(child.getId(), fill(child, atParent)))
+                .thenCompose(_ -> poll(
+                        () -> shards.read(child.getId(), ShardRead.newBuilder()),
+                        built -> built.getInfo().getToCell() > atCell,
+                        MOST_POLLS))
                 .thenCompose(_ -> shards.submit(parent, drop(child)))
                 .thenCompose(dropped ->
                         shards.submit(child.getId(), activate(dropped.getInfo().getChange())))
@@ -109,6 +122,19 @@ public final class Split {
                         }));
     }
 
+    /** Repeats a step until the copy that a replica makes for it in the background is ready. */
+    private <T> CompletableFuture<T> poll(Supplier<CompletableFuture<T>> step, Predicate<T> ready, int pollsLeft) {
+        return step.get().thenCompose(reply -> {
+            if (ready.test(reply)) {
+                return CompletableFuture.completedFuture(reply);
+            }
+            if (pollsLeft == 0) {
+                throw Patience.notYet("a shard is not ready for the next step of its split");
+            }
+            return Futures.after(map.loop(), POLL_NANOS).thenCompose(_ -> poll(step, ready, pollsLeft - 1));
+        });
+    }
+
     /** A parent that is sealed already, for a child that was then lost with all its replicas, keeps that cut. */
     private static long cutOf(ShardReply parent, long toCell) {
         ShardInfo info = parent.getInfo();
@@ -118,9 +144,6 @@ public final class Split {
     private Command.Builder fill(GroupEntry child, Applied atParent) {
         if (!atParent.getState().isEmpty()) {
             return Command.newBuilder().setAdopt(Adopt.newBuilder().setState(atParent.getState()));
-        }
-        if (atParent.getInfo().getToCell() > child.getShard().getFromCell()) {
-            throw Patience.notYet("the parent is not ready to be sealed");
         }
         // The range was dropped, so the child has adopted it and ignores this, unless a forced recovery emptied it.
         return GroupTasks.open(map.topology(), child.getShard());

@@ -1,6 +1,7 @@
 package org.harbinger.index.shard;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.plan.Planner;
@@ -24,4 +25,10 @@ public record Contents(
         Forecaster forecaster,
         Planner planner,
         ShardSearch search,
-        Movers movers) {}
+        Movers movers) {
+    Contents withSuccessor(Successor successor) {
+        List<Successor> all =
+                Stream.concat(successors.stream(), Stream.of(successor)).toList();
+        return new Contents(kind, fromCell, toCell, all, oldestChange, table, forecaster, planner, search, movers);
+    }
+}

@@ -6,8 +6,10 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.harbinger.core.geo.Cells;
@@ -78,18 +80,19 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
         };
     }
 
-    /** What a split's child adopts: the range from {@code atCell} up, which the parent has sealed. */
-    static ShardImage childOf(ShardState parent, long atCell) {
+    /** What a split's child adopts: the range from {@code atCell} up, which the parent has sealed. As {@link #capture}. */
+    static Supplier<ShardImage> childOf(ShardState parent, long atCell) {
         ShardInfo range = ShardInfo.newBuilder()
                 .setFromCell(atCell)
                 .setToCell(parent.contents.toCell())
                 .setWritableToCell(atCell)
                 .build();
-        ShardImage image =
-                capture(parent, range, parent.contents.oldestChange()).get();
-        return image.with(image.header.toBuilder()
-                .setAwaitsActivation(true)
-                .setChange(parent.table.change() + CHANGES_LEFT_TO_PARENT));
+        Supplier<ShardImage> captured = capture(parent, range, parent.contents.oldestChange());
+        int change = parent.table.change() + CHANGES_LEFT_TO_PARENT;
+        return () -> {
+            ShardImage image = captured.get();
+            return image.with(image.header.toBuilder().setAwaitsActivation(true).setChange(change));
+        };
     }
 
     private static boolean holds(ShardInfo range, long cell) {
@@ -126,6 +129,25 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
             coded.writeMessageNoTag(row);
         }
         coded.flush();
+    }
+
+    ByteString toBytes() {
+        ByteString.Output out = ByteString.newOutput();
+        try {
+            writeTo(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return out.toByteString();
+    }
+
+    /** Reads what {@link #toBytes} gave. */
+    static ShardImage of(ByteString bytes) {
+        try {
+            return Objects.requireNonNull(read(bytes.newInput()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Null for an empty stream, which stands for a group that has not been opened. */

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
@@ -32,7 +31,6 @@ import org.harbinger.index.shard.wire.RowResult;
 import org.harbinger.index.shard.wire.RowStatus;
 import org.harbinger.index.shard.wire.SensorDetail;
 import org.harbinger.index.shard.wire.ShardInfo;
-import org.harbinger.index.shard.wire.Successor;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +53,7 @@ public final class ShardMachine implements StateMachine {
     private final Clock clock;
     private final RandomGenerator random;
     private final Tidying tidying;
+    private final Splitting splitting;
     private final Cancellable tending;
     private final LongAdder queriesServed = new LongAdder();
     private volatile @Nullable Contents contents;
@@ -70,6 +69,7 @@ public final class ShardMachine implements StateMachine {
         this.clock = shards.clock();
         this.random = shards.host().newRandom();
         this.tidying = new Tidying(shards, group.loop(), this::become);
+        this.splitting = new Splitting(shards, group.loop(), this::become);
         this.tending = group.loop().repeat(TEND_PERIOD_NANOS + random.nextLong(TEND_PERIOD_NANOS / 10), this::tend);
     }
 
@@ -147,6 +147,7 @@ public final class ShardMachine implements StateMachine {
     public ByteString apply(long index, ByteString bytes) {
         Command command = Futures.parse(Command.parser(), bytes);
         Applied.Builder result = Applied.newBuilder();
+        splitting.finishAdopting();
         ShardState current = state;
         if (current == null) {
             applyToEmpty(command, result);
@@ -157,6 +158,7 @@ public final class ShardMachine implements StateMachine {
             info = state.info();
         }
         tidying.applied(command);
+        splitting.applied(command);
         return (command.hasContacts() ? result : result.setInfo(info)).build().toByteString();
     }
 
@@ -164,11 +166,7 @@ public final class ShardMachine implements StateMachine {
         if (command.hasOpen()) {
             become(ShardImage.empty(command.getOpen()));
         } else if (command.hasAdopt() && !command.getAdopt().getState().isEmpty()) {
-            try {
-                restore(command.getAdopt().getState().newInput());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            splitting.adopt(command.getAdopt().getState());
         } else {
             int rows = command.getPlace().getRowsCount()
                     + command.getFreeze().getRowsCount()
@@ -193,8 +191,9 @@ public final class ShardMachine implements StateMachine {
             case UPLOAD_KIND_MODEL -> result.addAllRows(registrar.upload(command.getUploadKindModel()));
             case DISTRUST -> Accounts.distrust(current, command.getDistrust().getSeqFloor());
             case OPEN -> redefine(current, command.getOpen().getKind());
-            case SEAL -> result.setState(seal(current, command.getSeal().getAtCell()));
-            case DROP -> drop(current, command.getDrop().getSuccessor());
+            case SEAL ->
+                result.setState(splitting.seal(current, command.getSeal().getAtCell(), leading));
+            case DROP -> splitting.drop(current, command.getDrop().getSuccessor());
             case ACTIVATE -> {
                 if (current.awaitsActivation) {
                     current.table.publish(Math.max(
@@ -231,42 +230,13 @@ public final class ShardMachine implements StateMachine {
         }
     }
 
-    private ByteString seal(ShardState current, long atCell) {
-        long toCell = current.contents.toCell();
-        if (current.writableToCell == toCell && current.contents.fromCell() < atCell && atCell < toCell) {
-            current.writableToCell = atCell;
-        }
-        // Only the proposer gets the result, so the others need not make it.
-        if (!leading || current.awaitsActivation || current.writableToCell != atCell || atCell == toCell) {
-            return ByteString.EMPTY;
-        }
-        ByteString.Output out = ByteString.newOutput();
-        try {
-            ShardImage.childOf(current, atCell).writeTo(out);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return out.toByteString();
-    }
-
-    private void drop(ShardState current, Successor successor) {
-        long atCell = successor.getFromCell();
-        if (!current.awaitsActivation && atCell == current.writableToCell && atCell < current.contents.toCell()) {
-            ShardInfo range = current.info().toBuilder()
-                    .setToCell(atCell)
-                    .addSuccessors(successor)
-                    .build();
-            become(ShardImage.capture(current, range, current.contents.oldestChange())
-                    .get());
-        }
-    }
-
     private void become(ShardImage image) {
         become(image.toState(random, clock.monotonicNanos()));
     }
 
     private void become(ShardState next) {
         tidying.builtFrom(next);
+        splitting.abandon();
         state = next;
         contents = next.contents;
         info = next.info();
@@ -302,6 +272,7 @@ public final class ShardMachine implements StateMachine {
 
     @Override
     public Snapshot snapshot() {
+        splitting.finishAdopting();
         if (state == null) {
             return _ -> {};
         }
@@ -346,6 +317,7 @@ public final class ShardMachine implements StateMachine {
     public void close() {
         tending.cancel();
         tidying.abandon();
+        splitting.abandon();
         leadershipChanged(false);
     }
 }

@@ -22,6 +22,7 @@ import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.index.shard.wire.ShardTime;
 import org.harbinger.index.shard.wire.StateHeader;
+import org.harbinger.index.shard.wire.Successor;
 import org.harbinger.index.shard.wire.UploadKindModel;
 
 /**
@@ -38,7 +39,7 @@ public final class ShardState {
      */
     record Unanchored(long debtMillis, int change) {}
 
-    final Contents contents;
+    Contents contents;
     final SensorTable table;
     final KindSpec kindSpec;
     final NarrowColumn modelVersions;
@@ -114,6 +115,11 @@ public final class ShardState {
 
     boolean isWritable(long cell) {
         return contents.fromCell() <= cell && cell < writableToCell;
+    }
+
+    /** Only before the state is shown to searches. */
+    void addSuccessor(Successor successor) {
+        contents = contents.withSuccessor(successor);
     }
 
     ShardInfo info() {

@@ -1,12 +1,7 @@
 package org.harbinger.index.shard;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.harbinger.index.shard.wire.Command;
-import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Rebuilds a replica's state once many sensors have come or gone. Slots in cell order make a search read memory in
  * order, and a new table has no dead slots and no room to spare.
  *
- * <p>The new state is built in the background from a capture. The contacts applied meanwhile are then applied to it too,
- * so it takes over unchanged. Any other command abandons the attempt. For the group's loop.
+ * <p>Any command but contacts abandons the attempt. For the group's loop.
  */
 final class Tidying {
     /** A departure record, and so a cursor, lasts at least this long. */
@@ -27,7 +21,7 @@ final class Tidying {
     private final Shards shards;
     private final Loop loop;
     private final Consumer<ShardState> takeOver;
-    private @Nullable List<Contacts> sinceCapture;
+    private @Nullable Rebuild rebuild;
     private int slotsWhenBuilt;
     private long changedNanos;
     private long ageingSinceNanos;
@@ -47,8 +41,8 @@ final class Tidying {
         if (!command.hasContacts()) {
             changedNanos = shards.clock().monotonicNanos();
             abandon();
-        } else if (sinceCapture != null) {
-            sinceCapture.add(command.getContacts());
+        } else if (rebuild != null) {
+            rebuild.follow(command.getContacts());
         }
     }
 
@@ -58,7 +52,7 @@ final class Tidying {
     }
 
     void abandon() {
-        sinceCapture = null;
+        rebuild = null;
     }
 
     void tend(ShardState state) {
@@ -73,26 +67,18 @@ final class Tidying {
         }
         state.table.indexAll();
         boolean untidy = state.table.slots() - slotsWhenBuilt > Math.max(LEAST_NEW_SLOTS, slotsWhenBuilt / 8);
-        if (untidy && sinceCapture == null && shards.mayTidy()) {
-            start(state, nowNanos);
+        if (untidy && rebuild == null && shards.mayTidy()) {
+            start(state);
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // The list stands for this attempt.
-    private void start(ShardState state, long nowNanos) {
-        List<Contacts> contacts = new ArrayList<>();
-        sinceCapture = contacts;
-        Supplier<ShardImage> image =
-                ShardImage.capture(state, state.info(), Math.max(expiredChange, state.contents.oldestChange()));
-        RandomGenerator random = shards.host().newRandom();
-        shards.host().background().execute(() -> {
-            ShardState tidy = image.get().toState(random, nowNanos);
-            loop.execute(() -> {
-                if (sinceCapture == contacts) {
-                    contacts.forEach(entry -> Accounts.apply(tidy, entry, (_, _) -> {}));
-                    takeOver.accept(tidy);
-                }
-            });
+    private void start(ShardState state) {
+        int oldestChange = Math.max(expiredChange, state.contents.oldestChange());
+        rebuild = new Rebuild(shards, loop, ShardImage.capture(state, state.info(), oldestChange), done -> {
+            ShardState tidy = done.built();
+            if (done.equals(rebuild) && tidy != null) {
+                takeOver.accept(tidy);
+            }
         });
     }
 }

@@ -144,7 +144,7 @@ class ShardStateTest {
     @Test
     void aChangePinnedAtASealedParentShowsItsChildAsItWasSealed() {
         place(1, null);
-        ShardState child = ShardImage.childOf(state, CELL).toState(new SplittableRandom(1), 0);
+        ShardState child = ShardImage.childOf(state, CELL).get().toState(new SplittableRandom(1), 0);
         new Registrar(state, 0).place(Place.getDefaultInstance());
         int pinned = state.table.change();
         assertThat(child.table.change()).isGreaterThanOrEqualTo(pinned);
