@@ -91,12 +91,15 @@ class PlacementTest {
         List<Sensor> sensors = cluster.register(60);
         cluster.settle();
         // A slow network leaves time for charges between the steps.
-        cluster.sim.network().setConditions(new Conditions(Duration.ofMillis(15), Duration.ZERO, 0, 0, 0, Duration.ZERO));
+        cluster.sim
+                .network()
+                .setConditions(new Conditions(Duration.ofMillis(15), Duration.ZERO, 0, 0, 0, Duration.ZERO));
 
         CompletableFuture<Integer> split = cluster.admin().splitBusiest(1);
         cluster.sim.runUntil(
                 () -> cluster.node().topology().groups().stream()
-                        .anyMatch(group -> group.getCreated() && group.getShard().getParent() != 0),
+                        .anyMatch(
+                                group -> group.getCreated() && group.getShard().getParent() != 0),
                 Duration.ofSeconds(5));
         for (Sensor sensor : sensors) {
             cluster.startSearch("s0", TestCluster.verifying(sensor));
@@ -108,7 +111,8 @@ class PlacementTest {
 
         assertThat(cluster.transmissions.values())
                 .hasSize(60)
-                .allSatisfy(sent -> assertThat(sent).extracting(Transmission::seq).doesNotHaveDuplicates());
+                .allSatisfy(
+                        sent -> assertThat(sent).extracting(Transmission::seq).doesNotHaveDuplicates());
     }
 
     @Test

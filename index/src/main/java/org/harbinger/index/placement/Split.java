@@ -100,7 +100,8 @@ public final class Split {
         long atCell = child.getShard().getFromCell();
         return poll(
                         () -> shards.submit(parent, seal(child)),
-                        atParent -> !atParent.getState().isEmpty() || atParent.getInfo().getToCell() <= atCell,
+                        atParent -> !atParent.getState().isEmpty()
+                                || atParent.getInfo().getToCell() <= atCell,
                         MOST_POLLS)
                 .thenCompose(atParent -> shards.submit(child.getId(), fill(child, atParent)))
                 .thenCompose(_ -> poll(
