@@ -96,12 +96,8 @@ final class StormWatch {
         }
         Storm storm = district.confirmed();
         if (storm == null) {
-            Storm fringe = district.fringe;
-            if (fringe != null && fringe.departure().chance() > 0.1f) {
-                return;
-            }
-            float up = reading.arrivalRatio(UP, studies[UP].shift());
-            float down = reading.arrivalRatio(DOWN, studies[DOWN].shift());
+            float up = calmRatio(district, UP, reading);
+            float down = calmRatio(district, DOWN, reading);
             district.evidence.add(lastMillis, timeMillis, up, down);
             districts.vote(lastMillis, timeMillis, up, down);
             return;
@@ -120,6 +116,16 @@ final class StormWatch {
         } else if (seenInStorm) {
             back.add(lastMillis, timeMillis, reading.departureRatio(storm));
         }
+    }
+
+    /** The end of a borrowed storm must not pass for a new one the other way. */
+    private float calmRatio(District district, int direction, Testimony reading) {
+        Storm fringe = district.fringe;
+        boolean ebbing = fringe != null
+                && fringe.direction() != direction
+                && fringe.departure().chance() > 0.1f;
+        float ratio = reading.arrivalRatio(direction, studies[direction].shift());
+        return ebbing ? Math.min(1, ratio) : ratio;
     }
 
     /** Returns whether the storm passed the sensor by, in which case it tells nothing of the size. */
