@@ -29,12 +29,11 @@ public record Layout(
     public static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
 
     /** What {@code bin/harbinger} gives an index server whose operator names no collector. */
-    public static final List<String> SERVER_FLAGS = List.of(
-            "-XX:+UseG1GC",
-            "-XX:+UseTransparentHugePages",
-            "-XX:+UseCompactObjectHeaders",
-            "-XX:InitialRAMPercentage=100",
-            "-XX:MaxHeapFreeRatio=100");
+    private static final String SERVER_FLAGS = (System.getProperty("java.vendor").startsWith("Oracle")
+                    ? "-XX:+UseZGC"
+                    : "-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:ShenandoahMinFreeThreshold=20"
+                            + " -XX:ShenandoahControlIntervalMin=10")
+            + " -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -XX:InitialRAMPercentage=100";
 
     public Layout {
         Refusal.require(servers >= 1 && servers <= 1000, "--servers", "must be from 1 to 1000");
@@ -50,7 +49,7 @@ public record Layout(
         boolean namesCollector = serverJvmOptions.stream().anyMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"));
         return namesCollector
                 ? serverJvmOptions
-                : Stream.concat(SERVER_FLAGS.stream(), serverJvmOptions.stream())
+                : Stream.concat(Stream.of(SERVER_FLAGS.split(" ")), serverJvmOptions.stream())
                         .toList();
     }
 
