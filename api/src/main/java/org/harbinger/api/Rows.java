@@ -1,5 +1,8 @@
 package org.harbinger.api;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Rows {
     private static final Label[] LABELS = Label.values();
     private static final Reason[] REASONS = Reason.values();
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     // The numbers of one row lie together, since rows are written and read whole.
     private static final int LAT = 0;
@@ -28,6 +32,9 @@ public final class Rows {
     private static final int STRIDE = 8;
 
     private static final int USUAL_ID_BYTES = 12;
+    private static final byte[] NO_TEXT = {};
+    private static final int[] NO_STARTS = {};
+    private static final long[] NO_CELLS = {};
 
     /** The ids end to end. A row's starts at its own entry of {@link #idStarts}, and ends at the next. */
     private byte[] idText;
@@ -37,13 +44,31 @@ public final class Rows {
     private int size;
 
     public Rows(int expectedSize) {
-        idText = new byte[expectedSize * USUAL_ID_BYTES];
-        idStarts = new int[expectedSize + 1];
-        cells = new long[expectedSize * STRIDE];
+        this(new byte[expectedSize * USUAL_ID_BYTES], new int[expectedSize + 1], new long[expectedSize * STRIDE]);
+    }
+
+    private Rows(byte[] idText, int[] idStarts, long[] cells) {
+        this.idText = idText;
+        this.idStarts = idStarts;
+        this.cells = cells;
     }
 
     public int size() {
         return size;
+    }
+
+    /** How many rows fit before more memory is needed. */
+    public int capacity() {
+        return idStarts.length - 1;
+    }
+
+    /** Gives this object's memory to a new, empty one. Reading a row of this one fails from then on. */
+    public Rows recycle() {
+        Rows heir = new Rows(idText, idStarts, cells);
+        idText = NO_TEXT;
+        idStarts = NO_STARTS;
+        cells = NO_CELLS;
+        return heir;
     }
 
     /** Appends a row with no place or reading and returns its index. */
@@ -55,8 +80,11 @@ public final class Rows {
     public int add(byte[] text, int idStart, int idEnd, Label label, float probability) {
         int length = idEnd - idStart;
         reserve(1, length);
-        System.arraycopy(text, idStart, idText, idStarts[size], length);
+        copy(text, idStart, idText, idStarts[size], length);
         idStarts[size + 1] = idStarts[size] + length;
+        setPlace(size, 0, 0, 0);
+        setReading(size, 0, 0, 0);
+        setVerifiedUntilNanos(size, 0);
         cells[size * STRIDE + VERDICT] = (long) Float.floatToRawIntBits(probability) << 32 | label.ordinal();
         return size++;
     }
@@ -130,6 +158,22 @@ public final class Rows {
     /** Every id in UTF-8, each from its {@link #idStart} up to its {@link #idEnd}. The caller must not change it. */
     public byte[] idText() {
         return idText;
+    }
+
+    /** Copies a row's id to a position, and returns the next. It may overwrite eight bytes, however short the id. */
+    public int copyId(int row, byte[] out, int at) {
+        int length = idEnd(row) - idStart(row);
+        copy(idText, idStart(row), out, at, length);
+        return at + length;
+    }
+
+    /** Most ids fit in a word, and moving one costs less than calling a routine to copy them. */
+    private static void copy(byte[] from, int start, byte[] to, int at, int length) {
+        if (length <= Long.BYTES && start <= from.length - Long.BYTES && at <= to.length - Long.BYTES) {
+            WORDS.set(to, at, (long) WORDS.get(from, start));
+        } else {
+            System.arraycopy(from, start, to, at, length);
+        }
     }
 
     public int idStart(int row) {

@@ -68,6 +68,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        System.setProperty("io.netty.leakDetection.level", "disabled"); // It takes stack traces all day.
         // Building every subcommand would take longer than most of them run.
         List<Class<?>> named = SUBCOMMANDS.stream()
                 .filter(type -> args.length > 0

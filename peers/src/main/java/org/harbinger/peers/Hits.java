@@ -9,21 +9,24 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.core.geo.Shape;
+import org.harbinger.core.search.SpareRows;
 
 /** Turns the packed {@link Entry entries} that a store finds into rows, and drops those outside the area. */
 final class Hits {
+    private static final int USUAL_LISTING_ROWS = 1024;
     private static final VarHandle DOUBLE = MethodHandles.byteArrayViewVarHandle(double[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private final Shape shape;
     private final Range range;
     private final boolean matchesOnly;
-    private final Rows rows = new Rows(64);
+    private final Rows rows;
 
     Hits(Area area, Range range, boolean matchesOnly) {
         this.shape = new Shape(area);
         this.range = range;
         this.matchesOnly = matchesOnly;
+        this.rows = matchesOnly ? new Rows(16) : SpareRows.take(USUAL_LISTING_ROWS);
     }
 
     /** The values for which a row is wanted. A store may leave out the others. */

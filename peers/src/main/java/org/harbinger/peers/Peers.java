@@ -18,6 +18,7 @@ public final class Peers {
     private Peers() {}
 
     public static void main(String[] arguments) {
+        System.setProperty("io.netty.leakDetection.level", "disabled"); // It takes stack traces all day.
         System.exit(new CommandLine(new Peers())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .execute(arguments));

@@ -26,6 +26,7 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.WireNames;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Session;
+import org.harbinger.core.search.SpareRows;
 import org.harbinger.index.IndexNode;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;
@@ -146,7 +147,9 @@ final class HttpBenchmark {
         for (long endNanos = System.nanoTime() + micros * 1000L; System.nanoTime() < endNanos; ) {
             Thread.onSpinWait();
         }
-        return ANSWER;
+        Rows rows = SpareRows.take(ROWS);
+        rows.addAll(ANSWER.rows());
+        return new Answer(ANSWER.counts(), ANSWER.expectedMatches(), rows, true, List.of(), null, 0);
     }
 
     private static IntFunction<CompletableFuture<?>> sender(String how, int threads, List<String> urls) {

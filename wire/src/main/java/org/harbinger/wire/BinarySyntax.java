@@ -42,7 +42,7 @@ final class BinarySyntax implements AnswerSyntax {
 
     @Override
     public void rejected(Bytes out, Rows rows, int row, boolean first) {
-        startRow(out, rows, row, Label.REJECTED.ordinal());
+        out.resize(startRow(out, rows, row, Label.REJECTED.ordinal()));
     }
 
     @Override
@@ -53,27 +53,37 @@ final class BinarySyntax implements AnswerSyntax {
         Label label = rows.label(row);
         boolean hasReading = rows.hasReading(row);
         int reason = rows.reason(row).ordinal() << REASON_SHIFT;
-        startRow(out, rows, row, label.ordinal() | reason | (hasReading ? HAS_READING : 0));
-        out.putDouble(rows.lat(row));
-        out.putDouble(rows.lon(row));
-        out.putFloat((float) rows.distanceMeters(row));
+        int at = startRow(out, rows, row, label.ordinal() | reason | (hasReading ? HAS_READING : 0));
+        byte[] bytes = out.array();
+        at = putLong(bytes, at, Double.doubleToRawLongBits(rows.lat(row)));
+        at = putLong(bytes, at, Double.doubleToRawLongBits(rows.lon(row)));
+        at = putInt(bytes, at, Float.floatToRawIntBits((float) rows.distanceMeters(row)));
         if (hasReading) {
-            out.putDouble(rows.value(row));
-            out.putLong(rows.seq(row));
-            out.putLong(rows.takenAtMillis(row));
+            at = putLong(bytes, at, Double.doubleToRawLongBits(rows.value(row)));
+            at = putLong(bytes, at, rows.seq(row));
+            at = putLong(bytes, at, rows.takenAtMillis(row));
         }
-        if (label == Label.VERIFIED_MATCH) {
-            out.putInt((int) verifiedForMillis);
-        }
+        out.resize(label == Label.VERIFIED_MATCH ? putInt(bytes, at, (int) verifiedForMillis) : at);
     }
 
-    private static void startRow(Bytes out, Rows rows, int row, int flags) {
-        int idBytes = rows.idEnd(row) - rows.idStart(row);
+    /** Writes what every row has, and returns the position after it. */
+    private static int startRow(Bytes out, Rows rows, int row, int flags) {
         out.reserve(MAX_ROW_BYTES);
-        out.putByte(flags);
-        out.putByte(idBytes);
-        out.put(rows.idText(), rows.idStart(row), idBytes);
-        out.putFloat(rows.probability(row));
+        byte[] bytes = out.array();
+        int at = out.size();
+        bytes[at] = (byte) flags;
+        bytes[at + 1] = (byte) (rows.idEnd(row) - rows.idStart(row));
+        return putInt(bytes, rows.copyId(row, bytes, at + 2), Float.floatToRawIntBits(rows.probability(row)));
+    }
+
+    private static int putInt(byte[] bytes, int at, int value) {
+        Bytes.INTS.set(bytes, at, value);
+        return at + Integer.BYTES;
+    }
+
+    private static int putLong(byte[] bytes, int at, long value) {
+        Bytes.LONGS.set(bytes, at, value);
+        return at + Long.BYTES;
     }
 
     @Override

@@ -48,11 +48,7 @@ public final class Bytes {
     }
 
     void put(byte[] bytes) {
-        put(bytes, 0, bytes.length);
-    }
-
-    void put(byte[] bytes, int from, int length) {
-        System.arraycopy(bytes, from, array, skip(length), length);
+        System.arraycopy(bytes, 0, array, skip(bytes.length), bytes.length);
     }
 
     void putInt(int value) {
@@ -61,10 +57,6 @@ public final class Bytes {
 
     void putLong(long value) {
         LONGS.set(array, skip(Long.BYTES), value);
-    }
-
-    void putFloat(float value) {
-        putInt(Float.floatToRawIntBits(value));
     }
 
     void putDouble(double value) {

@@ -121,7 +121,7 @@ public final class ShardSearch {
         if (query.mode() == Mode.TOP) {
             return top(query, scope, vouch);
         }
-        Rows rows = new Rows(scope.size);
+        Rows rows = SpareRows.take(scope.size);
         for (int i = 0; i < scope.size; i++) {
             addRow(query, scope, i, vouch, rows);
         }

@@ -68,7 +68,7 @@ final class Listing {
                         ? laterPage(pin(census), missing)
                         : CompletableFuture.completedFuture(page(pin(census), parts, null, missing));
             }
-            Rows rows = withoutRepeats(parts.rows(), census.repeats(), new TreeSet<>());
+            Rows rows = withoutRepeats(parts.takeRows(), census.repeats(), new TreeSet<>());
             return CompletableFuture.completedFuture(coordinator.answer(
                     census.counts(), census.expectedMatches(), rows, census.complete(), missing, null));
         });

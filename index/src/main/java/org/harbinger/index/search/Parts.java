@@ -10,6 +10,7 @@ import org.harbinger.api.Counts;
 import org.harbinger.api.Rows;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.geo.Shape;
+import org.harbinger.core.search.SpareRows;
 import org.harbinger.index.shard.wire.Mover;
 import org.harbinger.index.shard.wire.Step;
 
@@ -77,8 +78,17 @@ record Parts(List<Part> all) {
         for (Part part : all) {
             size += part.rows().size();
         }
-        Rows merged = new Rows(size);
+        Rows merged = SpareRows.take(size);
         all.forEach(part -> merged.addAll(part.rows()));
+        return merged;
+    }
+
+    /** As {@link #rows}, when the parts' own will not be used again. */
+    Rows takeRows() {
+        Rows merged = rows();
+        if (all.size() > 1) {
+            all.forEach(part -> SpareRows.giveBack(part.rows()));
+        }
         return merged;
     }
 

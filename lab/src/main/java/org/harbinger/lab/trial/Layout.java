@@ -29,11 +29,12 @@ public record Layout(
     public static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
 
     /** What {@code bin/harbinger} gives an index server whose operator names no collector. */
-    private static final String SERVER_FLAGS = (System.getProperty("java.vendor").startsWith("Oracle")
-                    ? "-XX:+UseZGC"
-                    : "-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:ShenandoahMinFreeThreshold=20"
-                            + " -XX:ShenandoahControlIntervalMin=10")
-            + " -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -XX:InitialRAMPercentage=100";
+    private static final String SERVER_FLAGS =
+            (System.getProperty("java.vendor").startsWith("Oracle")
+                            ? "-XX:+UseZGC"
+                            : "-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:ShenandoahMinFreeThreshold=20"
+                                    + " -XX:ShenandoahControlIntervalMin=10")
+                    + " -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -XX:InitialRAMPercentage=100";
 
     public Layout {
         Refusal.require(servers >= 1 && servers <= 1000, "--servers", "must be from 1 to 1000");

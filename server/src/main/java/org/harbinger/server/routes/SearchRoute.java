@@ -10,7 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
 import org.harbinger.api.WireNames;
+import org.harbinger.core.search.SpareRows;
 import org.harbinger.index.IndexNode;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
@@ -28,7 +30,7 @@ public final class SearchRoute {
     /** Each loop encodes one piece at a time, and copies it into a pooled buffer at once. */
     private static final ThreadLocal<Bytes> SCRATCH = ThreadLocal.withInitial(Bytes::new);
 
-    /** What answers a query. It is called on a loop, must not block, and completes its future on that loop. */
+    /** What answers a query. It is called on a loop, must not block, and completes its future on that loop, with rows that it has no more use for. */
     public interface Index {
         CompletableFuture<Answer> search(Query query, String app, Loop loop);
     }
@@ -61,7 +63,8 @@ public final class SearchRoute {
                 : WireNames.parse(Format.class, "format", named);
         return index.search(query, request.caller(), request.loop()).thenApply(answer -> {
             AnswerEncoder encoder = new AnswerEncoder(format, query, answer, request.arrivedNanos());
-            Reply reply = Reply.of(HttpResponseStatus.OK, format.mediaType(), new AnswerContent(encoder));
+            Reply reply =
+                    Reply.of(HttpResponseStatus.OK, format.mediaType(), new AnswerContent(encoder, answer.rows()));
             List<String> holders = betterServers.apply(query);
             return holders.isEmpty() ? reply : reply.with(SearchUrl.HOLDERS_HEADER, String.join(" ", holders));
         });
@@ -69,9 +72,11 @@ public final class SearchRoute {
 
     private final class AnswerContent implements Content {
         private final AnswerEncoder encoder;
+        private final Rows rows;
         private boolean done;
 
-        AnswerContent(AnswerEncoder encoder) {
+        AnswerContent(AnswerEncoder encoder, Rows rows) {
+            this.rows = rows;
             this.encoder = encoder;
         }
 
@@ -81,6 +86,7 @@ public final class SearchRoute {
             done = !encoder.nextPiece(piece, PIECE_BYTES);
             if (done) {
                 encoder.appendTail(piece, clock::monotonicNanos, clock::wallMillis);
+                SpareRows.giveBack(rows);
             }
             return allocator.directBuffer(piece.size()).writeBytes(piece.array(), 0, piece.size());
         }

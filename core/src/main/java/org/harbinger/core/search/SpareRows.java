@@ -1,0 +1,47 @@
+package org.harbinger.core.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.harbinger.api.Rows;
+
+/**
+ * Keeps the memory of a thread's last few answers for its next ones. Rows would otherwise be half of all that a busy
+ * server allocates, and memory that was just used is still in the processor's cache. Nobody has to give rows back.
+ */
+public final class SpareRows {
+    private static final int MOST_SPARES = 12;
+    private static final int FEWEST_ROWS = 32;
+    private static final int MOST_ROWS = 4_096;
+    /** A query may hold its rows while it waits for sensors, so they must not be far too large. */
+    private static final int MOST_TIMES_TOO_LARGE = 4;
+
+    /** The oldest first. */
+    private static final ThreadLocal<List<Rows>> SPARES = ThreadLocal.withInitial(ArrayList::new);
+
+    private SpareRows() {}
+
+    /** Empty rows with room for so many. */
+    public static Rows take(int expectedSize) {
+        if (expectedSize >= FEWEST_ROWS) {
+            List<Rows> spares = SPARES.get();
+            for (int i = spares.size() - 1; i >= 0; i--) {
+                int capacity = spares.get(i).capacity();
+                if (capacity >= expectedSize && capacity / MOST_TIMES_TOO_LARGE <= expectedSize) {
+                    return spares.remove(i);
+                }
+            }
+        }
+        return new Rows(expectedSize);
+    }
+
+    /** Takes rows that nobody will use again. Whoever does gets an exception, never another answer's rows. */
+    public static void giveBack(Rows rows) {
+        if (rows.capacity() >= FEWEST_ROWS && rows.capacity() <= MOST_ROWS) {
+            List<Rows> spares = SPARES.get();
+            if (spares.size() == MOST_SPARES) {
+                spares.removeFirst();
+            }
+            spares.add(rows.recycle());
+        }
+    }
+}

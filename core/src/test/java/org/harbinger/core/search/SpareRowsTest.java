@@ -1,0 +1,32 @@
+package org.harbinger.core.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.StandardCharsets;
+import org.harbinger.api.Label;
+import org.harbinger.api.Rows;
+import org.junit.jupiter.api.Test;
+
+class SpareRowsTest {
+    @Test
+    void memoryIsUsedAgainAndShowsNothingOfItsLastAnswerToEitherOwner() {
+        Rows first = new Rows(100);
+        first.add("a-long-first-id".getBytes(StandardCharsets.UTF_8), Label.VERIFIED_MATCH, 1);
+        first.setPlace(0, 1, 2, 3);
+        first.setReading(0, 4, 5, 6);
+        byte[] memory = first.idText();
+        SpareRows.giveBack(first);
+
+        Rows second = SpareRows.take(90);
+        assertThat(second.idText()).isSameAs(memory);
+        assertThat(second.add("b".getBytes(StandardCharsets.UTF_8), Label.UNCHECKED, 0))
+                .isZero();
+        assertThat(second.id(0)).isEqualTo("b");
+        assertThat(second.hasReading(0)).isFalse();
+        assertThat(second.lat(0)).isZero();
+        assertThat(SpareRows.take(90).idText()).isNotSameAs(memory);
+        assertThatThrownBy(() -> first.label(0)).isInstanceOf(IndexOutOfBoundsException.class);
+        assertThatThrownBy(() -> first.id(0)).isInstanceOf(IndexOutOfBoundsException.class);
+    }
+}
