@@ -7,7 +7,7 @@ import org.harbinger.core.table.SensorTable;
 
 /**
  * Visits the districts that nobody reads, where a storm would otherwise go unnoticed and leave every forecast sure and
- * wrong. Sensors are drawn at random, and a district is visited if it has had no reading for two minutes, so a busy
+ * wrong. Sensors are drawn at random, and a district is visited if it has had no reading lately, so a busy
  * one pays nothing.
  *
  * <p>One reading cannot raise an alarm. So a district whose evidence leans toward a front is a lead, and is visited
@@ -18,7 +18,10 @@ final class Patrol {
     /** This bounds the cost, but for leads: a sensor is drawn about five times a day. */
     private static final float DRAWS_PER_SENSOR_SECOND = 0.2f / 3600;
 
-    private static final long UNWATCHED_MILLIS = 120_000;
+    /** A district counts as watched for the time between its draws, within these bounds. */
+    private static final float SHORTEST_WATCH_SECONDS = 15;
+
+    private static final float LONGEST_WATCH_SECONDS = 120;
     /** By now the reading of a visit has been learnt. */
     private static final long REPLY_MILLIS = 2000;
 
@@ -62,7 +65,9 @@ final class Patrol {
 
     /** Whether a district has had a reading lately. */
     static boolean isWatched(District district, long nowMillis) {
-        return Math.abs(nowMillis - district.readMillis) < UNWATCHED_MILLIS;
+        float gapSeconds = 1 / (DRAWS_PER_SENSOR_SECOND * district.members.size());
+        float watchSeconds = Math.clamp(gapSeconds, SHORTEST_WATCH_SECONDS, LONGEST_WATCH_SECONDS);
+        return (float) Math.abs(nowMillis - district.readMillis) < 1000 * watchSeconds;
     }
 
     private static boolean isSuspect(Lead lead, long nowMillis) {
