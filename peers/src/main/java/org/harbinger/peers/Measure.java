@@ -49,7 +49,7 @@ import tools.jackson.databind.node.ObjectNode;
 @SuppressWarnings("NullAway.Init") // Set by picocli.
 final class Measure implements Callable<Integer> {
     /** As many as a trial is given. */
-    private static final int CLIENT_THREADS = 8;
+    private static final int CLIENT_THREADS = 14;
 
     private static final int CHECKED_QUERIES = 500;
     private static final double CLOCK_TICKS_PER_SECOND = 100;

@@ -71,8 +71,8 @@ public final class RealHost implements Host, Network, Closeable {
     private final EventLoopGroup acceptor = Transport.newEventLoops("accept", 1);
     private final Map<EventLoop, NettyLoop> wrappers = new HashMap<>();
     private final ExecutorService background;
-    private final ExecutorService resolver = newPool("resolve", RESOLVER_THREADS);
-    private final ExecutorService handshakes = newPool("handshake", 1);
+    private final ExecutorService resolver = newPool("resolve", RESOLVER_THREADS, Thread.NORM_PRIORITY);
+    private final ExecutorService handshakes = newPool("handshake", 1, Thread.NORM_PRIORITY);
     private final Set<TlsEndpoint> endpoints = ConcurrentHashMap.newKeySet();
     private final SecureRandom seeds = new SecureRandom();
 
@@ -84,7 +84,7 @@ public final class RealHost implements Host, Network, Closeable {
         int networkLoops = Math.ceilDiv(threads, CORES_PER_NETWORK_LOOP);
         this.network = disk == null ? state : startLoops("network", networkLoops, 0);
         this.gateways = disk == null ? state : startLoops("gateway", networkLoops, GATEWAY_REST_NANOS);
-        this.background = newPool("background", Math.max(2, threads));
+        this.background = newPool("background", Math.max(2, threads), Thread.MIN_PRIORITY);
     }
 
     private Loops startLoops(String name, int threads, long restNanos) {
@@ -231,14 +231,14 @@ public final class RealHost implements Host, Network, Closeable {
     }
 
     /** A pool that drops the tasks given to it after it has shut down. */
-    private static ExecutorService newPool(String name, int threads) {
+    private static ExecutorService newPool(String name, int threads, int priority) {
         return new ThreadPoolExecutor(
                 threads,
                 threads,
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory(name, true),
+                new DefaultThreadFactory(name, true, priority),
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 }

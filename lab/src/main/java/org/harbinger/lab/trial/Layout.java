@@ -34,7 +34,9 @@ public record Layout(
                             ? "-XX:+UseZGC"
                             : "-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:ShenandoahMinFreeThreshold=20"
                                     + " -XX:ShenandoahControlIntervalMin=10")
-                    + " -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -XX:InitialRAMPercentage=100";
+                    + " -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -XX:InitialRAMPercentage=100"
+                    + " -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=6 -XX:JavaPriority9_To_OSPriority=4"
+                    + " -XX:-PrintWarnings";
 
     public Layout {
         Refusal.require(servers >= 1 && servers <= 1000, "--servers", "must be from 1 to 1000");
