@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -42,6 +43,17 @@ class RegistryTest {
         assertThat(cluster.await(registry.delete("dock"))).isFalse();
         assertThat(cluster.refusal(registry.get("dock")).code()).isEqualTo(Code.NOT_FOUND);
         assertThat(cluster.await(registry.put(DOCK))).isEqualTo(new Saved(Change.CREATED, 4));
+    }
+
+    @Test
+    void shouldReportEachRowOfACallThatGoesInSeveralSlices() {
+        List<Registry.ModelUpload> uploads = IntStream.range(0, 6_000)
+                .mapToObj(n -> new Registry.ModelUpload("absent" + n, ByteString.EMPTY))
+                .toList();
+
+        assertThat(cluster.await(registry.putModels(uploads)).refused())
+                .hasSize(6_000)
+                .allMatch(row -> String.valueOf(row.refusal().getMessage()).endsWith("absent" + row.index()));
     }
 
     @Test

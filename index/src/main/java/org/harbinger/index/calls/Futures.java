@@ -87,6 +87,16 @@ public final class Futures {
         });
     }
 
+    /** Runs {@code call} for one slice of {@code items} after another, and joins the results. */
+    public static <T, R> CompletableFuture<List<R>> inSlices(
+            List<T> items, int sliceSize, Function<List<T>, CompletableFuture<List<R>>> call) {
+        List<R> results = new ArrayList<>(items.size());
+        List<List<T>> slices =
+                items.stream().gather(Gatherers.windowFixed(sliceSize)).toList();
+        return inTurn(slices, slice -> call.apply(slice).thenAccept(results::addAll))
+                .thenApply(_ -> results);
+    }
+
     /** Runs {@code call} for one item after another, and stops at a failure. */
     public static <T> CompletableFuture<Void> inTurn(Collection<T> items, Function<T, CompletableFuture<?>> call) {
         CompletableFuture<Void> chain = done();

@@ -12,6 +12,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.BulkRows.Outcome;
 import org.harbinger.index.directory.Resolver.Found;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Directory implements Registry {
     private static final int MAX_MODEL_BYTES = 16 << 10;
     private static final int MAX_KIND_MODEL_BYTES = 4 << 20;
+    private static final int SLICE_ROWS_PER_SERVER = 700;
 
     private final Host host;
     private final MapCache map;
@@ -160,7 +162,7 @@ public final class Directory implements Registry {
                         topology -> {
                             BulkRows<SensorWrite> bulk =
                                     new BulkRows<>(rows, SensorWrite::id, sensor -> check(sensor, topology));
-                            return write.apply(bulk.accepted(), patience)
+                            return Futures.inSlices(bulk.accepted(), sliceRows(), slice -> write.apply(slice, patience))
                                     .thenApply(saved -> report.apply(
                                             bulk,
                                             saved.stream().map(Outcome::of).toList()));
@@ -175,8 +177,15 @@ public final class Directory implements Registry {
                 Names.requireId("id", upload.id());
                 requireSize(upload.model(), MAX_MODEL_BYTES);
             });
-            return models.put(bulk.accepted(), patience).thenApply(done -> report.apply(bulk, done));
+            return Futures.inSlices(bulk.accepted(), sliceRows(), slice -> models.put(slice, patience))
+                    .thenApply(done -> report.apply(bulk, done));
         });
+    }
+
+    /** A call's rows go a slice at a time, since queries wait behind whatever a loop has yet to apply. */
+    private int sliceRows() {
+        return SLICE_ROWS_PER_SERVER
+                * Math.max(Replicas.MAX_VOTERS, map.topology().servers().size());
     }
 
     private CompletableFuture<List<Registered>> registered(List<String> ids, boolean withModels, Patience patience) {
