@@ -3,11 +3,12 @@ package org.harbinger.core.forecast;
 import static org.harbinger.core.forecast.Profile.DOWN;
 import static org.harbinger.core.forecast.Profile.UP;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 import org.harbinger.core.forecast.Onset.Posterior;
 import org.harbinger.core.forecast.Onset.Warning;
+import org.harbinger.core.table.NarrowList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ final class District {
 
     final int key;
     /** Live slots, in no order. */
-    final IntArrayList members = new IntArrayList();
+    final IntList members = new NarrowList();
 
     final Evidence evidence = new Evidence();
     final Cover cover = new Cover();

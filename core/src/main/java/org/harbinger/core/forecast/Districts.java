@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.harbinger.core.forecast.Onset.Warning;
+import org.harbinger.core.table.NarrowColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,11 @@ final class Districts {
     /** The districts with a storm, suspected or confirmed. */
     private List<District> stormy = new ArrayList<>();
 
-    private volatile District[] bySlot = {};
+    /** Each slot's place in {@link #numbered}, which takes a byte where a reference would take four. */
+    private final NarrowColumn numberBySlot = new NarrowColumn(0);
+
+    private volatile District[] numbered = new District[16];
+    private int numbers;
     private final List<District> alarms = new ArrayList<>();
     private float wideUnrestChance;
     private long sweptMillis;
@@ -63,7 +68,8 @@ final class Districts {
     }
 
     District of(int slot) {
-        return bySlot[slot];
+        int number = (int) numberBySlot.get(slot);
+        return numbered[number];
     }
 
     /** Some may have turned calm within the last second. */
@@ -78,9 +84,14 @@ final class Districts {
 
     void add(int slot, double lat, double lon) {
         District district = byKey.computeIfAbsent(District.keyOf(lat, lon), District::new);
-        District[] grown = slot < bySlot.length ? bySlot : Arrays.copyOf(bySlot, slot + Math.max(64, slot / 8));
-        grown[slot] = district;
-        bySlot = grown;
+        if (district.members.isEmpty()) {
+            District[] grown = numbers < numbered.length ? numbered : Arrays.copyOf(numbered, 2 * numbers);
+            grown[numbers] = district;
+            numbered = grown;
+            numberBySlot.set(slot, numbers++);
+        } else {
+            numberBySlot.set(slot, numberBySlot.get(district.members.getInt(0)));
+        }
         district.members.add(slot);
     }
 

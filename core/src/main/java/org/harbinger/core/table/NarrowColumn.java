@@ -59,7 +59,7 @@ public final class NarrowColumn {
     public void set(int row, long value) {
         Cells current = cells;
         if (row >= current.length()) {
-            int length = row + Math.max(64, row / 8);
+            int length = row + Math.max(16, row / 16);
             current = new Cells(Arrays.copyOf(current.bytes, length << current.shift), current.shift);
             cells = current;
         }
