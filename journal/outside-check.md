@@ -103,8 +103,8 @@ for keys, quotas and the two forms.
 |---|---|
 | After crashes and wipes, a sensor's list of contacts lacked entries and said `complete: true`. | Since 56a79b0 it says `false` once three servers have started within the hour. That is every cluster's first hour, so these runs cannot see a `true`. |
 | Three searches in run C got "cursor has expired" amid splits and restarts. One was a first page, with no cursor. | 56a79b0 covers first pages, and c1f7464 changed how a split numbers its changes. D and E had no 410. |
-| In burn seed 146, with no fault in force, a forced recovery left one group stuck and timed out after 35 s. A second run revived it, and nothing was lost. | Open. It was 1 of 91 forced steps. Our guess is that the revived map changed the group's entry between the two surveys. |
-| Just after a failover, `confidence=1` left a sensor unchecked as `not-worth-a-read`, though it had two reads left. The next search verified it. | Open. The label is safe, and the reason misleads. |
+| In burn seed 146, with no fault in force, a forced recovery left one group stuck and timed out after 35 s. A second run revived it, and nothing was lost. | It was 1 of 91 forced steps. Fixed since: see [failover.md](failover.md#two-small-faults). |
+| Just after a failover, `confidence=1` left a sensor unchecked as `not-worth-a-read`, though it had two reads left. The next search verified it. | The label was safe, and the reason misled. It is now `budget`. |
 
 ## Were the fault tests weakened?
 

@@ -26,7 +26,18 @@ time is the wait before it counts as dead.
 | 40 | 119 | 343 to 414 | 3.4 kB/s | 33 s |
 | 200 | 423 | 255 to 340 | 2.8 kB/s | 34 s |
 
-Traffic follows the replicas that a server holds, not the size of the cluster.
+Traffic follows the replicas that a server holds, not the size of the cluster. A later run, at `8c78ad0`, kept that number
+the same and went further. Its map leader lost power, so no connection was reset.
+
+| Servers | Groups | Replicas on a server | Idle traffic a server | Whole answers again | Three copies again |
+|---|---|---|---|---|---|
+| 20 | 38 | 5 to 10 | 2.6 kB/s | 1.25 s | 35 s |
+| 550 | 1,045 | 5 to 9 | 2.6 kB/s | 1.25 s | 36 s |
+
+The 550 had all joined after 1.3 s, were healthy 6 s after the last registration, and served again 2.5 s after all lost power.
+A simulation has no TLS, and three changes came from asking what it hides. A count over the whole city opens a connection for each
+shard, so handshakes left the network loop. A survey allows time for them. And the map's group, which that run had moved, now
+stays where it is, since every server must connect to its leader. None of the three was measured alone.
 
 ## Wrong guesses
 

@@ -84,6 +84,29 @@ The gate hides most fsync bugs: a replica that loses an acknowledged tail is onl
 caught now have a test each, `aWriteWaitsForTheFsyncOfEachServerInItsMajority` and
 `anOldDiskLearnsTheTermThatItForgotBeforeItTakesEntries`.
 
+## Must it wait so often?
+
+About 40% of the whole-system seeds need a forced recovery. We sorted the 258 first steps of 340 seeds by what happened beside the
+destruction of a server. In each, another server had stopped before the repair was done:
+
+| The other server stopped | Steps |
+|---|---|
+| Before, and was not back, or only just | 89 |
+| Within 1 s | 76 |
+| Within 5 s | 33 |
+| Within 35 s, most of which is the wait before a server counts as dead | 55 |
+| Later; in the four that we read, a cut or a full disk had held up the repair | 5 |
+
+All of these must wait. The third replica may have been cut off while the other two committed, and the one that restarted may
+be back on an old disk; from inside, that looks the same as a good one. Only the operator knows that the silent server is
+destroyed. We considered three ways round, and built none:
+
+- **Drop a silent voter after a few seconds.** Two voters need only each other to restart. It would spare at most the fourth row, and every
+  ordinary restart would then copy all of a server's replicas anew.
+- **Record in the map whenever a group commits without one replica.** Raft does that with nearly every entry, so it would mean waiting
+  for all three, and the map on the path of every failover.
+- **A mark of a clean stop,** known to the others, would prove a disk current. It does nothing for a crash, which is all that a burn has.
+
 ## What is left
 
 - One replica dead and another restarted means no leader until the dead one returns or the operator recovers.

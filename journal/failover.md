@@ -1,0 +1,83 @@
+# The slowest requests
+
+After a pause the no-wait p99 over 10 s was 282 ms, and after a kill 565 ms, against a goal of 250. A bulk load took it
+to 155 to 296 ms. The current figures are in [docs/performance.md](../docs/performance.md#faults). Runs here are `trial`
+on a 330,000-sensor cut of the peak at 3,000 queries a second. "Quiet" means three cores for each server and nothing else
+on them; "busy" means 21 shared cores at a load average of 50 to 70, which shows only the direction.
+
+## A pause: every query spent the same patience
+
+A silent leader is replaced after about a second. Each query in that second waited its own 200 ms for a confirmation, and
+then the client waited 75 ms more for a second server that was waiting too.
+
+| Option | Why, or why not |
+|---|---|
+| Shorter patience | A long collector pause would make answers incomplete that are whole today. |
+| Elect after 300 ms of unanswered reads | It shortens the second, but an overloaded network would then elect without end, and each election forgets the verified readings. Not built. |
+| Ask the others as soon as the own replica is slow | When the leader stalls they are just as slow, so it triples the work at the worst moment. Not built. |
+| **Count the patience from when the replica stalled** | Only the first 200 ms of queries wait. It costs two clock reads a round. |
+
+A replica that gives up now also asks the other two, because it may be the only one that lags. They refuse at once if they
+have stalled too, so nobody makes the rows twice, and a server that has left a request unanswered is not waited for.
+The p99 went from 303 to 142 ms (busy), and was 119 ms quiet. There are more incomplete answers than before for the
+same second without a leader (735 against 656, busy), since a query near its end no longer waits long enough to be saved.
+
+## A kill: it was the return that hurt
+
+We had blamed the kill. A timeline showed that it costs one half-second with a p99 of 113 ms. The slow answers, and the
+incomplete ones up to 16.5 s later, came from the restarted process: the client gave it a third of the queries as soon as it
+answered a health check, and the controller gave it leaderships, while it still ran interpreted code.
+
+It now leads nothing for 30 s, and the client raises its share over four times as long as it was away. That ended the
+incomplete answers (0, quiet), but the p99 was still 637 ms. The cold server kept falling silent for 100 ms, each
+relapse counted as a new and short absence, and so the ramp shrank to 0.4 s. It now outlives a relapse, and a slow request to a
+cold server is hedged outside the ration.
+
+## A stop
+
+A process that is told to stop used to end like one that is killed. Now it hands over first. It asks not to be given
+a group through the flag that a gated follower already sets, so leaders and `status` needed no new rule. Three servers with
+100,000 sensors and 1,000 queries a second were restarted in turn, once on each commit (busy):
+
+| | Incomplete, of 89,439 | No-wait p99 over the 90 s | A stop took |
+|---|---|---|---|
+| `8c78ad0` | 250 | 288 ms | 0.4 to 0.6 s |
+| `e363915` | 0 | 37 ms | 1.8 to 2.0 s |
+
+## What holds a loop
+
+A read waits for its replica to apply what is committed, and so for whatever else its loop is doing. CPU time for one step:
+
+| Step | Median | Most |
+|---|---|---|
+| Capturing a shard for a snapshot | 1.0 ms | 14 ms |
+| Capturing a directory partition | 1.5 ms | 12 ms |
+| Placing up to 1,000 sensors (those over 2 ms) | 4.2 ms | 19 ms |
+| A split's Seal, Adopt and Drop | 22, 35 and 30 ms | 73, 115 and 108 ms |
+
+So snapshots needed nothing. For splits we first thought of dropping the range in place, by marking its slots as removed. But a search
+that had read the old range just before would then miss them, which is a wrong answer. Instead each copy is made in the
+background, and the driver polls for it. What the parent keeps is built from the Seal on, and follows the contacts as a tidying
+does. Any other command abandons it, and Drop then copies on the loop as before, so in a bulk load that step still shows.
+
+A bulk load queued four calls of 10,000 rows on the loops. One run tried other sizes, four calls at a time for 9 s each (busy;
+108 ms without a load):
+
+| Rows in a call | No-wait p99 | Not whole | Rows a second |
+|---|---|---|---|
+| 10,000 (the first load, on cold code) | 522 ms | 622 | 15,000 |
+| 2,000 | 163 ms | 102 | 23,000 |
+| 10,000 | 378 ms | 523 | 32,000 |
+| 500 | 76 ms | 0 | 12,000 |
+
+The server now cuts each call into slices of 700 rows for each server in the cluster. It grows with the cluster because a
+slice waits for its slowest shard, and with hundreds of shards one of them is always being split.
+
+## Two small faults
+
+**`servers recover` left a group out.** Our guess had been right in outline. The survivor's log of the map ended in a split's last step, which no
+cache had seen; the first look used the cache, the second saw the new entry, and the group counted as changed. The
+revived map is now read first, and a group that changes or loses its leader between the looks gets another round.
+
+**`not-worth-a-read` under `confidence=1`.** The sensor had been read by the dead leader, so nobody could vouch for the
+reading, and it was still in the rest that follows each read. We kept the rest and corrected the reason to `budget`.
