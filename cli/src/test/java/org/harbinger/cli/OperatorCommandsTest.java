@@ -83,7 +83,8 @@ class OperatorCommandsTest {
         assertThat(Files.readString(folder.resolve("out.csv")))
                 .contains("n1,noise,north,48.8566,2.3522,,0,30,true", "m,noise,north,-37.814,144.963,,0,30,false");
         Files.writeString(folder.resolve("past.csv"), "id,time,value\nm,1700000000,55\nm,1700090000,61\n");
-        assertThat(run(0, "import past.csv --history")).contains("Trained the model", "Saved the models of 1");
+        assertThat(run(0, "import past.csv --history --retrain"))
+                .contains("Trained the model", "Saved the models of 1");
     }
 
     @Test

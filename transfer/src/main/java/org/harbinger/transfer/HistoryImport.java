@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryImport {
     private static final List<Column> COLUMNS = List.of(Column.ID, Column.TIME, Column.VALUE);
     private static final long LEAST_TRAINING_SPAN_MILLIS = Duration.ofDays(1).toMillis();
+
+    /** Shards learn a kind's model as they run. An upload replaces that, so a scrap of history must not make one. */
+    private static final long LEAST_TRAINING_HOURS = 1000;
+
     private static final int BATCH_MODELS = 2000;
 
     /** Fixed, so that a rerun gives the same models. */
@@ -46,6 +50,7 @@ public final class HistoryImport {
         final List<History> histories = new ArrayList<>();
         final SplittableRandom random = new SplittableRandom(SEED);
         long offered;
+        long spanMillis;
 
         void offer(History history) {
             long place = random.nextLong(++offered);
@@ -84,7 +89,7 @@ public final class HistoryImport {
                     "%,d rows: %,d readings of %,d sensors, %,d refused.", rows, readings, sensors, report.refused());
             if (!options.dryRun()) {
                 Map<Kind, Fitter> fitters = new HashMap<>();
-                samples.forEach((kind, sample) -> fitters.put(kind, fitKind(kind, sample.histories)));
+                samples.forEach((kind, sample) -> fitters.put(kind, fitKind(kind, sample)));
                 fitSensors(spill, fitters);
                 report.note("Saved the models of %,d sensors.", report.accepted());
             }
@@ -128,15 +133,23 @@ public final class HistoryImport {
         Sample sample = samples.computeIfAbsent(sensor.kind(), _ -> new Sample());
         if (sensor.spanMillis() >= LEAST_TRAINING_SPAN_MILLIS) {
             sample.offer(sensor.history());
+            sample.spanMillis += sensor.spanMillis();
         }
     }
 
-    private Fitter fitKind(Kind kind, List<History> sample) {
+    private Fitter fitKind(Kind kind, Sample all) {
         byte[] current = registry.kindModel(kind.name());
         if (current.length > 0 && !options.retrain()) {
             report.note("Kept the model that %s sensors share; --retrain replaces it.", kind.name());
             return Fitter.of(kind, current);
         }
+        if (Duration.ofMillis(all.spanMillis).toHours() < LEAST_TRAINING_HOURS && !options.retrain()) {
+            report.note(
+                    "Trained no shared model for %s: that takes %,d sensor-hours of history, or --retrain.",
+                    kind.name(), LEAST_TRAINING_HOURS);
+            return Fitter.train(kind, List.of(), Fitter.Effort.THOROUGH, SEED);
+        }
+        List<History> sample = all.histories;
         progress.at("Training " + kind.name(), sample.size(), 0);
         Fitter fitter = Fitter.train(kind, sample, Fitter.Effort.THOROUGH, SEED);
         if (sample.isEmpty()) {

@@ -39,6 +39,7 @@ class HistoryImportTest {
 
     @Test
     void theKindsModelGoesFirstAndTheSensorsIsFittedToExactlyItsReadings() throws IOException {
+        desk.historyOptions = new HistoryImport.Options(desk.historyOptions.times(), null, true, false);
         String newestFirst = String.join("\n", TWO_DAYS.lines().toList().reversed());
         assertThat(desk.loadHistory(HEADER + newestFirst).summary()).contains("48 readings of 1 sensors, 0 refused");
 
@@ -51,6 +52,15 @@ class HistoryImportTest {
         Fitter fitter = Fitter.of(Kind.AIR_MONITOR, desk.registry.kindModel("air-monitor"));
         assertThat(desk.registry.models.keySet()).containsExactly("air-monitor", "a");
         assertThat(desk.registry.models.get("a")).isEqualTo(fitter.fitSensor(History.ofSamples(timesMillis, values)));
+    }
+
+    @Test
+    void aScrapOfHistoryLeavesWhatTheShardsHaveLearntAndSixWeeksReplaceIt() throws IOException {
+        assertThat(desk.loadHistory(HEADER + TWO_DAYS).summary()).contains("Trained no shared model", "--retrain");
+        assertThat(desk.registry.models).containsOnlyKeys("a");
+
+        desk.loadHistory(HEADER + TWO_DAYS + "a," + (START_SECONDS + 1000 * 3600) + ",5\n");
+        assertThat(desk.registry.models).containsOnlyKeys("a", "air-monitor");
     }
 
     @Test
