@@ -16,9 +16,9 @@ final class Crossing {
     private Crossing() {}
 
     /** The desk must be locked, and the sensor must have a reading. */
-    static float chance(Desk desk, int slot, Network network, double edge, long nowMillis, long horizonMillis) {
+    static float chance(Desk desk, int slot, KindModel kindModel, double edge, long nowMillis, long horizonMillis) {
         desk.loadLast(slot);
-        desk.loadCurve(slot, nowMillis, network);
+        desk.loadCurve(slot, nowMillis, kindModel);
         Family family = desk.model.kind.family();
         double last = desk.track.value;
         long ageMillis = desk.track.ageMillis(nowMillis);
@@ -32,10 +32,10 @@ final class Crossing {
             bounds[i] = edge + Integer.signum(i - SLICES_EACH_SIDE) * width * ((1 << out) >> 1);
             movedAbove[i] = desk.curve.atLeast(last, bounds[i], ageMillis) - (last >= bounds[i] ? stayed : 0);
         }
-        suppose(desk, slot, network, last, nowMillis);
+        suppose(desk, slot, kindModel, last, nowMillis);
         float crossing = stayed * crosses(desk.curve, last, edge, horizonMillis);
         if (movedAbove[0] - movedAbove[bounds.length - 1] > 100 * NEGLIGIBLE) {
-            suppose(desk, slot, network, family == Family.TWO_STATE ? 1 - last : edge, nowMillis);
+            suppose(desk, slot, kindModel, family == Family.TWO_STATE ? 1 - last : edge, nowMillis);
         }
         for (int i = 0; i + 1 < bounds.length; i++) {
             float mass = movedAbove[i] - movedAbove[i + 1];
@@ -46,10 +46,10 @@ final class Crossing {
     }
 
     /** Leaves on the desk the curve that would follow a reading. */
-    private static void suppose(Desk desk, int slot, Network network, double value, long nowMillis) {
+    private static void suppose(Desk desk, int slot, KindModel kindModel, double value, long nowMillis) {
         desk.load(slot);
-        desk.model.observe(value, nowMillis, false);
-        desk.predictor.predict(network, 0);
+        desk.model.observe(value, nowMillis);
+        desk.predictor.predict(kindModel, 0);
     }
 
     private static float crosses(Curve curve, double value, double edge, long ageMillis) {

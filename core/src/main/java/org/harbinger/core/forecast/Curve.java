@@ -32,6 +32,9 @@ final class Curve {
     /** Distances beyond about this many units count by their logarithm, which makes the tails fall as a power. */
     private static final float TAIL_UNITS = 3;
 
+    /** Only against absurd readings. A spike's slope is steep, and cutting it short would teach tails that are too thin. */
+    private static final float STEEPEST = 30;
+
     private final Kind kind;
     final int width;
     final float[] parameters;
@@ -147,7 +150,7 @@ final class Curve {
             float factor = (side == 0 ? 1 - later : later) / total;
             for (int i = 0; i < width; i++) {
                 int at = (knot + side) * width + i;
-                float slope = Maths.limit(-factor * knotSlopes[side][i], 5);
+                float slope = Maths.limit(-factor * knotSlopes[side][i], STEEPEST);
                 boolean pinned = Math.abs(parameters[at]) >= LARGEST && slope * parameters[at] < 0;
                 slopes[at] += pinned ? 0 : slope;
             }

@@ -7,16 +7,18 @@ import org.harbinger.api.Refusal;
 
 /** The frame of each stored forecast format: a letter, a version, the family, the content, and a CRC32C of those. */
 enum Envelope {
-    SENSOR_MODEL('S', 1, "model"),
-    KIND_MODEL('K', 1, "kind model"),
-    /** Version 2 added the start and the rim of a storm. */
-    SHARED_STATE('F', 2, "forecast state");
+    /** Version 2 packed two states tighter, and added the texture of a continuous value. */
+    SENSOR_MODEL('S', 2, "model"),
+    /** Version 2 added the rhythm, and inputs to the network. */
+    KIND_MODEL('K', 2, "kind model"),
+    /** Version 2 added the start and the rim of a storm, and version 3 holds a kind model of version 2. */
+    SHARED_STATE('F', 3, "forecast state");
 
     private static final int HEADER_BYTES = 3;
 
     private final byte letter;
     /** The one that is written. Earlier ones are still read. */
-    private final byte version;
+    final byte version;
 
     private final String title;
 

@@ -21,6 +21,9 @@ public final class Fitter {
     /** More examples than this for each sensor-hour only teach the network the history by heart. */
     private static final int EXAMPLES_PER_HOUR = 30;
 
+    /** Less history than this, over all sensors, leaves a network as good as untrained. */
+    private static final int LEAST_HOURS = 7 * 24;
+
     /** How long to train for. */
     public enum Effort {
         /** About half a second of one core. */
@@ -49,23 +52,32 @@ public final class Fitter {
                 .map(history -> history.validFor(kind))
                 .filter(history -> history.lastSampleMillis() != History.NONE)
                 .toList();
-        long hours = usable.stream()
-                .mapToLong(history -> (history.endMillis() - history.startMillis()) / Profile.HOUR_MILLIS)
-                .sum();
-        long examples = Math.min(effort.examples, hours * EXAMPLES_PER_HOUR);
+        long examples = Math.min(effort.examples, hoursIn(usable) * EXAMPLES_PER_HOUR);
         if (examples == 0) {
             return new Fitter(kind, KindModel.untrained(kind));
         }
         SplittableRandom random = new SplittableRandom(seed);
         Trainer trainer = new Trainer(Predictor.untrained(kind, random.nextLong()), WEIGHT_DECAY);
-        List<Rehearsal> rehearsals = Stream.generate(() -> new Rehearsal(kind, usable, random))
+        KindModel model = new KindModel(trainer.network(), Rhythm.fit(kind, usable), isEnough(usable));
+        List<Rehearsal> rehearsals = Stream.generate(() -> new Rehearsal(kind, model, usable, random))
                 .limit(REHEARSALS)
                 .toList();
         for (long example = 0; example < examples; example++) {
             float left = 1 - (float) example / examples;
             rehearsals.get((int) (example % REHEARSALS)).teach(trainer, RATE * left);
         }
-        return new Fitter(kind, new KindModel(trainer.network(), true));
+        return new Fitter(kind, model);
+    }
+
+    /** Whether a sample is long enough for its kind's model to replace what shards have learnt from readings. */
+    public static boolean isEnough(List<History> sample) {
+        return hoursIn(sample) >= LEAST_HOURS;
+    }
+
+    private static long hoursIn(List<History> sample) {
+        return sample.stream()
+                .mapToLong(history -> (history.endMillis() - history.startMillis()) / Profile.HOUR_MILLIS)
+                .sum();
     }
 
     /** Takes up a kind's model from an earlier {@link #kindModel}. */
@@ -84,15 +96,16 @@ public final class Fitter {
         SensorModel model = new SensorModel(kind);
         long lastMillis = history.lastSampleMillis();
         if (lastMillis != History.NONE) {
-            model.profile.fit(history, lastMillis - Profile.FIT_MILLIS, lastMillis + 1, lastMillis + 1);
+            model.profile.fit(
+                    history, kindModel.rhythm(), lastMillis - Profile.FIT_MILLIS, lastMillis + 1, lastMillis + 1);
             History.Cursor cursor = history.cursor(lastMillis - Profile.DAY_MILLIS);
             long timeMillis = cursor.seek(lastMillis - Profile.DAY_MILLIS);
             while (timeMillis < lastMillis) {
-                model.observe(cursor.value(), timeMillis, false);
+                model.observe(cursor.value(), timeMillis);
                 timeMillis = Profile.nextSample(kind, cursor, timeMillis);
             }
             cursor = history.cursor(lastMillis);
-            model.observe(cursor.value(), lastMillis, false);
+            model.observe(cursor.value(), lastMillis);
         }
         return model.encode();
     }

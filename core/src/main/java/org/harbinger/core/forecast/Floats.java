@@ -14,6 +14,23 @@ final class Floats {
         }
     }
 
+    /** In two bytes each, to about three digits. */
+    static void writeRoughly(ByteBuffer out, float[]... rows) {
+        for (float[] row : rows) {
+            for (float x : row) {
+                out.putShort(Maths.shorten(x));
+            }
+        }
+    }
+
+    static void readRoughly(ByteBuffer in, float[]... rows) {
+        for (float[] row : rows) {
+            for (int i = 0; i < row.length; i++) {
+                row[i] = Maths.widen(in.getShort());
+            }
+        }
+    }
+
     /** Returns the largest size among those read, which is NaN if one is. */
     static float read(ByteBuffer in, float[]... rows) {
         float largest = 0;

@@ -75,16 +75,18 @@ public final class Forecaster implements ShardSearch.Odds {
             long ageMillis = timeMillis - desk.track.lastMillis;
             Storm storm = null;
             if (!desk.track.isEmpty() && ageMillis >= 1000) {
-                desk.predictor.predict(learner.network(), Curve.strideAt(ageMillis));
+                desk.predictor.predict(learner.model(), Curve.strideAt(ageMillis));
                 storm = watch.note(slot, new Testimony(desk.model, desk.curve, value, timeMillis));
                 if (storm == null || watch.spared(storm, desk.model, timeMillis)) {
                     learner.learn(desk.predictor, value, ageMillis);
                 }
             }
-            if (storm == null) {
-                desk.model.observe(value, timeMillis, !inStorm(slot));
-            } else {
+            if (storm != null) {
                 desk.model.observe(value, timeMillis, storm, watch.shiftOf(storm));
+            } else if (inStorm(slot)) {
+                desk.model.observe(value, timeMillis);
+            } else {
+                desk.model.learn(value, timeMillis, learner.model().rhythm());
             }
             store(desk, slot, desk.model);
         }
@@ -122,11 +124,10 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** Replaces all that is known about a sensor. */
     public void importModel(int slot, byte[] model) {
-        ByteBuffer packed = SensorModel.unwrap(kind, model);
         Desk desk = rows.deskOf(slot);
         synchronized (desk) {
-            desk.storePacked(slot, packed);
-            cache.forget(slot);
+            desk.model.read(model);
+            store(desk, slot, desk.model);
         }
     }
 
@@ -158,7 +159,7 @@ public final class Forecaster implements ShardSearch.Odds {
 
     public void importShared(byte[] shared) {
         ByteBuffer in = Envelope.SHARED_STATE.open(kind.family(), shared);
-        learner.read(in);
+        learner.read(in, Envelope.versionOf(shared));
         watch.read(in, Envelope.versionOf(shared));
         forgetCurves();
     }
@@ -210,7 +211,7 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** The straight part of a forecast from now on. */
     private long lineAt(Desk desk, int slot, double edge, long nowMillis) {
-        desk.loadCurve(slot, nowMillis, learner.network());
+        desk.loadCurve(slot, nowMillis, learner.model());
         long ageMillis = desk.track.ageMillis(nowMillis);
         if (stormOver(desk, slot) != null) {
             float chance = atLeast(desk, slot, edge, ageMillis + STORM_LINE_SECONDS * 500);
@@ -267,7 +268,7 @@ public final class Forecaster implements ShardSearch.Odds {
             if (!desk.loadLast(slot)) {
                 return Float.NaN;
             }
-            desk.loadCurve(slot, atMillis, learner.network());
+            desk.loadCurve(slot, atMillis, learner.model());
             return inRange(desk, slot, range, desk.track.ageMillis(atMillis));
         }
     }
@@ -285,7 +286,7 @@ public final class Forecaster implements ShardSearch.Odds {
             float chance = 0;
             for (double edge : new double[] {lowEdge(range), highEdge(range)}) {
                 boolean inside = edge > kind.min() && edge <= kind.max();
-                chance += inside ? Crossing.chance(desk, slot, learner.network(), edge, nowMillis, horizonMillis) : 0;
+                chance += inside ? Crossing.chance(desk, slot, learner.model(), edge, nowMillis, horizonMillis) : 0;
             }
             return Math.min(1, chance);
         }

@@ -3,28 +3,31 @@ package org.harbinger.core.forecast;
 import java.nio.ByteBuffer;
 import org.harbinger.api.Kind;
 
-/** What all sensors of a kind share: the network, and whether it was trained on history. */
-record KindModel(Network network, boolean trained) {
+/** What all sensors of a kind share: the network, the rhythm, and whether they were learnt from history. */
+record KindModel(Network network, Rhythm rhythm, boolean trained) {
     private static final float LARGEST_WEIGHT = 1000;
 
     static KindModel untrained(Kind kind) {
-        return new KindModel(Predictor.untrained(kind, 0), false);
+        return new KindModel(Predictor.untrained(kind, 0), Rhythm.NONE, false);
     }
 
-    /** Refuses bytes that are damaged, or are no model of this kind. */
+    /** Refuses bytes that are damaged, or are no model of this kind. One of version 1 forecasts as it always did. */
     static KindModel decode(Kind kind, byte[] bytes) {
         Envelope envelope = Envelope.KIND_MODEL;
         ByteBuffer in = envelope.open(kind.family(), bytes);
-        Network network = new Network(Predictor.widths(kind));
-        envelope.require(in.remaining() == 1 + network.bytes(), "has the wrong length");
+        boolean first = Envelope.versionOf(bytes) == 1;
+        Network network = new Network(first ? Predictor.firstWidths(kind) : Predictor.widths(kind));
+        envelope.require(in.remaining() == 1 + network.bytes() + (first ? 0 : Rhythm.BYTES), "has the wrong length");
         boolean trained = in.get() != 0;
         envelope.require(network.read(in) <= LARGEST_WEIGHT, "holds an impossible number");
-        return new KindModel(network, trained);
+        Rhythm rhythm = first ? Rhythm.NONE : Rhythm.read(in, envelope);
+        return new KindModel(network.widenedTo(Predictor.widths(kind)), rhythm, trained);
     }
 
     byte[] encode(Kind kind) {
-        ByteBuffer out = Envelope.KIND_MODEL.begin(kind.family(), 1 + network.bytes());
+        ByteBuffer out = Envelope.KIND_MODEL.begin(kind.family(), 1 + network.bytes() + Rhythm.BYTES);
         network.write(out.put((byte) (trained ? 1 : 0)));
+        rhythm.write(out);
         return Envelope.seal(out);
     }
 }

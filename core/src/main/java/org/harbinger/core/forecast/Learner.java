@@ -23,27 +23,26 @@ final class Learner {
     private Trainer trainer;
     private Liveliness liveliness;
     private int readings;
-    private volatile Network published;
+    private volatile KindModel published;
 
     Learner(Kind kind) {
         this.kind = kind;
         liveliness = new Liveliness(kind);
         slopes = new float[new Curve(kind).parameters.length];
-        Network untrained = KindModel.untrained(kind).network();
-        trainer = new Trainer(untrained, 0);
-        published = untrained.copy();
+        published = KindModel.untrained(kind);
+        trainer = new Trainer(published.network().copy(), 0);
     }
 
-    /** The newest network, which never changes. Any thread. */
-    Network network() {
+    /** The newest model, which never changes. Any thread. */
+    KindModel model() {
         return published;
     }
 
     void adopt(KindModel model) {
-        trainer = new Trainer(model.network(), 0);
+        trainer = new Trainer(model.network().copy(), 0);
         liveliness = new Liveliness(kind);
         readings = model.trained() ? SETTLED_READINGS : 0;
-        published = model.network().copy();
+        published = model;
     }
 
     /** Learns from the reading that follows the curve which {@code predictor} has just made. */
@@ -60,23 +59,32 @@ final class Learner {
         liveliness.note(slopes);
         if (trainer.add(predictor.units, slopes, rate)) {
             liveliness.settle(predictor.model.track.lastMillis + ageMillis);
-            published = liveliness.applyTo(trainer.network());
+            publish(published.rhythm());
         }
     }
 
+    private void publish(Rhythm rhythm) {
+        published = new KindModel(liveliness.applyTo(trainer.network()), rhythm, readings == SETTLED_READINGS);
+    }
+
     int bytes() {
-        return Integer.BYTES + Liveliness.BYTES + trainer.bytes();
+        return Integer.BYTES + Liveliness.BYTES + trainer.bytes() + Rhythm.BYTES;
     }
 
     void write(ByteBuffer out) {
         trainer.write(out.putInt(readings));
         liveliness.write(out);
+        published.rhythm().write(out);
     }
 
-    void read(ByteBuffer in) {
+    /** Reads a version of {@link Envelope#SHARED_STATE}. Of an earlier one's training, only the weights go on. */
+    void read(ByteBuffer in, int version) {
+        boolean earlier = version < 3;
         readings = in.getInt();
-        trainer.read(in);
+        Trainer stored = new Trainer(new Network(earlier ? Predictor.firstWidths(kind) : Predictor.widths(kind)), 0);
+        stored.read(in);
+        trainer = earlier ? new Trainer(stored.network().widenedTo(Predictor.widths(kind)), 0) : stored;
         liveliness.read(in);
-        published = liveliness.applyTo(trainer.network());
+        publish(earlier ? Rhythm.NONE : Rhythm.read(in, Envelope.SHARED_STATE));
     }
 }

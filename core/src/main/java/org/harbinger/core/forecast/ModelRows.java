@@ -88,12 +88,12 @@ final class ModelRows {
         }
 
         void loadTrack(int slot, Track into) {
-            into.read(row(slot, 0));
+            model.layout.read(row(slot, 0), into);
         }
 
         /** Loads the last reading alone, and returns whether there is one. */
         boolean loadLast(int slot) {
-            track.readLast(row(slot, 0));
+            model.layout.readLast(row(slot, 0), track);
             return !track.isEmpty();
         }
 
@@ -102,21 +102,16 @@ final class ModelRows {
             forgetCurve(slot);
         }
 
-        void storePacked(int slot, ByteBuffer packed) {
-            row(slot, 0).put(packed);
-            forgetCurve(slot);
-        }
-
         void forgetCurve(int slot) {
             row(slot, modelBytes).putInt(NO_CURVE);
         }
 
         /** After {@link #loadLast}, loads the curve that covers a moment, and makes it if the row holds another. */
-        void loadCurve(int slot, long timeMillis, Network network) {
+        void loadCurve(int slot, long timeMillis, KindModel kindModel) {
             int stride = Curve.strideAt(track.ageMillis(timeMillis));
             if (row(slot, modelBytes).getInt() != stride) {
                 load(slot);
-                predictor.predict(network, stride);
+                predictor.predict(kindModel, stride);
                 curve.write(row(slot, modelBytes));
             }
             curve.read(row(slot, modelBytes));

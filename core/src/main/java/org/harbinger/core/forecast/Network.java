@@ -93,11 +93,18 @@ final class Network {
     }
 
     Network copy() {
-        Network copy = new Network(widths());
+        return widenedTo(widths());
+    }
+
+    /** A copy that takes more inputs, and ignores them until it is trained. */
+    Network widenedTo(int[] widths) {
+        Network copy = new Network(widths);
         for (int layer = 0; layer < layers.length; layer++) {
-            for (int row = 0; row < layers[layer].length; row++) {
-                float[] weights = layers[layer][row];
-                System.arraycopy(weights, 0, copy.layers[layer][row], 0, weights.length);
+            float[][] from = layers[layer];
+            float[][] to = copy.layers[layer];
+            for (int row = 0; row < from.length; row++) {
+                boolean biases = row == from.length - 1;
+                System.arraycopy(from[row], 0, to[biases ? to.length - 1 : row], 0, from[row].length);
             }
         }
         return copy;

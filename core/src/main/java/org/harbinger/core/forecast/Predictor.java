@@ -49,6 +49,13 @@ final class Predictor {
     }
 
     static int[] widths(Kind kind) {
+        int[] widths = firstWidths(kind);
+        widths[0] += kind.family() == Family.CONTINUOUS ? Texture.INPUTS : 1;
+        return widths;
+    }
+
+    /** Of the networks in version 1 of a kind's model. Inputs are only ever added after theirs. */
+    static int[] firstWidths(Kind kind) {
         int inputs = switch (kind.family()) {
             case TWO_STATE -> 44;
             case COUNT -> 58;
@@ -64,21 +71,26 @@ final class Predictor {
     }
 
     /** Fills {@link #curve} for a model that has a reading. */
-    void predict(Network network, int stride) {
+    void predict(KindModel kindModel, int stride) {
         curve.stride = stride;
         long ageMillis = curve.ageMillisAt(0);
         long startMillis = track.lastMillis + ageMillis;
         inputs = 0;
         addTimes(ageMillis, startMillis);
         if (kind.family() == Family.TWO_STATE) {
-            describeStates(startMillis);
+            describeStates(kindModel.rhythm(), startMillis);
         } else {
             describeLevels(startMillis);
+        }
+        if (kind.family() == Family.CONTINUOUS) {
+            track.texture.describe(curve.unit, this::add);
+        } else {
+            add(kindModel.rhythm().isDayOff(startMillis) ? 1 : 0);
         }
         if (inputs != units[0].length) {
             throw new IllegalStateException(kind.family() + " has " + inputs + " inputs");
         }
-        network.run(units);
+        kindModel.network().run(units);
         curve.correct(units[units.length - 1]);
     }
 
@@ -113,7 +125,7 @@ final class Predictor {
         }
     }
 
-    private void describeStates(long startMillis) {
+    private void describeStates(Rhythm rhythm, long startMillis) {
         int away = track.value > 0 ? DOWN : UP;
         int back = Profile.opposite(away);
         float stays = 1;
@@ -121,13 +133,13 @@ final class Predictor {
         long fromMillis = Math.max(track.lastMillis, startMillis - Profile.DAY_MILLIS);
         for (long piece = 0; piece < pieces; piece++) {
             long lengthMillis = (startMillis - fromMillis) / pieces;
-            stays = staysAfter(stays, away, fromMillis + piece * lengthMillis, lengthMillis);
+            stays = staysAfter(rhythm, stays, away, fromMillis + piece * lengthMillis, lengthMillis);
         }
         curve.unit = 1;
         curve.parameters[0] = Maths.logit(stays);
         for (int knot = 1; knot < Curve.KNOTS; knot++) {
             long lengthMillis = curve.ageMillisAt(knot) - curve.ageMillisAt(knot - 1);
-            stays = staysAfter(stays, away, track.lastMillis + curve.ageMillisAt(knot - 1), lengthMillis);
+            stays = staysAfter(rhythm, stays, away, track.lastMillis + curve.ageMillisAt(knot - 1), lengthMillis);
             curve.parameters[knot] = Maths.logit(stays);
         }
         add(away == DOWN ? 1 : -1);
@@ -155,10 +167,11 @@ final class Predictor {
     }
 
     /** Moves on the chance of being in the state last seen, at the hazards of the middle of the time. */
-    private float staysAfter(float stays, int away, long fromMillis, long lengthMillis) {
+    private float staysAfter(Rhythm rhythm, float stays, int away, long fromMillis, long lengthMillis) {
         long middleMillis = fromMillis + lengthMillis / 2;
-        float returning = profile.rateAt(Profile.opposite(away), middleMillis);
-        float mixing = profile.rateAt(away, middleMillis) + returning;
+        int back = Profile.opposite(away);
+        float returning = profile.rateAt(back, middleMillis) * rhythm.pulse(back, fromMillis, lengthMillis);
+        float mixing = profile.rateAt(away, middleMillis) * rhythm.pulse(away, fromMillis, lengthMillis) + returning;
         float settled = returning / mixing;
         return settled + (stays - settled) * Maths.exp(-mixing * lengthMillis / STEP_MILLIS);
     }

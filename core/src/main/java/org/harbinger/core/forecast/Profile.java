@@ -26,7 +26,6 @@ final class Profile {
 
     private static final int PERIODS = 12;
     private static final int PERIOD_MILLIS = (int) (DAY_MILLIS / PERIODS);
-    static final int BYTES = 2 * PERIODS + 5 * Float.BYTES;
 
     /** Two readings further apart than this cannot be pinned on a period. */
     private static final long LONGEST_PAIR_MILLIS = 2 * HOUR_MILLIS;
@@ -49,6 +48,10 @@ final class Profile {
         this.kind = kind;
     }
 
+    static int bytes(Layout layout) {
+        return 2 * PERIODS + (layout == Layout.STATES ? 4 : 5) * Float.BYTES;
+    }
+
     static int opposite(int direction) {
         return UP + DOWN - direction;
     }
@@ -57,29 +60,36 @@ final class Profile {
         return direction == UP ? 1 : -1;
     }
 
+    /** Takes what a sensor did between two samples, in one direction. */
+    interface Moves {
+        void add(int direction, long middleMillis, float moved, float steps);
+    }
+
     /** Fits to the part of a history from {@code fromMillis} to {@code toMillis}, and all from {@code resumeMillis}. */
-    void fit(History history, long fromMillis, long toMillis, long resumeMillis) {
+    void fit(History history, Rhythm rhythm, long fromMillis, long toMillis, long resumeMillis) {
         clear();
-        float[] moved = new float[2 * PERIODS];
-        float[] exposed = new float[2 * PERIODS];
-        tally(history, fromMillis, toMillis, moved, exposed);
-        tally(history, resumeMillis, Math.min(history.endMillis() + 1, toMillis + FIT_MILLIS), moved, exposed);
+        Tally tally = new Tally(PERIODS, PERIOD_MILLIS);
+        Moves weighted = (direction, middleMillis, moved, steps) -> {
+            float weight = rhythm.habitWeight(middleMillis);
+            tally.add(direction, middleMillis, weight * moved, weight * steps);
+        };
+        walk(history, fromMillis, toMillis, weighted);
+        walk(history, resumeMillis, Math.min(history.endMillis() + 1, toMillis + FIT_MILLIS), weighted);
         for (int direction = UP; direction <= DOWN; direction++) {
-            float allMoved = 0;
-            float allExposed = 0;
-            for (int at = direction * PERIODS; at < (direction + 1) * PERIODS; at++) {
-                allMoved += moved[at];
-                allExposed += exposed[at];
-            }
-            rate[direction] = allExposed > 0 ? allMoved / allExposed : 0;
-            exposure[direction] = Math.min(allExposed, MOST_EXPOSURE);
-            for (int at = direction * PERIODS; allMoved > 0 && at < (direction + 1) * PERIODS; at++) {
-                setRatio(at, (moved[at] / rate[direction] + PERIOD_PRIOR) / (exposed[at] + PERIOD_PRIOR), 0.5f);
+            double[] moved = tally.moved[direction];
+            double[] exposed = tally.exposed[direction];
+            double allExposed = Arrays.stream(exposed).sum();
+            rate[direction] = allExposed > 0 ? (float) (Arrays.stream(moved).sum() / allExposed) : 0;
+            exposure[direction] = (float) Math.min(allExposed, MOST_EXPOSURE);
+            for (int period = 0; rate[direction] > 0 && period < PERIODS; period++) {
+                double ratio = (moved[period] / rate[direction] + PERIOD_PRIOR) / (exposed[period] + PERIOD_PRIOR);
+                setRatio(direction * PERIODS + period, (float) ratio, 0.5f);
             }
         }
     }
 
-    private void tally(History history, long fromMillis, long toMillis, float[] moved, float[] exposed) {
+    /** Passes on each move in a part of a history, and notes its highest value. */
+    void walk(History history, long fromMillis, long toMillis, Moves moves) {
         History.Cursor cursor = history.cursor(fromMillis);
         long before = cursor.seek(fromMillis);
         while (before < toMillis) {
@@ -90,9 +100,7 @@ final class Profile {
                 float steps = exposureOf(after - before, 0);
                 for (int direction = UP; direction <= DOWN; direction++) {
                     if (canMove(direction, from)) {
-                        int at = direction * PERIODS + periodOf((before + after) / 2);
-                        moved[at] += movement(direction, from, cursor.value());
-                        exposed[at] += steps;
+                        moves.add(direction, (before + after) / 2, movement(direction, from, cursor.value()), steps);
                     }
                 }
             }
@@ -107,18 +115,19 @@ final class Profile {
     }
 
     /** Learns from two readings in a row. */
-    void learn(double from, double to, long gapMillis, long timeMillis) {
+    void learn(double from, double to, long gapMillis, long timeMillis, Rhythm rhythm) {
         highest = Math.max(highest, Maths.narrow(to));
         if (gapMillis > LONGEST_PAIR_MILLIS) {
             return;
         }
         long middleMillis = timeMillis - gapMillis / 2;
-        float steps = exposure(gapMillis, middleMillis);
+        float weight = rhythm.habitWeight(middleMillis);
+        float steps = weight * exposure(gapMillis, middleMillis);
         // A period has a byte, and most changes are less than one level. Rounding by a hash keeps their mean.
         float rounding = (HashCommon.murmurHash3(timeMillis) >>> 40) / (float) (1 << 24);
         for (int direction = UP; direction <= DOWN; direction++) {
             if (canMove(direction, from)) {
-                float moved = movement(direction, from, to);
+                float moved = weight * movement(direction, from, to);
                 int at = direction * PERIODS + periodOf(middleMillis);
                 exposure[direction] = Math.min(exposure[direction] + steps, MOST_EXPOSURE);
                 rate[direction] += (moved - rate[direction] * steps) / exposure[direction];
@@ -200,17 +209,20 @@ final class Profile {
         highest = 0;
     }
 
-    void write(ByteBuffer out) {
+    void write(ByteBuffer out, Layout layout) {
         out.putFloat(rate[UP]).putFloat(rate[DOWN]).putFloat(exposure[UP]).putFloat(exposure[DOWN]);
-        out.putFloat(highest).put(byPeriod);
+        if (layout != Layout.STATES) {
+            out.putFloat(highest);
+        }
+        out.put(byPeriod);
     }
 
-    void read(ByteBuffer in) {
+    void read(ByteBuffer in, Layout layout) {
         rate[UP] = in.getFloat();
         rate[DOWN] = in.getFloat();
         exposure[UP] = in.getFloat();
         exposure[DOWN] = in.getFloat();
-        highest = in.getFloat();
+        highest = layout == Layout.STATES ? 1 : in.getFloat();
         in.get(byPeriod);
     }
 

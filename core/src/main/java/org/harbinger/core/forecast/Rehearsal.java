@@ -18,6 +18,12 @@ final class Rehearsal {
     /** Fewer than a day's readings at the shortest gaps, which would otherwise crowd out all others. */
     private static final int EXAMPLES_PER_DAY = 40;
 
+    /** Some examples look far ahead even from close readings, as after an upload of history or when demand leaves. */
+    private static final float NEGLECTED_SHARE = 0.15f;
+
+    private static final long NEGLECT_MILLIS = 3 * Profile.HOUR_MILLIS;
+
+    private final KindModel kindModel;
     private final List<History> histories;
     private final RandomGenerator random;
     private final SensorModel model;
@@ -29,7 +35,9 @@ final class Rehearsal {
     private long endMillis;
     private float usualGapMillis;
 
-    Rehearsal(Kind kind, List<History> histories, RandomGenerator random) {
+    /** The network of {@code kindModel} is the one in training. */
+    Rehearsal(Kind kind, KindModel kindModel, List<History> histories, RandomGenerator random) {
+        this.kindModel = kindModel;
         this.histories = histories;
         this.random = random;
         model = new SensorModel(kind);
@@ -46,12 +54,14 @@ final class Rehearsal {
         }
         History.Cursor marker;
         do {
-            model.observe(cursor.value(), nextMillis, true);
+            model.learn(cursor.value(), nextMillis, kindModel.rhythm());
             marker = cursor.copy();
             nextMillis = cursor.seek(nextMillis + nextGapMillis());
         } while (nextMillis < endMillis && random.nextFloat() * Profile.DAY_MILLIS > usualGapMillis * EXAMPLES_PER_DAY);
-        long unreadMillis = Math.min(nextMillis, endMillis) - model.track.lastMillis;
-        predictor.predict(trainer.network(), Curve.strideAt(random.nextLong(unreadMillis)));
+        boolean neglected = random.nextFloat() < NEGLECTED_SHARE;
+        long untilMillis = neglected ? model.track.lastMillis + NEGLECT_MILLIS : nextMillis;
+        long unreadMillis = Math.min(untilMillis, endMillis) - model.track.lastMillis;
+        predictor.predict(kindModel, Curve.strideAt(random.nextLong(unreadMillis)));
         if (mark(marker)) {
             trainer.add(predictor.units, slopes, rate);
         }
@@ -88,13 +98,13 @@ final class Rehearsal {
             boolean young = draw < 0.15f;
             long knownMillis = young ? random.nextLong(3 * Profile.DAY_MILLIS) : Profile.FIT_MILLIS / 2;
             long resumeMillis = young ? history.endMillis() : fromMillis + dayMillis;
-            model.profile.fit(history, fromMillis - knownMillis, fromMillis, resumeMillis);
+            model.profile.fit(history, kindModel.rhythm(), fromMillis - knownMillis, fromMillis, resumeMillis);
             warmFromMillis -= Math.min(knownMillis, Profile.DAY_MILLIS);
         }
         cursor = history.cursor(warmFromMillis);
         nextMillis = cursor.seek(warmFromMillis);
         while (nextMillis < fromMillis) {
-            model.observe(cursor.value(), nextMillis, false);
+            model.observe(cursor.value(), nextMillis);
             nextMillis = cursor.seek(nextMillis + Math.max(nextGapMillis(), (fromMillis - nextMillis) / 8));
         }
     }

@@ -10,33 +10,37 @@ final class SensorModel {
     final Track track;
     final Profile profile;
 
+    final Layout layout;
+
     SensorModel(Kind kind) {
         this.kind = kind;
         this.track = new Track(kind.family());
         this.profile = new Profile(kind);
+        this.layout = layoutOf(kind);
+    }
+
+    private static Layout layoutOf(Kind kind) {
+        return Layout.of(kind.family(), Envelope.SENSOR_MODEL.version);
     }
 
     /** The length of a packed model. */
     static int bytes(Kind kind) {
-        return Track.bytes(kind.family()) + Profile.BYTES;
+        return bytes(kind, layoutOf(kind));
     }
 
-    /** For bytes from outside: as {@link #unwrap}, and refuses numbers that no readings could have led to. */
+    private static int bytes(Kind kind, Layout layout) {
+        return layout.bytes(kind.family()) + Profile.bytes(layout);
+    }
+
+    /** For bytes from outside: as {@link #read(byte[])}, and refuses numbers that no readings could have led to. */
     static SensorModel decode(Kind kind, byte[] bytes) {
         SensorModel model = new SensorModel(kind);
-        model.read(unwrap(kind, bytes));
+        model.read(bytes);
         Track track = model.track;
         Envelope.SENSOR_MODEL.require(track.isSound() && model.profile.isSound(), "holds an impossible number");
         Envelope.SENSOR_MODEL.require(
                 track.isEmpty() || kind.accepts(track.value), "holds a reading that the kind cannot have");
         return model;
-    }
-
-    /** The packed model in some bytes. Refuses them if they are damaged, or no model of this kind's family. */
-    static ByteBuffer unwrap(Kind kind, byte[] bytes) {
-        ByteBuffer packed = Envelope.SENSOR_MODEL.open(kind.family(), bytes);
-        Envelope.SENSOR_MODEL.require(packed.remaining() == bytes(kind), "has the wrong length");
-        return packed;
     }
 
     static byte[] wrap(Kind kind, byte[] packed, int offset) {
@@ -50,14 +54,19 @@ final class SensorModel {
         return wrap(kind, packed, 0);
     }
 
-    /** Takes in a reading. One that is not {@code usual} leaves the habits alone. */
-    void observe(double value, long timeMillis, boolean usual) {
+    /** Takes in a reading, and leaves the habits alone. */
+    void observe(double value, long timeMillis) {
+        track.observe(value, timeMillis, profile);
+    }
+
+    /** Takes in a reading, and learns habits from it. */
+    void learn(double value, long timeMillis, Rhythm rhythm) {
         boolean paired = !track.isEmpty() && timeMillis - track.lastMillis >= 1000;
         double before = track.value;
         long gapMillis = track.ageMillis(timeMillis);
-        track.observe(value, timeMillis, profile);
-        if (usual && paired) {
-            profile.learn(before, value, gapMillis, timeMillis);
+        observe(value, timeMillis);
+        if (paired) {
+            profile.learn(before, value, gapMillis, timeMillis, rhythm);
         }
     }
 
@@ -106,12 +115,25 @@ final class SensorModel {
     }
 
     void write(ByteBuffer out) {
-        track.write(out);
-        profile.write(out);
+        layout.write(track, out);
+        profile.write(out, layout);
     }
 
     void read(ByteBuffer in) {
-        track.read(in);
-        profile.read(in);
+        read(in, layout);
+    }
+
+    /** Reads a stored model of any version. Refuses one that is damaged, or is for another family. */
+    void read(byte[] bytes) {
+        ByteBuffer in = Envelope.SENSOR_MODEL.open(kind.family(), bytes);
+        Layout stored = Layout.of(kind.family(), Envelope.versionOf(bytes));
+        Envelope.SENSOR_MODEL.require(in.remaining() == bytes(kind, stored), "has the wrong length");
+        clear();
+        read(in, stored);
+    }
+
+    private void read(ByteBuffer in, Layout stored) {
+        stored.read(in, track);
+        profile.read(in, stored);
     }
 }

@@ -1,6 +1,5 @@
 package org.harbinger.core.forecast;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.harbinger.api.Family;
 
@@ -10,6 +9,7 @@ final class Track {
     static final long NEVER = Long.MIN_VALUE;
 
     static final int LAGS = 3;
+    static final int EARLIER = 3;
     private static final float[] MEAN_SECONDS = {1200, 7200, 43_200};
     private static final float[] EXTREME_SECONDS = {7200, 86_400};
     private static final float[] SWING_SECONDS = {1800, 14_400};
@@ -30,7 +30,7 @@ final class Track {
     /** From the first to the last reading that had this value. */
     float heldSeconds;
     /** The gap in which the value last changed, then how long each of the two values before it lasted. */
-    final float[] earlierSeconds = new float[3];
+    final float[] earlierSeconds = new float[EARLIER];
     /** The value less its moving mean, over short to long times. */
     final float[] aboveMean = new float[MEANS];
     /** Fading sums, fast and slow, of the movement seen, its exposure, and what the profile expected of it. */
@@ -47,22 +47,23 @@ final class Track {
 
     final float[] belowHigh;
 
-    private final float[][] exactFields;
-    private final float[][] roughFields = {gapSeconds, steps, earlierSeconds, moved, exposed, expected};
+    /** All zero unless the value is continuous. */
+    final Texture texture = new Texture();
+
+    private final Family family;
+    private final float[][] fields;
 
     Track(Family family) {
+        this.family = family;
         aboveLow = new float[extremes(family)];
         belowHigh = new float[extremes(family)];
-        exactFields = new float[][] {aboveMean, aboveLow, belowHigh};
+        fields = new float[][] {
+            gapSeconds, steps, earlierSeconds, aboveMean, moved, exposed, expected, aboveLow, belowHigh, texture.numbers
+        };
     }
 
-    private static int extremes(Family family) {
+    static int extremes(Family family) {
         return family == Family.TWO_STATE ? 0 : EXTREME_SECONDS.length;
-    }
-
-    static int bytes(Family family) {
-        int floats = 2 + MEANS + 2 * extremes(family);
-        return 2 * Long.BYTES + floats * Float.BYTES + (2 * LAGS + 3 + 3 * SWINGS) * Short.BYTES;
     }
 
     boolean isEmpty() {
@@ -95,6 +96,9 @@ final class Track {
                 aboveLow[i] = Math.max(0, aboveLow[i] * kept + step);
                 belowHigh[i] = Math.max(0, belowHigh[i] * kept - step);
             }
+            if (family == Family.CONTINUOUS) {
+                texture.observe(step, steps[1], gap, moved[1] / (exposed[1] + 1e-3f));
+            }
             updateSwing(step, gapMillis, timeMillis - gapMillis / 2, profile);
         }
         calmValue = Maths.narrow(isEmpty() ? next : value);
@@ -109,6 +113,7 @@ final class Track {
                 field[i] = Maths.narrow(field[i] * scale);
             }
         }
+        texture.scale(scale);
         heldSeconds = 0;
         value = next;
         lastMillis = timeMillis;
@@ -144,39 +149,8 @@ final class Track {
         value = 0;
         calmValue = 0;
         heldSeconds = 0;
-        for (float[] field : exactFields) {
+        for (float[] field : fields) {
             Arrays.fill(field, 0);
-        }
-        for (float[] field : roughFields) {
-            Arrays.fill(field, 0);
-        }
-    }
-
-    void write(ByteBuffer out) {
-        out.putLong(lastMillis).putDouble(value).putFloat(calmValue).putFloat(heldSeconds);
-        Floats.write(out, exactFields);
-        for (float[] field : roughFields) {
-            for (float x : field) {
-                out.putShort(Maths.shorten(x));
-            }
-        }
-    }
-
-    /** Reads only {@link #lastMillis} and {@link #value}, which is all that a finished curve needs. */
-    void readLast(ByteBuffer in) {
-        lastMillis = in.getLong();
-        value = in.getDouble();
-    }
-
-    void read(ByteBuffer in) {
-        readLast(in);
-        calmValue = in.getFloat();
-        heldSeconds = in.getFloat();
-        Floats.read(in, exactFields);
-        for (float[] field : roughFields) {
-            for (int i = 0; i < field.length; i++) {
-                field[i] = Maths.widen(in.getShort());
-            }
         }
     }
 
@@ -190,6 +164,7 @@ final class Track {
                 && areSizes(moved)
                 && areSizes(exposed)
                 && areSizes(expected)
+                && texture.isSound()
                 && Float.isFinite(
                         calmValue + steps[0] + steps[1] + steps[2] + aboveMean[0] + aboveMean[1] + aboveMean[2]);
     }

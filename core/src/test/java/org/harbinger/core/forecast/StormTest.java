@@ -157,7 +157,8 @@ class StormTest {
     private static List<byte[]> habits(Town town) {
         return IntStream.range(0, SIZE / 3)
                 .mapToObj(town.forecaster::exportModel)
-                .map(model -> Arrays.copyOfRange(model, model.length - 4 - Profile.BYTES, model.length - 4))
+                .map(model ->
+                        Arrays.copyOfRange(model, model.length - 4 - Profile.bytes(Layout.PLAIN), model.length - 4))
                 .toList();
     }
 
