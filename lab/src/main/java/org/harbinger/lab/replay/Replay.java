@@ -32,6 +32,7 @@ public final class Replay {
     private static final Duration LEAST_SET_UP = Duration.ofSeconds(60);
     private static final int SENSORS_SET_UP_A_SECOND = 10_000;
     private static final int QUIET_SECONDS = 5;
+    private static final int LOG_FILE_BYTES = 4 << 20;
     private static final int SENSORS_A_PARTITION = 125_000;
 
     /**
@@ -63,9 +64,19 @@ public final class Replay {
             return Math.clamp(40.0 / scenario.traffic().clients(), 0.05, 1);
         }
 
-        /** The product with its default settings. */
+        /** The product with its default settings, but short log files: the simulated disks are on the heap. */
         public static Setup production(int servers, Duration warmUp, double sampleShare) {
-            return new Setup(servers, warmUp, sampleShare, Founding.withDefaults(NO_TOKEN), UnaryOperator.identity());
+            return new Setup(servers, warmUp, sampleShare, Founding.withDefaults(NO_TOKEN), Setup::withShortLogFiles);
+        }
+
+        private static ClusterConfig withShortLogFiles(ClusterConfig usual) {
+            return new ClusterConfig(
+                    usual.clusterId(),
+                    usual.server(),
+                    usual.address(),
+                    usual.tailBytes(),
+                    LOG_FILE_BYTES,
+                    usual.copyBytesPerSecond());
         }
 
         /**
