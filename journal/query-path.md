@@ -17,7 +17,7 @@ while it is applied, and a follower could then be told an older index.
 Leaders also propose, and later came to hear queries and gateways, on one 10 ms beat. Hearing on the beat saved 9% of a
 replay's events (330,000 sensors, 20 s, one run, and not quite the same queries). Contacts rose 0.5%. Bays' misses went from 1.97% to 2.20%, docks' from 2.28% to
 2.03%, and the `verification` gate failed at 15%. That gate has few cases in 20 s, and passed in three later runs of the whole city. But the
-beat has not been shown to be free. It also uses up the 10 ms that a query's last wait leaves for the leader's reply.
+beat had not been shown to be free. [A later study](contact-path.md) found no cost in contacts, and made it longer.
 
 | *Busy*, one run each | Before: G1 | After: ZGC, beat for proposals only |
 |---|---|---|

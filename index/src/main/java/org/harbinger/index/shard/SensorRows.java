@@ -1,6 +1,7 @@
 package org.harbinger.index.shard;
 
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -62,13 +63,26 @@ record SensorRows(
         return row.setCarried(carried);
     }
 
-    /** The sensors in a range, in cell order, with the departure records that listings since a change still need. */
+    /**
+     * The sensors in a range, in cell order, with the departure records that listings since a change still need. Each
+     * is made as it is read, so a snapshot never holds them all.
+     */
     List<StoredSensor> stored(long fromCell, long toCell, int oldestChange) {
         int[] slots = table.slotsInCellOrder();
-        return Arrays.stream(slots, firstFrom(fromCell, slots), firstFrom(toCell, slots))
+        int[] kept = Arrays.stream(slots, firstFrom(fromCell, slots), firstFrom(toCell, slots))
                 .filter(slot -> table.isLive(slot) || table.removedChange(slot) > oldestChange)
-                .mapToObj(this::stored)
-                .toList();
+                .toArray();
+        return new AbstractList<>() {
+            @Override
+            public StoredSensor get(int row) {
+                return stored(kept[row]);
+            }
+
+            @Override
+            public int size() {
+                return kept.length;
+            }
+        };
     }
 
     private int firstFrom(long cell, int[] slots) {

@@ -1,0 +1,75 @@
+# What a contact costs the servers
+
+With few queries, 330,000 sensors still took 1.4 cores over three servers. We had taken that for the price of Raft, learning
+and planning, at about 600 µs a contact. The scheduler's counts said otherwise: the servers' threads woke 19,500 times a second,
+and `epoll`, `send`, `write` and `fdatasync` led the profile. Applying entries, learning included, was under a tenth of it.
+
+One entry took about 25 wake-ups across the three servers. Most held a single charge or a single outcome, since a shard makes
+only a few tens of contacts a second.
+
+## What changed
+
+- **An outcome that no query awaits wakes nobody.** The connection's thread leaves the report in the prober's inbox. It is heard
+  at the next task and shares the next entry, at most 200 ms later. A forecast that is minutes old does not notice.
+- **The beat went from 10 ms to 25 ms,** and demand now travels on it. A busy beat sets the next one itself: setting a timer from
+  another thread had woken the loop just for that. The time that a request spends waiting for the beat comes out of its own wait, so
+  a query keeps back 10 ms for the reply where it had kept 20.
+- **The log writes and syncs on one thread.** It had written on a background thread, behind any snapshot, and synced on another.
+- **A follower studies fewer samples of demand,** at a greater weight. Only the leader reads ahead.
+
+`trial` of 330,000 sensors at 500 queries a second, over 25 s after a warm-up of 70 s, with about 1,150 contacts a second. One run
+each, on a machine with more work than cores, which makes every wake-up dearer. The second also has a faster scan, and has the
+leader hold requests for a busy gateway.
+
+| Threads | Cores before (7f55569) | Wake-ups a second | Cores after | Wake-ups a second |
+|---|--:|--:|--:|--:|
+| `network` | 0.446 | 5,674 | 0.305 | 4,034 |
+| `loop` | 0.378 | 5,761 | 0.219 | 2,454 |
+| `sync` and `background` | 0.224 | 4,445 | 0.094 | 1,716 |
+| `query` | 0.295 | 3,580 | 0.260 | 3,153 |
+| All but the compiler's | 1.362 | | 0.896 | |
+
+The network thread also confirms reads, so much of what is left there belongs to queries.
+
+## Is the beat free?
+
+It adds up to 25 ms before a probe and again after its reply, and a further round of reads waits nearly a whole beat.
+
+We first compared replays of 20 minutes at noon, with a beat of 2 ms and of 25 ms, on three seeds. They cannot settle it: each run's
+price takes its own path, and moves a kind's contacts by a tenth.
+
+| Beat | Contacts a sensor-hour | Bays missed, % | Verified, % |
+|---|---|---|---|
+| 2 ms | 4.27, 3.77, 3.99 | 3.81, 4.70, 4.34 | 97.9, 96.6, 94.9 |
+| 25 ms | 4.38, 3.59, 4.00 | 3.73, 5.71, 4.21 | 96.1, 94.4, 95.3 |
+
+So we ran the whole day of bays, the kind whose queries wait most, in the harness, with every reply delayed.
+
+| Delay | Contacts a sensor-hour | Missed / false, % | Verified, % | Mean wait, ms |
+|---|--:|--:|--:|--:|
+| None | 2.819 | 2.23 / 1.26 | 96.0 | 341 |
+| 35 ms | 2.779 | 2.25 / 1.27 | 95.8 | 373 |
+
+Both pass every gate, and the difference is no more than a step along the usual curve of errors against contacts.
+
+## Why short runs make more contacts than they did
+
+Runs of 15 s on two million sensors made 7 to 11% more contacts than the tag `baseline`, and the beat was the suspect. These are
+replays of 330,000 sensors at the same demand for each, over the 15 s after a warm-up of 25 s:
+
+| | Contacts a sensor-hour |
+|---|--:|
+| `baseline` | 15.0 |
+| A beat of 1 ms, of 10 ms and of 25 ms | 18.6, 18.2, 18.4 |
+| 10 ms, with d239202 undone | 13.6 |
+
+It is not the beat. A cluster that has just started knows readings an hour old, and reads as fast as its gateways allow, at six times the day's rate.
+Since d239202 each turn spreads its reads ahead over all of a shard's gateways, where it had filled one at a time, so more of that backlog falls in the first minute.
+
+## Not built
+
+- **One fsync a beat.** A server still makes about four, because its loops' entries arrive a moment apart. Waiting for them would
+  slow every lone write, for a part of 0.08 cores.
+- **Fewer loops** would merge more frames, but a bulk load and a restart use them all.
+- **Putting idle groups to sleep.** Their ticks were 2.5 to 4% of a small city's replay and did not show in a real server's profile.
+  That is too little for a second way of detecting a dead leader.
