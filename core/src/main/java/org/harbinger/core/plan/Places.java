@@ -22,6 +22,7 @@ final class Places {
     /** A place is crowded after a rush from idle. One that is always busy pays for its reads without help. */
     private static final int RUSH_QUERIES = 15;
 
+    private static final long IDLE_MILLIS = 1000;
     private static final long RUSH_MILLIS = 2500;
     private static final long CROWDED_MILLIS = 600_000;
     /** A place spills into the cells around it, so the quieter half of places is rather more than half of cells. */
@@ -37,7 +38,7 @@ final class Places {
     /** Whether a query counts as demand, or is one more of a herd. Any thread: a race lets an extra one through. */
     boolean admit(Area area, long nowMillis) {
         int bucket = herdBucket(area);
-        if (herdClearsAtMillis[bucket] <= nowMillis) {
+        if (herdClearsAtMillis[bucket] + IDLE_MILLIS <= nowMillis) {
             rushBeganMillis[bucket] = nowMillis;
             rushQueries[bucket] = 0;
         }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * between planners may be lost. Their bytes travel inside frames and snapshots, which carry the version and checksum.
  */
 public final class Planner {
-    private static final long STEER_MILLIS = 5_000;
+    private static final int STEER_SECONDS = 5;
 
     private final SensorTable table;
     private final Demand demand = new Demand();
@@ -30,6 +30,7 @@ public final class Planner {
     private final Prices prices = new Prices();
     private final Silences silences;
     private final Valuation valuation;
+    private final Poller poller;
     private final Sampler sampler;
     private final Study study;
     private final Waiting waiting;
@@ -43,8 +44,9 @@ public final class Planner {
 
         silences = new Silences(table);
         valuation = new Valuation(table, forecaster, demand, silences, prices);
+        poller = new Poller(forecaster, demand, silences, prices);
         sampler = new Sampler(table, valuation, places);
-        study = new Study(kind, table, forecaster, demand, places, prices, valuation, random);
+        study = new Study(kind, table, forecaster, demand, places, prices, poller, random);
         waiting = new Waiting(table, valuation, places, prices);
         admission = new Admission(table, silences, valuation, prices);
         rounds = new Rounds(table, forecaster, valuation, admission, prices, random);
@@ -95,9 +97,8 @@ public final class Planner {
         grow(nowMillis);
         study.offer(sampler.drain());
         study.turn(true, nowMillis);
-        if (nowMillis - steeredMillis >= STEER_MILLIS) {
-            steeredMillis = nowMillis;
-            prices.steer((double) STEER_MILLIS / 1000);
+        if (age(nowMillis)) {
+            prices.steer(STEER_SECONDS);
         }
         rounds.turn(nowMillis, reads);
     }
@@ -107,6 +108,9 @@ public final class Planner {
         grow(timeMillis);
         if (!Double.isNaN(value)) {
             valuation.test(slot, value, timeMillis);
+            if (!Silences.isLasting(table, slot)) {
+                poller.noteReading(slot, valuation.ageMillis(slot, timeMillis));
+            }
         }
         silences.noteContact(slot, !Double.isNaN(value), valuation.ageMillis(slot, timeMillis), timeMillis);
         rounds.hasten(slot);
@@ -132,6 +136,7 @@ public final class Planner {
 
     public void takeAdvice(byte[] advice, long nowMillis) {
         Bulletin bulletin = parse(advice);
+        age(nowMillis);
         prices.adopt(bulletin.getPrices());
         grow(nowMillis);
         study.offer(bulletin.getSamplesList());
@@ -153,6 +158,18 @@ public final class Planner {
     /** The wrong answers that a read must now prevent. Any thread. */
     public double price() {
         return prices.price();
+    }
+
+    /** Fades what every replica learns from outcomes, if it is time to, and says whether it was. */
+    private boolean age(long nowMillis) {
+        if (Math.abs(nowMillis - steeredMillis) < STEER_SECONDS * 1000) {
+            return false;
+        }
+        steeredMillis = nowMillis;
+        prices.update(STEER_SECONDS);
+        silences.update(STEER_SECONDS);
+        poller.fade(STEER_SECONDS);
+        return true;
     }
 
     private void grow(long nowMillis) {

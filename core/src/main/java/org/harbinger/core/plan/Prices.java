@@ -11,64 +11,68 @@ import org.harbinger.core.plan.wire.Sample;
  * them. Each aim has its own Lagrange multiplier, which rises while the aim is missed:
  *
  * <ul>
- *   <li>over the day, missed matches and false claims are each at most 1.1 times the poller's, plus 0.2 points;
- *   <li>in any hour they are within twice that tolerance, and few sensors are left unchecked;
+ *   <li>over the day, missed matches and false claims are each at most 1.1 times the poller's, plus 0.2 points, and
+ *       at most 3% of the sensors in answers are unchecked;
+ *   <li>in any hour they are within twice that tolerance;
  *   <li>at quiet and at crowded places, which one price for all would neglect, they are within twice that tolerance too.
  * </ul>
  */
 final class Prices {
     // Each aims inside its tolerance, since it steers by an estimate; an hour is mostly luck, so far inside.
-    private static final Tolerance DAILY = new Tolerance(1.09, 0.0017);
-    private static final Tolerance HOURLY = new Tolerance(1.065, 0.0027);
-    private static final Tolerance QUIET = new Tolerance(1.05, 0.003);
+    private static final Tolerance DAILY = new Tolerance(1.01, 0.002);
+    private static final Tolerance HOURLY = new Tolerance(1, 0.0034);
+    private static final Tolerance QUIET = new Tolerance(0.96, 0.0033);
     private static final Tolerance CROWDED = new Tolerance(1.05, 0.002);
+    private static final double ROOM_FOR_LUMPS = 1.2;
+    private static final double STALER_IN_LUMPS = 0.7;
     private static final double LEGAL_POLL_SECONDS = 121;
     /** At the legal poll. An operator who accepts a slower one accepts as many times more. */
-    private static final double MOST_UNCHECKED = 0.06;
+    private static final double MOST_UNCHECKED = 0.028;
 
-    /** The contacts paid to prevent one wrong answer. */
-    private static final double FIRST_PAYMENT = 50;
-
-    private static final double LEAST_PAYMENT = 0.5;
-    private static final double MOST_PAYMENT = 3000;
     /** One sort of error is never priced further below the other than this. */
-    private static final double MOST_TILT = 2;
+    private static final double MOST_TILT = 3;
 
     private static final float FIRST_STORM_WEIGHT = 0.25f;
     private static final double MOST_STORM_WEIGHT = 6;
     private static final double STORM_GROWTH_SECONDS = 55;
     private static final double STORM_OVER_SECONDS = 30;
 
-    private static final double MOST_URGENCY = 10;
-    private static final double PRESSING_URGENCY = 1.5;
+    /** Sensors that are read as often as allowed can still be unchecked, so that aim may be out of reach. */
+    private static final double MOST_FOR_UNCHECKED = 3;
+
     private static final double MOST_BOOST = 50;
-
-    /** A young planner moves quickly, and slows down as it finds the price. */
-    private static final double FIRST_SETTLING_SECONDS = 300;
-
-    private static final double SETTLING_SECONDS = 2000;
-    private static final double URGENT_SETTLING_SECONDS = 500;
     private static final double CROWDED_SETTLING_SECONDS = 120;
-    private static final double QUIET_SETTLING_SECONDS = 2000;
+    private static final double RECENT_SECONDS = 120;
 
-    private final Tally everywhere = new Tally(240);
-    private final Tally quiet = new Tally(1200);
+    /** One sensor's unseen change may spoil this share of an hour's matches, or this many whole answers. */
+    private static final double LARGEST_LUMP = 0.0015;
+
+    private static final double LARGEST_LUMP_ANSWERS = 20;
+
+    private final Tally everywhere = new Tally(RECENT_SECONDS);
+    private final Tally quiet = new Tally(600);
     private final Tally crowded = new Tally(300);
-    private final Account missed = new Account();
-    private final Account wrong = new Account();
+    private final Payment forMissed = new Payment();
+    private final Payment forWrong = new Payment();
+    private final Account ofQuiet = new Account();
+    private final Urgency unchecked = new Urgency(1000, 8 * 3600, MOST_FOR_UNCHECKED);
+    private final Lumpiness lumpiness = new Lumpiness();
     private final Trust inClaims = new Trust();
     private final Trust inRejections = new Trust();
-    private double forMissed = FIRST_PAYMENT;
-    private double forWrong = FIRST_PAYMENT;
-    private double urgency = 1;
     private double pollSeconds = LEGAL_POLL_SECONDS;
-    private double settlingSeconds = FIRST_SETTLING_SECONDS;
-    private volatile float price = (float) (1 / FIRST_PAYMENT);
-    private volatile float tilt = 0.5f;
-    private volatile float quietBoost = 1.5f;
+    private volatile float price;
+    private volatile float tilt;
+    private volatile float quietBoost = 2;
     private volatile float crowdedBoost = 1;
     private volatile float stormWeight = FIRST_STORM_WEIGHT;
+    /** Falls only slowly, since a new leader's tally starts empty. */
+    private double largestLump = 50 * LARGEST_LUMP_ANSWERS;
+
     private double calmSeconds = STORM_OVER_SECONDS;
+
+    Prices() {
+        publish();
+    }
 
     /** The wrong answers that a read must prevent. */
     float price() {
@@ -88,6 +92,11 @@ final class Prices {
     float cost(boolean claimed, float topShare) {
         float ofMissed = 2 * (1 - tilt);
         return claimed ? 2 * tilt + topShare * ofMissed : ofMissed;
+    }
+
+    /** The stakes that may rest on one reading, however sure its forecast is. The leader's writer thread only. */
+    float mostStakesPerReading() {
+        return (float) (largestLump * pollSeconds / LEGAL_POLL_SECONDS);
     }
 
     /** The period of the poller that we are to match. */
@@ -113,16 +122,29 @@ final class Prices {
         return claimed ? inClaims : inRejections;
     }
 
-    void note(Sample sample, double pollerRisk, Standing standing) {
-        everywhere.add(sample, pollerRisk);
+    /** A reading has tested a forecast in calm weather. */
+    void testForLumps(boolean claimed, float risk, long ageMillis, boolean failed) {
+        trust(claimed).testForUpsets(risk, ageMillis, failed);
+        lumpiness.test(risk, failed);
+    }
+
+    /** The last two are as for {@link Tally#add}. */
+    void note(Sample sample, Standing standing, double entered, double left) {
+        everywhere.add(sample, entered, left);
         if (standing != Standing.USUAL) {
-            (standing == Standing.QUIET ? quiet : crowded).add(sample, pollerRisk);
+            (standing == Standing.QUIET ? quiet : crowded).add(sample, entered, left);
         }
     }
 
-    void steer(double seconds) {
+    /** On every replica: draws conclusions from the tests so far. */
+    void update(double seconds) {
         inClaims.update(seconds);
         inRejections.update(seconds);
+        lumpiness.update(seconds);
+    }
+
+    /** On the leader. */
+    void steer(double seconds) {
         calmSeconds += seconds;
         double evidentSeconds = seconds * everywhere.evidence();
         if (calmSeconds <= STORM_OVER_SECONDS) {
@@ -133,67 +155,98 @@ final class Prices {
             stormWeight = FIRST_STORM_WEIGHT;
             settleAccounts(evidentSeconds);
         }
-        double mostUnchecked = MOST_UNCHECKED * pollSeconds / LEGAL_POLL_SECONDS;
-        double excess = Math.max(everywhere.excess(HOURLY), everywhere.uncheckedShare() / mostUnchecked);
-        urgency = follow(urgency, excess, evidentSeconds / URGENT_SETTLING_SECONDS, MOST_URGENCY);
-        double speed = seconds * quiet.evidence() / QUIET_SETTLING_SECONDS;
-        quietBoost = (float) follow(quietBoost, quiet.excess(QUIET), speed, MOST_BOOST);
-        // This one fades with no evidence at all, since herds leave.
-        speed = seconds * Math.max(0.2, crowded.evidence()) / CROWDED_SETTLING_SECONDS;
-        crowdedBoost = (float) follow(crowdedBoost, crowded.excess(CROWDED), speed, MOST_BOOST);
+        hurry(evidentSeconds);
+        followCrowds(seconds);
+        double hourlyMatches = Math.max(everywhere.matches, everywhere.queries / 4) * 3600 / RECENT_SECONDS;
+        largestLump = Math.max(
+                Math.max(LARGEST_LUMP_ANSWERS, LARGEST_LUMP * hourlyMatches),
+                largestLump * StrictMath.exp(-seconds / RECENT_SECONDS));
         publish();
         everywhere.fade(seconds);
         quiet.fade(seconds);
         crowded.fade(seconds);
     }
 
+    /**
+     * Lumps need room in an hour's allowance. They also bound how much staler than the poller's our readings may be,
+     * since a lump multiplies the errors of both, and only ours would then pass the allowance.
+     */
+    private void hurry(double seconds) {
+        double lumps = lumpiness.variance();
+        Tolerance room = new Tolerance(HOURLY.times(), HOURLY.share() / (1 + ROOM_FOR_LUMPS * lumps));
+        Tolerance stale = new Tolerance(1 + STALER_IN_LUMPS / lumps, HOURLY.share() / 8);
+        double allowedMissed = Math.min(everywhere.allowedMissed(room), everywhere.allowedMissed(stale));
+        double allowedWrong = Math.min(everywhere.allowedWrong(room), everywhere.allowedWrong(stale));
+        forMissed.hurry(everywhere.missed / allowedMissed, seconds);
+        forWrong.hurry(everywhere.wrong / allowedWrong, seconds);
+    }
+
+    /** The boost fades with no evidence at all, since herds leave. */
+    private void followCrowds(double seconds) {
+        double speed = seconds * Math.max(0.2, crowded.evidence()) / CROWDED_SETTLING_SECONDS;
+        double excess =
+                Math.max(crowded.excess(CROWDED), crowdedBoost < MOST_FOR_UNCHECKED ? uncheckedExcess(crowded) : 0);
+        crowdedBoost = boosted(crowdedBoost, StrictMath.pow(Math.clamp(excess, 0.5, 2), speed));
+    }
+
     private void settleAccounts(double seconds) {
         if (seconds == 0) {
             return;
         }
-        settlingSeconds = Math.min(SETTLING_SECONDS, settlingSeconds + seconds / 6);
-        // Otherwise what a bad hour's care saves would be spent at once, and call for more care.
-        double leastMove = urgency > PRESSING_URGENCY ? 1 : 0;
-        double missedMove = missed.steer(everywhere.missed, everywhere.allowedMissed(DAILY), seconds, settlingSeconds);
-        double wrongMove = wrong.steer(everywhere.wrong, everywhere.allowedWrong(DAILY), seconds, settlingSeconds);
-        double nextForMissed = forMissed * Math.max(leastMove, missedMove);
-        double nextForWrong = forWrong * Math.max(leastMove, wrongMove);
-        forMissed = Math.clamp(Math.max(nextForMissed, nextForWrong / MOST_TILT), LEAST_PAYMENT, MOST_PAYMENT);
-        forWrong = Math.clamp(Math.max(nextForWrong, nextForMissed / MOST_TILT), LEAST_PAYMENT, MOST_PAYMENT);
+        forMissed.settle(everywhere.missed, everywhere.allowedMissed(DAILY), everywhere.queries, seconds);
+        forWrong.settle(everywhere.wrong, everywhere.allowedWrong(DAILY), everywhere.queries, seconds);
+        forMissed.raiseTo(forWrong.usual() / MOST_TILT);
+        forWrong.raiseTo(forMissed.usual() / MOST_TILT);
+        // A night's calm counts twice, for the night that will follow the day.
+        double excess = uncheckedExcess(everywhere);
+        unchecked.follow(excess, excess < 1 ? 2 * seconds : seconds);
+        if (quiet.queries > 0) {
+            double allowed = quiet.allowedMissed(QUIET);
+            double move =
+                    ofQuiet.steer(quiet.excess(QUIET) * allowed, allowed, quiet.queries, seconds * quiet.evidence());
+            quietBoost = boosted(quietBoost, move);
+        }
     }
 
-    private static double follow(double multiplier, double excess, double speed, double most) {
-        return Math.clamp(multiplier * StrictMath.pow(Math.clamp(excess, 0.5, 2), speed), 1, most);
+    private double uncheckedExcess(Tally tally) {
+        return tally.uncheckedShare() / (MOST_UNCHECKED * pollSeconds / LEGAL_POLL_SECONDS);
+    }
+
+    private static float boosted(float boost, double move) {
+        return (float) Math.clamp(boost * move, 1, MOST_BOOST);
     }
 
     private void publish() {
-        price = (float) (2 / (urgency * (forMissed + forWrong)));
-        tilt = (float) (forWrong / (forMissed + forWrong));
+        double both = forMissed.now() + forWrong.now();
+        price = (float) (2 / (both * unchecked.multiplier()));
+        tilt = (float) (forWrong.now() / both);
     }
 
     PriceList list() {
         return PriceList.newBuilder()
-                .setForMissed(forMissed)
-                .setForWrong(forWrong)
-                .setUrgency(urgency)
+                .setForMissed(forMissed.usual())
+                .setForWrong(forWrong.usual())
+                .setMissed(forMissed.books())
+                .setWrong(forWrong.books())
+                .setQuiet(ofQuiet.books())
+                .setUncheckedOverspentS(unchecked.overspentSeconds())
                 .setQuietBoost(quietBoost)
                 .setCrowdedBoost(crowdedBoost)
                 .setStormWeight(stormWeight)
-                .setSettlingSeconds(settlingSeconds)
                 .setOfClaims(inClaims.doubt())
                 .setOfRejections(inRejections.doubt())
                 .build();
     }
 
     void adopt(PriceList list) {
-        forMissed = list.getForMissed();
-        forWrong = list.getForWrong();
-        urgency = list.getUrgency();
+        forMissed.adopt(list.getForMissed(), list.getMissed());
+        forWrong.adopt(list.getForWrong(), list.getWrong());
+        ofQuiet.adopt(list.getQuiet());
+        unchecked.adopt(list.getUncheckedOverspentS());
         quietBoost = (float) list.getQuietBoost();
         crowdedBoost = (float) list.getCrowdedBoost();
         stormWeight = list.getStormWeight();
         calmSeconds = stormWeight > FIRST_STORM_WEIGHT ? 0 : STORM_OVER_SECONDS;
-        settlingSeconds = list.getSettlingSeconds();
         inClaims.adopt(list.getOfClaims());
         inRejections.adopt(list.getOfRejections());
         publish();

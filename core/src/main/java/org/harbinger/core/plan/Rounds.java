@@ -26,6 +26,10 @@ final class Rounds {
     private static final int MOST_LOOKS_PER_TURN = 600;
 
     private static final double AUDIT_SECONDS = 72 * 3600;
+    /** Sure sensors that were read together would otherwise all go unread together, and no upset could show. */
+    private static final double SURE_AUDIT_SECONDS = 8 * 3600;
+
+    private static final long SURE_AUDIT_AGE_MILLIS = 300_000;
     /** A reading older than this is replaced within the hour or so, whatever the forecast and the demand. */
     private static final long OLDEST_MILLIS = 12 * 3_600_000L;
 
@@ -119,12 +123,19 @@ final class Rounds {
         double ripeInMillis = ageMillis * (1 / Math.cbrt(ripeness + 1e-9) - 1);
         int skipped = (int) Math.min(stormy ? STORM_ROUNDS_SKIPPED : MOST_ROUNDS_SKIPPED, ripeInMillis / ROUND_MILLIS);
         double luckSeconds = (double) ((skipped + 1) * ROUND_MILLIS) / 1000 / (1 - random.nextDouble());
-        if (luckSeconds > AUDIT_SECONDS && table.misses(slot) == 0) {
+        if (table.misses(slot) == 0 && isAudited(slot, luckSeconds, ageMillis, nowMillis)) {
             admission.request(slot, 0, Purpose.AUDIT, nowMillis, reads);
         } else if (luckSeconds > FIRST_READ_SECONDS && luckSeconds > learnSeconds(slot, ageMillis)) {
             admission.request(slot, 0, Purpose.LEARN, nowMillis, reads);
         }
         return skipped;
+    }
+
+    private boolean isAudited(int slot, double luckSeconds, long ageMillis, long nowMillis) {
+        return luckSeconds > AUDIT_SECONDS
+                || (luckSeconds > SURE_AUDIT_SECONDS
+                        && ageMillis > SURE_AUDIT_AGE_MILLIS
+                        && valuation.isTakenOnTrust(slot, nowMillis));
     }
 
     /** The mean time until a sensor is read for its model's sake. */

@@ -1,5 +1,6 @@
 package org.harbinger.core.plan;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.harbinger.core.table.SensorTable;
 
@@ -19,6 +20,8 @@ final class Silences {
     private static final int OUTAGE_MISSES = 4;
     private static final double RETURN_MEMORY_CONTACTS = 200;
     private static final double LEAST_HOPE = 0.1;
+    private static final double MOST_HOPE = 30;
+    private static final double WAVE_MEMORY_SECONDS = 120;
     private static final long TICK_MILLIS = 250;
     private static final double LOSS_MEMORY_CONTACTS = 2000;
 
@@ -31,6 +34,9 @@ final class Silences {
     private double expectedReturns;
     /** Outages that have lately ended, over those that were expected to. They often share a cause, and so an end. */
     private volatile float hope = 1;
+
+    private double recentReturns;
+    private double recentExpectedReturns;
 
     Silences(SensorTable table) {
         this.table = table;
@@ -62,11 +68,23 @@ final class Silences {
         if (table.misses(slot) == 0) {
             loss += ((answered ? 0 : 1) - loss) / LOSS_MEMORY_CONTACTS;
         } else if (table.misses(slot) >= OUTAGE_MISSES) {
+            float expected = chanceOfReturn(slot, ageMillis, nowMillis);
             returns += (answered ? 1 : 0) - returns / RETURN_MEMORY_CONTACTS;
-            expectedReturns += chanceOfReturn(slot, ageMillis, nowMillis) - expectedReturns / RETURN_MEMORY_CONTACTS;
-            hope = (float) Math.clamp((returns + 0.2) / (expectedReturns + 0.2), LEAST_HOPE, 10);
+            expectedReturns += expected - expectedReturns / RETURN_MEMORY_CONTACTS;
+            recentReturns += answered ? 1 : 0;
+            recentExpectedReturns += expected;
         }
         lastContact[slot] = ticks(nowMillis);
+    }
+
+    /** When several outages end within a minute or two, every silent sensor is soon tried. Writer thread only. */
+    void update(double seconds) {
+        double usual = (returns + 0.2) / (expectedReturns + 0.2);
+        double wave = (recentReturns - 1) / (2 * recentExpectedReturns + 0.2);
+        hope = (float) Math.clamp(Math.max(usual, wave), LEAST_HOPE, MOST_HOPE);
+        double kept = StrictMath.exp(-seconds / WAVE_MEMORY_SECONDS);
+        recentReturns *= kept;
+        recentExpectedReturns *= kept;
     }
 
     float secondsSinceContact(int slot, long nowMillis) {
@@ -87,7 +105,10 @@ final class Silences {
         if (misses < LASTING_MISSES) {
             return misses == 0 ? 1 : 0.7f;
         }
-        double pauseSeconds = Math.min(LONGEST_PAUSE_SECONDS, 15 << (2 * Math.min(misses - LASTING_MISSES, 4)));
+        // Sensors that fell silent together must not be tried together, or nothing would be heard in between.
+        double spread = 0.5 + (HashCommon.mix(slot + misses) & 0xFF) / 256.0;
+        double longestSeconds = spread * LONGEST_PAUSE_SECONDS / Math.clamp(hope, 1, 10);
+        double pauseSeconds = Math.min(longestSeconds, 15 << (2 * Math.min(misses - LASTING_MISSES, 4)));
         float chance = chanceOfReturn(slot, ageMillis, nowMillis) * (misses >= OUTAGE_MISSES ? hope : 1);
         return sinceSeconds < pauseSeconds ? 0 : Math.min(1, chance);
     }

@@ -34,7 +34,8 @@ final class Study {
     private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
 
     private static final Standing[] STANDINGS = Standing.values();
-    private static final int SENSORS_PER_DRAW = 128;
+    private static final int TOP_DRAWS = 4;
+    private static final int LISTING_DRAWS = 8;
     private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
     private static final long FADE_MILLIS = 60_000;
     /** A longer break in study is time that this replica was cut off, not time without demand. */
@@ -42,7 +43,7 @@ final class Study {
 
     private final Kind kind;
     private final SensorTable table;
-    private final Valuation valuation;
+    private final Poller poller;
     private final ShardSearch search;
     private final Demand demand;
     private final Places places;
@@ -61,11 +62,11 @@ final class Study {
             Demand demand,
             Places places,
             Prices prices,
-            Valuation valuation,
+            Poller poller,
             RandomGenerator random) {
         this.kind = kind;
         this.table = table;
-        this.valuation = valuation;
+        this.poller = poller;
         this.search = new ShardSearch(table, forecaster);
         this.demand = demand;
         this.places = places;
@@ -129,20 +130,23 @@ final class Study {
         float weight = standsFor * sample.getWeight() * (sample.getCounts() ? COUNT_WEIGHT : 1);
         float luck = random.nextFloat();
         Stakes stakes = new Stakes(query, scope, table);
-        // The poller's errors are costly to forecast, so a few sensors, evenly spaced, stand for all.
-        int spacing = Math.clamp(scope.size(), 1, SENSORS_PER_DRAW);
+        // A few sensors, evenly spaced, stand for all in the poller's errors.
+        int spacing = 1 + scope.size() / (sample.getTop() > 0 ? TOP_DRAWS : LISTING_DRAWS);
         int drawn = random.nextInt(spacing);
-        double pollerRisk = 0;
+        double pollerMissed = 0;
+        double pollerWrong = 0;
         for (int i = 0; i < scope.size(); i++) {
             int slot = scope.slots()[i];
             float stake = stakes.next();
             demand.add(slot, range, stake * weight, standing, patient, sample.getTop() > 0, luck);
             if (leading && i % spacing == drawn && stake > 0 && !Silences.isLasting(table, slot)) {
-                pollerRisk += valuation.pollerRisk(slot, query.range(), nowMillis) * stake * spacing;
+                double risk = poller.signedRisk(slot, query.range()) * stake * spacing;
+                pollerMissed += Math.max(0, risk);
+                pollerWrong += Math.max(0, -risk);
             }
         }
         if (leading) {
-            prices.note(sample, pollerRisk, standing);
+            prices.note(sample, standing, pollerMissed, pollerWrong);
         }
     }
 }

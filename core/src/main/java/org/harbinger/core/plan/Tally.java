@@ -7,6 +7,8 @@ final class Tally {
     /** How much worse than a poller counts as being as good: {@code times} its errors, plus {@code share} of answers. */
     record Tolerance(double times, double share) {}
 
+    private static final double FEWEST_SHARE = 0.015;
+
     private final double memorySeconds;
     double queries;
     double matches;
@@ -21,8 +23,8 @@ final class Tally {
         this.memorySeconds = memorySeconds;
     }
 
-    /** {@code pollerRisk} is the part of the query's weight on sensors that crossed the range's edge since a poll. */
-    void add(Sample sample, double pollerRisk) {
+    /** The last two are the parts of the query's weight on sensors that entered and left the range since a poll. */
+    void add(Sample sample, double entered, double left) {
         double weight = sample.getWeight();
         queries += weight;
         matches += weight * sample.getMatches();
@@ -30,9 +32,9 @@ final class Tally {
         missed += weight * sample.getMissed();
         wrong += weight * sample.getWrong();
         unchecked += weight * sample.getUnchecked();
-        // Half of the crossings go each way. In a nearest-k answer a false claim also pushes out a true match.
-        pollerMissed += weight * pollerRisk * (sample.getTop() > 0 ? 1 : 0.5);
-        pollerWrong += weight * pollerRisk / 2;
+        // In a nearest-k answer a false claim also pushes out a true match.
+        pollerMissed += weight * (sample.getTop() > 0 ? entered + left : entered);
+        pollerWrong += weight * left;
     }
 
     void fade(double seconds) {
@@ -71,6 +73,6 @@ final class Tally {
 
     /** When nearly nothing matches, errors as a share of the matches would be chased without end. */
     private double notTooFew(double sensors) {
-        return Math.max(sensors, 0.05 * queries) + Double.MIN_NORMAL;
+        return Math.max(sensors, FEWEST_SHARE * queries) + Double.MIN_NORMAL;
     }
 }

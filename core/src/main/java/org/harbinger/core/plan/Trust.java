@@ -10,13 +10,15 @@ import org.harbinger.core.plan.wire.Doubt;
  * The second term stands for whatever the model cannot imagine, and is what gets a sure and wrong sensor read. Every
  * reading is a test. A failed one is blamed on the two terms in proportion to their size, and each term is its blame
  * over its exposure: an online form of expectation-maximisation. Tests count by the answers that rested on them.
+ * Both terms move slowly, and {@link Upsets} adds what the last few minutes have shown.
  */
 final class Trust {
     private static final double LEAST_PER_HOUR = 0.0003;
-    private static final double MEMORY_SECONDS = 1200;
+    private static final double MEMORY_SECONDS = 1800;
     /** How many failed tests it takes to move halfway from trusting the forecasts. */
     private static final double PRIOR_FAILURES = 5;
 
+    private final Upsets upsets = new Upsets();
     private double blamedOnRisk;
     private double risks;
     private double blamedOnAge;
@@ -28,6 +30,10 @@ final class Trust {
 
     /** The best estimate of a risk. */
     float likelyRisk(float risk, long ageMillis) {
+        return usualRisk(risk, ageMillis) + upsets.addedRisk(risk, ageMillis);
+    }
+
+    private float usualRisk(float risk, long ageMillis) {
         return factor * risk + perHour * (float) ageMillis / 3_600_000;
     }
 
@@ -49,7 +55,12 @@ final class Trust {
         tests++;
     }
 
+    void testForUpsets(float risk, long ageMillis, boolean failed) {
+        upsets.test(risk, Math.max(risk, usualRisk(risk, ageMillis)), ageMillis, failed);
+    }
+
     void update(double seconds) {
+        upsets.update(seconds);
         if (weights > 0) {
             double prior = PRIOR_FAILURES * weights / tests;
             factor = (float) Math.clamp((blamedOnRisk + prior) / (risks + prior), 0.5, 4);

@@ -22,6 +22,13 @@ final class Valuation {
     /** Of the errors to come, this part is left to prevent: some later query would have had the sensor read anyway. */
     private static final float LATER = 0.7f;
 
+    /** Whatever silenced a sensor may have moved it too, and forecasts are seldom tested on that. */
+    private static final float SILENT_RISK = 0.05f;
+
+    /** Once this many answers have rested on a reading, no one query gains enough to wait for the next. */
+    private static final float PATIENT_STAKES = 8;
+
+    private static final float SURE_RISK = 0.01f;
     private static final float STORM_PRICE = 3;
 
     private final SensorTable table;
@@ -50,22 +57,6 @@ final class Valuation {
         return claimed ? Math.max(Math.nextUp(0.5f), 1 - risk) : risk;
     }
 
-    /**
-     * The chance that a poller would be wrong about a sensor. Its last value is half a period old on average, and a
-     * period older for each reply lost in a row. Writer thread only.
-     */
-    double pollerRisk(int slot, Range range, long nowMillis) {
-        double loss = Math.min(0.2, silences.loss());
-        long ageMillis = (long) (1000 * prices.pollSeconds() * (0.5 + loss / (1 - loss)));
-        float crossing = forecaster.crossing(slot, range, nowMillis, ageMillis);
-        if (Float.isNaN(crossing)) {
-            return 0;
-        }
-        return (prices.trust(true).likelyRisk(crossing, ageMillis)
-                        + prices.trust(false).likelyRisk(crossing, ageMillis))
-                / 2;
-    }
-
     /** Tests the forecasts that were in demand against a reading that they have not yet learnt. */
     void test(int slot, double value, long nowMillis) {
         long ageMillis = ageMillis(slot, nowMillis);
@@ -76,10 +67,25 @@ final class Valuation {
             float p = share > 0 ? probability(slot, range, nowMillis) : Float.NaN;
             if (!Float.isNaN(p)) {
                 boolean claimed = p > 0.5f;
-                prices.trust(claimed)
-                        .test(Stakes.risk(p), ageMillis, claimed != range.contains(value), atStake * share);
+                boolean failed = claimed != range.contains(value);
+                prices.trust(claimed).test(Stakes.risk(p), ageMillis, failed, atStake * share);
+                // A storm's surprises are the forecaster's to follow, district by district.
+                if (!forecaster.inStorm(slot)) {
+                    prices.testForLumps(claimed, Stakes.risk(p), ageMillis, failed);
+                }
             }
         }
+    }
+
+    /** Whether some answers rest on a forecast so sure that only an audit would test it. */
+    boolean isTakenOnTrust(int slot, long nowMillis) {
+        for (int entry = 0; entry < Demand.RANGES; entry++) {
+            if (demand.share(slot, entry) > 0
+                    && Stakes.risk(probability(slot, demand.range(slot, entry), nowMillis)) > SURE_RISK) {
+                return false;
+            }
+        }
+        return demand.perSecond(slot) > 0;
     }
 
     /** For a waiting query, to which the sensor's present risk is worth {@code atStake}. */
@@ -107,15 +113,26 @@ final class Valuation {
     /**
      * With no query waiting. Queries that wait can have their reads when they come, so only the others' losses urge
      * one now; but they share what it costs, so the urge falls faster than the others' part of the demand.
+     *
+     * <p>A sensor on which very many answers rest is read however sure its forecast is. One unseen change there would
+     * spoil an hour, and there are few such sensors.
      */
     float ahead(int slot, long ageMillis, long nowMillis) {
         float all = demand.perSecond(slot, prices);
-        float hasty = all - demand.patientPerSecond(slot, prices);
-        float news = hasty > 0 ? silences.chanceOfNews(slot, ageMillis, nowMillis) : 0;
+        float news = all > 0 ? silences.chanceOfNews(slot, ageMillis, nowMillis) : 0;
         if (news == 0) {
             return 0;
         }
-        return discount(slot, news * hasty * (float) Math.sqrt(hasty / all) * riskSeconds(slot, ageMillis, nowMillis));
+        float stakes = demand.perSecond(slot) * ageMillis / 1000;
+        float patience = 1 / (1 + square(stakes / PATIENT_STAKES));
+        float hasty = all - patience * demand.patientPerSecond(slot, prices);
+        float value = hasty <= 0 ? 0 : hasty * (float) Math.sqrt(hasty / all) * riskSeconds(slot, ageMillis, nowMillis);
+        float exposure = Silences.isLasting(table, slot) ? 0 : stakes / prices.mostStakesPerReading();
+        return discount(slot, news * Math.max(value, prices.price() * square(exposure)));
+    }
+
+    private static float square(float x) {
+        return x * x;
     }
 
     /**
@@ -132,7 +149,9 @@ final class Valuation {
     private float riskSeconds(int slot, long ageMillis, long nowMillis) {
         // Putting off a silent sensor delays the news by the time between tries, however old its reading is.
         float seconds = (float) ageMillis / 1000;
+        float leastRisk = 0;
         if (Silences.isLasting(table, slot)) {
+            leastRisk = SILENT_RISK;
             seconds = Math.min(seconds, silences.secondsSinceContact(slot, nowMillis));
         }
         float topShare = demand.topShare(slot);
@@ -143,7 +162,7 @@ final class Valuation {
                 Range range = demand.range(slot, entry);
                 float p = probability(slot, range, nowMillis);
                 float risk = prices.trust(p > 0.5f).realRisk(Stakes.risk(p), ageMillis);
-                sum += share * prices.cost(p > 0.5f, topShare) * risk;
+                sum += share * prices.cost(p > 0.5f, topShare) * Math.max(risk, leastRisk);
             }
         }
         return sum * seconds / 2;

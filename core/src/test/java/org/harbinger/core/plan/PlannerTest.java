@@ -42,6 +42,31 @@ class PlannerTest {
     }
 
     @Test
+    void aSensorThatDecidesVeryManyAnswersIsReadThoughNoneOfThemWouldWaitForIt() {
+        town.changeSeconds = Integer.MAX_VALUE;
+        town.pass(4 * HOUR, NEAREST);
+
+        List<Contact> contacts = town.pass(HOUR, NEAREST);
+
+        // Five bays hold a fifth of every answer each, and 20 answers may rest on a reading.
+        assertThat(contacts).filteredOn(c -> c.slot() == 50).hasSizeGreaterThan(20);
+    }
+
+    @Test
+    void whenOutagesEndTogetherTheOtherSilentSensorsAreSoonTried() {
+        Query everywhere = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.COUNT);
+        town.pass(600, everywhere);
+        town.silent = slot -> slot % 2 == 0;
+        town.pass(HOUR, everywhere);
+
+        town.silent = _ -> false;
+        town.pass(300, everywhere);
+
+        assertThat(IntStream.range(0, 200).filter(slot -> town.table.misses(slot) > 0))
+                .hasSizeLessThan(10);
+    }
+
+    @Test
     void anOccasionalLargeListingSoonGetsItsDoubtfulSensorsRead() {
         Town large = new Town(1000);
         Query everywhere = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.RELIABLE);

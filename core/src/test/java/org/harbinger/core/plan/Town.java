@@ -36,6 +36,7 @@ final class Town implements Reads {
     Planner leader;
     Planner follower;
     IntPredicate silent = _ -> false;
+    int changeSeconds = 1800;
     double gatewayLoad;
     String app = "";
     long nowMillis = 1_799_020_800_000L;
@@ -98,7 +99,7 @@ final class Town implements Reads {
         for (int second = 0; second < seconds; second++) {
             nowMillis += 1000;
             for (int bay = 0; bay < free.length; bay++) {
-                free[bay] ^= random.nextInt(1800) == 0;
+                free[bay] ^= random.nextInt(changeSeconds) == 0;
             }
             for (Query query : eachSecond) {
                 ask(query);
