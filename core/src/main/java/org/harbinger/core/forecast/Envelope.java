@@ -7,7 +7,7 @@ import org.harbinger.api.Refusal;
 
 /** The frame of each stored forecast format: a letter, a version, the family, the content, and a CRC32C of those. */
 enum Envelope {
-    /** Version 2 packed two states tighter, and added the texture of a continuous value. */
+    /** Version 2 packed two states tighter, and added the texture and spikiness of a continuous value. */
     SENSOR_MODEL('S', 2, "model"),
     /** Version 2 added the rhythm, and inputs to the network. */
     KIND_MODEL('K', 2, "kind model"),

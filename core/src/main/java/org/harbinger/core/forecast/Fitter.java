@@ -21,7 +21,7 @@ public final class Fitter {
     /** More examples than this for each sensor-hour only teach the network the history by heart. */
     private static final int EXAMPLES_PER_HOUR = 30;
 
-    /** Less history than this, over all sensors, leaves a network as good as untrained. */
+    /** After less history than this, over all sensors, shards teach a network as fast as an untrained one. */
     private static final int LEAST_HOURS = 7 * 24;
 
     /** How long to train for. */
@@ -52,13 +52,16 @@ public final class Fitter {
                 .map(history -> history.validFor(kind))
                 .filter(history -> history.lastSampleMillis() != History.NONE)
                 .toList();
-        long examples = Math.min(effort.examples, hoursIn(usable) * EXAMPLES_PER_HOUR);
+        long hours = usable.stream()
+                .mapToLong(history -> (history.endMillis() - history.startMillis()) / Profile.HOUR_MILLIS)
+                .sum();
+        long examples = Math.min(effort.examples, hours * EXAMPLES_PER_HOUR);
         if (examples == 0) {
             return new Fitter(kind, KindModel.untrained(kind));
         }
         SplittableRandom random = new SplittableRandom(seed);
         Trainer trainer = new Trainer(Predictor.untrained(kind, random.nextLong()), WEIGHT_DECAY);
-        KindModel model = new KindModel(trainer.network(), Rhythm.fit(kind, usable), isEnough(usable));
+        KindModel model = new KindModel(trainer.network(), Rhythm.fit(kind, usable), hours >= LEAST_HOURS);
         List<Rehearsal> rehearsals = Stream.generate(() -> new Rehearsal(kind, model, usable, random))
                 .limit(REHEARSALS)
                 .toList();
@@ -67,17 +70,6 @@ public final class Fitter {
             rehearsals.get((int) (example % REHEARSALS)).teach(trainer, RATE * left);
         }
         return new Fitter(kind, model);
-    }
-
-    /** Whether a sample is long enough for its kind's model to replace what shards have learnt from readings. */
-    public static boolean isEnough(List<History> sample) {
-        return hoursIn(sample) >= LEAST_HOURS;
-    }
-
-    private static long hoursIn(List<History> sample) {
-        return sample.stream()
-                .mapToLong(history -> (history.endMillis() - history.startMillis()) / Profile.HOUR_MILLIS)
-                .sum();
     }
 
     /** Takes up a kind's model from an earlier {@link #kindModel}. */

@@ -10,7 +10,7 @@ import org.harbinger.api.Family;
 enum Layout {
     /** For counts, and in version 1 for every family. */
     PLAIN,
-    /** The same, and then the texture. */
+    /** The same, and then the texture. Its profile also holds the spikiness. */
     TEXTURED,
     /** Values and changes are bits, which share a long with the time, and the means are fractions. */
     STATES;

@@ -50,7 +50,7 @@ final class Predictor {
 
     static int[] widths(Kind kind) {
         int[] widths = firstWidths(kind);
-        widths[0] += kind.family() == Family.CONTINUOUS ? Texture.INPUTS : 1;
+        widths[0] += kind.family() == Family.CONTINUOUS ? Texture.INPUTS + Spikiness.INPUTS : 1;
         return widths;
     }
 
@@ -84,6 +84,7 @@ final class Predictor {
         }
         if (kind.family() == Family.CONTINUOUS) {
             track.texture.describe(curve.unit, this::add);
+            profile.spikiness.describe(profile.speed(), curve.unit, this::add);
         } else {
             add(kindModel.rhythm().isDayOff(startMillis) ? 1 : 0);
         }

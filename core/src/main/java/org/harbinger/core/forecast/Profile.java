@@ -43,13 +43,17 @@ final class Profile {
     private final byte[] byPeriod = new byte[2 * PERIODS];
 
     private float highest;
+    /** Kept only for a continuous value. */
+    final Spikiness spikiness = new Spikiness();
 
     Profile(Kind kind) {
         this.kind = kind;
     }
 
     static int bytes(Layout layout) {
-        return 2 * PERIODS + (layout == Layout.STATES ? 4 : 5) * Float.BYTES;
+        return 2 * PERIODS
+                + (layout == Layout.STATES ? 4 : 5) * Float.BYTES
+                + (layout == Layout.TEXTURED ? Spikiness.BYTES : 0);
     }
 
     static int opposite(int direction) {
@@ -72,15 +76,17 @@ final class Profile {
         Moves weighted = (direction, middleMillis, moved, steps) -> {
             float weight = rhythm.habitWeight(middleMillis);
             tally.add(direction, middleMillis, weight * moved, weight * steps);
+            exposure[direction] += weight * steps;
+            noteSpikiness(weight * moved, weight * steps);
         };
         walk(history, fromMillis, toMillis, weighted);
         walk(history, resumeMillis, Math.min(history.endMillis() + 1, toMillis + FIT_MILLIS), weighted);
         for (int direction = UP; direction <= DOWN; direction++) {
             double[] moved = tally.moved[direction];
             double[] exposed = tally.exposed[direction];
-            double allExposed = Arrays.stream(exposed).sum();
-            rate[direction] = allExposed > 0 ? (float) (Arrays.stream(moved).sum() / allExposed) : 0;
-            exposure[direction] = (float) Math.min(allExposed, MOST_EXPOSURE);
+            rate[direction] =
+                    exposure[direction] > 0 ? (float) (Arrays.stream(moved).sum() / exposure[direction]) : 0;
+            exposure[direction] = Math.min(exposure[direction], MOST_EXPOSURE);
             for (int period = 0; rate[direction] > 0 && period < PERIODS; period++) {
                 double ratio = (moved[period] / rate[direction] + PERIOD_PRIOR) / (exposed[period] + PERIOD_PRIOR);
                 setRatio(direction * PERIODS + period, (float) ratio, 0.5f);
@@ -131,6 +137,7 @@ final class Profile {
                 int at = direction * PERIODS + periodOf(middleMillis);
                 exposure[direction] = Math.min(exposure[direction] + steps, MOST_EXPOSURE);
                 rate[direction] += (moved - rate[direction] * steps) / exposure[direction];
+                noteSpikiness(moved, steps);
                 if (rate[direction] > Float.MIN_NORMAL) {
                     float known = PERIOD_PRIOR + exposure[direction] / PERIODS;
                     float ratio = Maths.exp(byPeriod[at] / LEVELS_PER_LOG);
@@ -138,6 +145,17 @@ final class Profile {
                 }
             }
         }
+    }
+
+    private void noteSpikiness(float moved, float steps) {
+        if (kind.family() == Family.CONTINUOUS) {
+            spikiness.add(moved, steps, exposure[UP] + exposure[DOWN]);
+        }
+    }
+
+    /** The mean of both directions' overall rates. */
+    float speed() {
+        return (rate[UP] + rate[DOWN]) / 2;
     }
 
     private void setRatio(int at, float ratio, float rounding) {
@@ -207,6 +225,7 @@ final class Profile {
         Arrays.fill(exposure, 0);
         Arrays.fill(byPeriod, (byte) 0);
         highest = 0;
+        spikiness.assumeEven(0);
     }
 
     void write(ByteBuffer out, Layout layout) {
@@ -215,6 +234,9 @@ final class Profile {
             out.putFloat(highest);
         }
         out.put(byPeriod);
+        if (layout == Layout.TEXTURED) {
+            spikiness.write(out);
+        }
     }
 
     void read(ByteBuffer in, Layout layout) {
@@ -224,9 +246,14 @@ final class Profile {
         exposure[DOWN] = in.getFloat();
         highest = layout == Layout.STATES ? 1 : in.getFloat();
         in.get(byPeriod);
+        if (layout == Layout.TEXTURED) {
+            spikiness.read(in);
+        } else if (kind.family() == Family.CONTINUOUS) {
+            spikiness.assumeEven(speed());
+        }
     }
 
     boolean isSound() {
-        return Track.areSizes(rate) && Track.areSizes(exposure) && Float.isFinite(highest);
+        return Track.areSizes(rate) && Track.areSizes(exposure) && Float.isFinite(highest) && spikiness.isSound();
     }
 }
