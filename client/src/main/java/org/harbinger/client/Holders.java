@@ -17,31 +17,52 @@ import org.jspecify.annotations.Nullable;
  */
 final class Holders {
     private static final int MOST_PLACES = 50_000;
+    private static final int FEW_SERVERS = 16;
     /** Squares of under a kilometre, well inside most shards. */
     private static final int SQUARES_PER_DEGREE = 128;
 
-    /** A kind, and a square on the ground. */
+    /** A kind, and a square on the ground or the whole of it. */
     record Place(String kind, int row, int column) {
         static @Nullable Place of(Query query) {
-            return query.area() instanceof Area.Circle circle
-                    ? new Place(query.kind(), (int) Math.floor(circle.lat() * SQUARES_PER_DEGREE), (int)
-                            Math.floor(circle.lon() * SQUARES_PER_DEGREE))
-                    : null;
+            return switch (query.area()) {
+                case Area.Circle circle -> new Place(query.kind(), square(circle.lat()), square(circle.lon()));
+                case Area.Everywhere _ -> new Place(query.kind(), Integer.MIN_VALUE, 0);
+                case Area.Box _ -> null;
+            };
+        }
+
+        private static int square(double degrees) {
+            return (int) Math.floor(degrees * SQUARES_PER_DEGREE);
+        }
+
+        /** A position in a list of {@code servers}, on which all clients agree. */
+        int position(int servers) {
+            return Math.floorMod(31 * (1021 * kind.hashCode() + row) + 7919 * column, servers);
         }
     }
 
     private final Map<String, Integer> byOrigin = new LinkedHashMap<>();
     private final LinkedHashMap<Place, int[]> byPlace = new LinkedHashMap<>(16, 0.75f, true);
 
+    private final int servers;
+
     Holders(List<URI> servers) {
+        this.servers = servers.size();
         for (int i = 0; i < servers.size(); i++) {
             byOrigin.put(servers.get(i).getScheme() + "://" + servers.get(i).getRawAuthority(), i);
         }
     }
 
-    /** Positions in the client's list of servers; empty if none is known. */
+    /**
+     * Positions in the client's list of servers; empty if any will do. In a large cluster, every client asks the same
+     * server about a place that is new to it. Otherwise all servers would soon be connected to the place's holders.
+     */
     int[] of(@Nullable Place place) {
-        return place == null ? new int[0] : byPlace.getOrDefault(place, new int[0]);
+        int[] known = place == null ? null : byPlace.get(place);
+        if (known != null && known.length > 0) {
+            return known;
+        }
+        return place == null || servers <= FEW_SERVERS ? new int[0] : new int[] {place.position(servers)};
     }
 
     /** Takes a reply's list of URLs. Only servers that the client was given are ever used. */

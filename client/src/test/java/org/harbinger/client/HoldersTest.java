@@ -3,7 +3,10 @@ package org.harbinger.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HoldersTest {
@@ -16,5 +19,22 @@ class HoldersTest {
 
         assertThat(holders.of(place)).containsExactly(1);
         assertThat(holders.of(new Holders.Place("parking-bay", 1, 2))).isEmpty();
+    }
+
+    @Test
+    void inALargeClusterClientsAgreeOnWhomToAskAboutANewPlaceAndUseAllServers() {
+        List<URI> servers = IntStream.range(0, 100)
+                .mapToObj(n -> URI.create("http://s" + n))
+                .toList();
+        Holders one = new Holders(servers);
+        Holders other = new Holders(servers);
+        Set<Integer> asked = new HashSet<>();
+        for (int square = 0; square < 1600; square++) {
+            int[] chosen = one.of(new Holders.Place("bike-dock", square / 40, square % 40));
+            assertThat(other.of(new Holders.Place("bike-dock", square / 40, square % 40)))
+                    .isEqualTo(chosen);
+            asked.add(chosen[0]);
+        }
+        assertThat(asked).hasSize(100);
     }
 }

@@ -62,7 +62,7 @@ public interface IndexNode {
     /** Answers a query, and charges the reads that it waits for to {@code app}. The future completes on {@code loop}. */
     CompletableFuture<Answer> search(Query query, String app, Loop loop);
 
-    /** The URLs of the servers that hold the centre of a query's area; empty if this one does, or there is none. */
+    /** The URLs of the servers that hold the centre of a query's area; empty if this one does, or for a box. */
     List<String> betterServersFor(Query query);
 
     /** Where a front counts the answers that it sends, and learns whether the network keeps up. */

@@ -144,11 +144,12 @@ final class IndexServer implements IndexNode {
     @Override
     public List<String> betterServersFor(Query query) {
         Topology known = map.topology();
-        if (!(query.area() instanceof Area.Circle circle)) {
+        if (query.area() instanceof Area.Box) {
             return List.of();
         }
-        List<String> members = known.shardAt(query.kind(), Cells.of(circle.lat(), circle.lon()))
-                .members();
+        // Queries with no area all go to the same three, so that not every server needs a connection to every shard.
+        long cell = query.area() instanceof Area.Circle circle ? Cells.of(circle.lat(), circle.lon()) : 0;
+        List<String> members = known.shardAt(query.kind(), cell).members();
         return members.contains(name)
                 ? List.of()
                 : members.stream()
