@@ -90,13 +90,6 @@ final class Curve {
         return share == 0 ? before : before + share * (atLeastAtKnot(last, edge, knot + 1) - before);
     }
 
-    /** The chance of the part of the distribution that has not moved at all. */
-    float stays(long ageMillis) {
-        int knot = knotBefore(ageMillis);
-        float before = ageMillisAt(knot) == 0 ? 1 : Maths.sigmoid(parameters[knot * width]);
-        return before + shareOfSpan(knot, ageMillis) * (Maths.sigmoid(parameters[(knot + 1) * width]) - before);
-    }
-
     private float atLeastAtKnot(double last, double edge, int knot) {
         if (edge <= kind.min() || edge > kind.max()) {
             return edge <= kind.min() ? 1 : 0;

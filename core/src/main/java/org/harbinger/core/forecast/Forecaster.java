@@ -273,25 +273,6 @@ public final class Forecaster implements ShardSearch.Odds {
         }
     }
 
-    /**
-     * The chance that a reading taken now would be on the wrong side of the range {@code horizonMillis} later, averaged
-     * over what it might be. It runs the network two or three times.
-     */
-    public float crossing(int slot, Range range, long nowMillis, long horizonMillis) {
-        Desk desk = rows.deskOf(slot);
-        synchronized (desk) {
-            if (!desk.loadLast(slot)) {
-                return Float.NaN;
-            }
-            float chance = 0;
-            for (double edge : new double[] {lowEdge(range), highEdge(range)}) {
-                boolean inside = edge > kind.min() && edge <= kind.max();
-                chance += inside ? Crossing.chance(desk, slot, learner.model(), edge, nowMillis, horizonMillis) : 0;
-            }
-            return Math.min(1, chance);
-        }
-    }
-
     /** When the newest reading that the model knows was taken, history included, or {@link Long#MIN_VALUE}. */
     public long lastReadMillis(int slot) {
         Desk desk = rows.deskOf(slot);

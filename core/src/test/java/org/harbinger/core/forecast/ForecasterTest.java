@@ -115,7 +115,7 @@ class ForecasterTest {
         town.run(HOUR, 7);
         Forecaster restored = town.restored();
         town.probabilities(town.usualRange());
-        town.forecaster.crossing(3, town.usualRange(), town.now, MINUTE);
+        town.forecaster.probability(3, town.usualRange(), town.now + HOUR);
         town.run(HOUR, 7, restored);
         assertThat(restored.exportShared()).isEqualTo(town.forecaster.exportShared());
         for (int slot = 0; slot < town.size; slot++) {

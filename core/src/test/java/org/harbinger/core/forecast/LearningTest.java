@@ -97,34 +97,16 @@ class LearningTest {
                 .isGreaterThan(times * meanCrossing(town, 1, midnight + 9 * HOUR));
     }
 
+    /** The mean chance that the even or the odd bays change within two minutes of being read at a time. */
     private static double meanCrossing(Town town, int parity, long atMillis) {
-        return IntStream.range(0, town.size / 2)
-                .mapToDouble(
-                        pair -> town.forecaster.crossing(2 * pair + parity, town.usualRange(), atMillis, 2 * MINUTE))
-                .average()
-                .orElseThrow();
-    }
-
-    @ParameterizedTest
-    @FieldSource(FAMILIES)
-    void crossingPredictsHowOftenAFreshReadingSpoils(Kind kind) {
-        Town town = new Town(kind, 1000);
-        town.loadHistory(2);
-        Range range = town.usualRange();
-        double expected = 0;
-        int crossed = 0;
-        for (int round = 0; round < 60; round++) {
-            boolean[] matched = new boolean[town.size];
-            for (int slot = 0; slot < town.size; slot++) {
-                expected += town.forecaster.crossing(slot, range, town.now, 4 * MINUTE);
-                matched[slot] = range.contains(town.truth(slot));
-            }
-            town.run(4 * MINUTE, 3);
-            crossed += (int) IntStream.range(0, town.size)
-                    .filter(slot -> matched[slot] != range.contains(town.truth(slot)))
-                    .count();
+        Forecaster copy = town.restored();
+        double sum = 0;
+        for (int slot = parity; slot < town.size; slot += 2) {
+            double value = town.truth(slot);
+            copy.learn(slot, value, atMillis);
+            sum += Math.abs(value - copy.probability(slot, town.usualRange(), atMillis + 2 * MINUTE));
         }
-        assertThat(expected).isCloseTo(crossed, withinPercentage(25));
+        return 2 * sum / town.size;
     }
 
     @Test
