@@ -2,6 +2,7 @@ package org.harbinger.core.table;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -107,6 +108,7 @@ public final class SensorTable {
     private final List<String> gatewayIds = new ArrayList<>();
     private volatile Columns columns;
     private volatile View view = new View(0, 0, CellIndex.EMPTY);
+    private volatile WeakReference<long[]> recentCells = new WeakReference<>(null);
     private int slots;
 
     public SensorTable(int expectedSensors) {
@@ -389,6 +391,18 @@ public final class SensorTable {
     /** Computed on each call, in about 100 ns. */
     public long cell(int slot) {
         return Cells.of(lat(slot), lon(slot));
+    }
+
+    /** The cell of each published slot. It is kept until the next collection, which serves the pages of a listing. */
+    public long[] cells() {
+        int published = view.slots;
+        long[] cells = recentCells.get();
+        if (cells == null || cells.length < published) {
+            cells = new long[published];
+            Arrays.setAll(cells, this::cell);
+            recentCells = new WeakReference<>(cells);
+        }
+        return cells;
     }
 
     /** 0 if unknown. */

@@ -149,12 +149,9 @@ final class PartMaker {
         }
         int left = 0;
         if (request.asOfChange() != PartRequest.NOW) {
-            double[] meters = scope.distancesMeters();
-            long[] keys = new long[scope.size()];
-            Arrays.setAll(keys, i -> PageOrder.key(meters[i], table.lat(slots[i]), table.lon(slots[i])));
             PageOrder.Selection page =
-                    PageOrder.select(keys, i -> table.idUtf8(slots[i]), request.after(), request.rowLimit());
-            BitSet chosen = new BitSet(keys.length);
+                    PageOrder.select(pageKeys(), i -> table.idUtf8(slots[i]), request.after(), request.rowLimit());
+            BitSet chosen = new BitSet(scope.size());
             Arrays.stream(page.chosen()).forEach(chosen::set);
             scope.retain(chosen::get);
             left = page.left();
@@ -163,6 +160,19 @@ final class PartMaker {
             search.forecast(query.range(), nowMillis, scope);
         }
         return left;
+    }
+
+    private long[] pageKeys() {
+        int[] slots = scope.slots();
+        double[] meters = scope.distancesMeters();
+        long[] keys = new long[scope.size()];
+        if (query.area() instanceof Area.Circle || scope.size() < table.slots() / 2) {
+            Arrays.setAll(keys, i -> PageOrder.key(meters[i], table.lat(slots[i]), table.lon(slots[i])));
+        } else {
+            long[] cells = table.cells();
+            Arrays.setAll(keys, i -> cells[slots[i]]);
+        }
+        return keys;
     }
 
     /** Asks the planner what to wait for. With nothing to wait for this is the answer, so it counts as demand. */
