@@ -59,6 +59,8 @@ public final class RealHost implements Host, Network, Closeable {
     private static final long QUERY_REST_NANOS = 1_000_000;
     /** A sensor takes over a hundred milliseconds to answer. */
     private static final long GATEWAY_REST_NANOS = 5_000_000;
+    /** Contacts come in bursts that would take every core. Priorities count only with the flags of bin/harbinger. */
+    private static final int BEHIND_QUERIES = Thread.MIN_PRIORITY + 1;
 
     private record Loops(EventLoopGroup group, List<Loop> loops) {}
 
@@ -79,21 +81,22 @@ public final class RealHost implements Host, Network, Closeable {
     private RealHost(int threads, Credentials credentials, @Nullable FileDisk disk) {
         this.credentials = credentials;
         this.disk = disk;
-        this.state = startLoops("loop", threads, 0);
-        this.queries = disk == null ? state : startLoops("query", threads, QUERY_REST_NANOS);
+        this.state = startLoops("loop", threads, disk == null ? Thread.NORM_PRIORITY : BEHIND_QUERIES, 0);
+        this.queries = disk == null ? state : startLoops("query", threads, Thread.NORM_PRIORITY, QUERY_REST_NANOS);
         int networkLoops = Math.ceilDiv(threads, CORES_PER_NETWORK_LOOP);
-        this.network = disk == null ? state : startLoops("network", networkLoops, 0);
-        this.gateways = disk == null ? state : startLoops("gateway", networkLoops, GATEWAY_REST_NANOS);
+        this.network = disk == null ? state : startLoops("network", networkLoops, Thread.NORM_PRIORITY, 0);
+        this.gateways = disk == null ? state : startLoops("gateway", networkLoops, BEHIND_QUERIES, GATEWAY_REST_NANOS);
         this.background = newPool("background", Math.max(2, threads), Thread.MIN_PRIORITY);
     }
 
-    private Loops startLoops(String name, int threads, long restNanos) {
-        EventLoopGroup group = Transport.newEventLoops(name, threads, restNanos);
+    private Loops startLoops(String name, int threads, int priority, long restNanos) {
+        EventLoopGroup group = Transport.newEventLoops(name, threads, priority, restNanos);
         List<Loop> loops = new ArrayList<>();
         for (EventExecutor executor : group) {
             NettyLoop loop = new NettyLoop((EventLoop) executor, this::halt);
             wrappers.put(loop.eventLoop(), loop);
             loops.add(loop);
+            loop.execute(() -> {}); // Starts its thread, whose priority could not be above its starter's.
         }
         return new Loops(group, List.copyOf(loops));
     }

@@ -20,15 +20,15 @@ public final class Transport {
 
     /** Starts event loops on daemon threads named after {@code name}. */
     public static EventLoopGroup newEventLoops(String name, int threads) {
-        return newEventLoops(name, threads, 0);
+        return newEventLoops(name, threads, Thread.NORM_PRIORITY, 0);
     }
 
     /** Starts loops that, while their sockets are busy, look at them only this often. */
-    static EventLoopGroup newEventLoops(String name, int threads, long restNanos) {
+    static EventLoopGroup newEventLoops(String name, int threads, int priority, long restNanos) {
         IoHandlerFactory sockets = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         return new MultiThreadIoEventLoopGroup(
                 threads,
-                new DefaultThreadFactory(name, true),
+                new DefaultThreadFactory(name, true, priority),
                 restNanos == 0 ? sockets : loop -> new RestingIoHandler(sockets.newHandler(loop), restNanos));
     }
 

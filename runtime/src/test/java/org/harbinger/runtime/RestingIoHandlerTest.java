@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class RestingIoHandlerTest {
     @Test
     void tasksTimersAndShutdownDoNotWaitForARestToEnd() throws Exception {
-        EventLoopGroup group = Transport.newEventLoops("resting", 1, TimeUnit.HOURS.toNanos(1));
+        EventLoopGroup group = Transport.newEventLoops("resting", 1, Thread.NORM_PRIORITY, TimeUnit.HOURS.toNanos(1));
         EventLoop loop = group.next();
         InetSocketAddress address = (InetSocketAddress) new ServerBootstrap()
                 .group(group)

@@ -36,7 +36,7 @@ public record Layout(
                                     + " -XX:ShenandoahControlIntervalMin=10")
                     + " -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -XX:InitialRAMPercentage=100"
                     + " -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=6 -XX:JavaPriority9_To_OSPriority=4"
-                    + " -XX:-PrintWarnings";
+                    + " -XX:JavaPriority1_To_OSPriority=7 -XX:-PrintWarnings";
 
     public Layout {
         Refusal.require(servers >= 1 && servers <= 1000, "--servers", "must be from 1 to 1000");
