@@ -78,7 +78,7 @@ final class Front implements Callable<Integer> {
                 Route.of("POST " + STOP_FEED_PATH, Route.Access.ANYONE, _ -> feed.stop()));
         Path credentials = folder.resolve("credentials");
         Credentials.create(credentials);
-        try (RealHost host = RealHost.startWithoutDisk(cores, Credentials.load(credentials, Role.SERVER));
+        try (RealHost host = RealHost.start(cores, Credentials.load(credentials, Role.SERVER), folder.resolve("host"));
                 HttpFront front = new HttpFront(host, Uplink.ENDLESS, routes, (_, _) -> "", (_, _, _) -> {})) {
             System.out.println("ready http://127.0.0.1:" + front.listen(new HostPort("127.0.0.1", 0), null));
             feed.run(updatesPerSecond);

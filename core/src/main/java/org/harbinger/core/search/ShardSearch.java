@@ -9,6 +9,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
+import org.harbinger.api.SpareRows;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;

@@ -8,9 +8,9 @@ import java.util.TreeSet;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Rows;
+import org.harbinger.api.SpareRows;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.geo.Shape;
-import org.harbinger.core.search.SpareRows;
 import org.harbinger.index.shard.wire.Mover;
 import org.harbinger.index.shard.wire.Step;
 

@@ -1,8 +1,7 @@
-package org.harbinger.core.search;
+package org.harbinger.api;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.harbinger.api.Rows;
 
 /**
  * Keeps the memory of a thread's last few answers for its next ones. Rows would otherwise be half of all that a busy

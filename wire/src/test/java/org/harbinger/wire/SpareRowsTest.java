@@ -1,4 +1,4 @@
-package org.harbinger.core.search;
+package org.harbinger.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.charset.StandardCharsets;
 import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
+import org.harbinger.api.SpareRows;
 import org.junit.jupiter.api.Test;
 
 class SpareRowsTest {
