@@ -100,9 +100,87 @@ In the harness, on one shard of 28,000 bays or 4,000 docks, a planning turn take
 percentile. The longest single turn in a day took 9 to 12 ms; we did not trace it. `choose` averages about 1 µs. `noteQuery` averages 1.5 to 3.4 µs
 at this light load, where a large share of queries is sampled; the sample has a fixed budget, so it thins as load rises.
 
+## Making every hour pass
+
+Release 0.1.0 failed `slices` on the published case and on five others. A wider margin everywhere would have cost a tenth, and would
+not have saved the rivers' worst hour, so we traced each failing hour. A rig around the harness printed, every three minutes, the real
+errors by the forecast's stated risk, the age of the readings behind them, and the readings that surprised.
+
+Cases here use the tuning sources: Wednesday (seed 12), Saturday (31), Monday (32), Tuesday (34), and Thursday with `place_skew` 0.6 (33).
+*Use* is an error over what the gate allows, so above 1 fails. For bays 40% of clients were scored, and otherwise the usual 10%.
+
+| Cause | How it showed | Remedy | Worst hour's use |
+|---|---|---|---|
+| A sure sensor under a great many `top` answers was never read: no one query gained enough to wait, and demand that may wait was not read ahead | One bay at stated risk 0.001 held half of a night hour's false claims | Such demand counts as hasty once 8 answers have rested on a reading, and no reading may carry over 0.15% of an hour's matches | Bays at midnight: 1.18 to 0.87 |
+| Sensors that went wrong together were found one at a time, as each fell due | Failures among forecasts of risk under 0.01 ran at ten times their expectation for 20 minutes, and nothing reacted | `Upsets`, with more audits of sure sensors | Thursday's air: 1.22 to 0.95, and rivers 1.36 to 0.93, from counting an upset four times when valuing a read |
+| Outages ended together, while every silent sensor sat out the same 15 minutes | Both of Saturday's failing air hours | A few returns shorten every pause, and pauses are spread | Saturday's air: 1.15 to 0.95, with `Upsets` |
+| The poller's errors were overrated for stale sensors | 1.28% against a real 0.68% for air, for hours; the payment fell from 45 to 11 | The estimate below | |
+| One urgency served both sorts of error, and froze the payments when high | At night false claims need five times the payment of missed matches | A control for each | |
+| A river's price rose all day from a start that was ten times too low | Early hours failed, late ones had room | Where errors are lumpy, an hour's errors are also held to about twice the poller's | Thursday: 2.38 to 1.02; Wednesday 0.97 to 0.76 |
+
+At a fixed price `Upsets` also lowered the day's errors for the same contacts: bays missed 2.45 against 2.53 and claimed falsely 1.46 against
+1.52, at 2.43 contacts either way. So it pays for itself even where no hour was failing. For docks it made no difference.
+
+### The poller's errors
+
+We had averaged a fresh reading's risk over everything that the reading might be. For a stale sensor that supposes a jump, and a
+supposed jump makes the model expect more. Air, hours 12 to 16 of Wednesday, in percent of sensors:
+
+| | | | | | |
+|---|--:|--:|--:|--:|--:|
+| The real poller | 0.76 | 0.78 | 0.44 | 0.75 | 0.68 |
+| Averaged over what a reading might be | 1.36 | 1.17 | 0.96 | 1.31 | 1.28 |
+| The last reading's own risk at 65 s | 0.62 | 0.75 | 0.47 | 0.61 | 0.61 |
+
+The simple one is steadier, needs no run of the network, and knows which way the error goes. It is low because we leave the safest
+sensors longest. Pairs of readings measure that: the later one's risk was 1.0 times the earlier's for bays, 1.1 for docks and 1.3 to 1.4 for
+air and rivers.
+
+It still ran 4% high for bays at midday, and we first hid that in a margin that every kind paid for. The cause was second-order: in a
+nearest-k answer a false claim and a missed match can be the same loss.
+
+### What no price cures
+
+On the Saturday under 1% of river gauges match, in some hours a handful. An hour's errors are then a few events in a few scored queries.
+Four versions of the planner, spending 3.6 to 11 contacts, each failed a different hour, once at the highest price allowed.
+
+At Friday's evening peak 3.3% of the docks in answers are unchecked with errors at the poller's level, and more contacts (6.9 to 7.4) left it at 3.3%.
+The busiest docks are read as often as the law allows, and their forecasts still fall between 0.1 and 0.9.
+
+## Fewer contacts: a second search
+
+Ideas were tried at a fixed price and judged by contacts plus priced errors. For bays at midday, chance in the busiest places moves that by
+about 2% of contacts, so smaller gains cannot be seen.
+
+| Share of bay answers | Weight | Missed, % | Share of all missed |
+|---|--:|--:|--:|
+| `top`, 5 busiest places | 0.33 | 2.6 | 0.40 |
+| `top`, next 25 | 0.21 | 2.1 | 0.21 |
+| `top`, the rest | 0.18 | 2.2 | 0.19 |
+| Listings, 5 busiest | 0.13 | 1.4 | 0.05 |
+| Listings, next 25 | 0.08 | 2.3 | 0.05 |
+| Listings, the rest | 0.07 | 4.2 | 0.09 |
+
+Of 2.70 contacts, 2.08 were for waiting queries, 0.47 ahead, 0.10 retries, and 0.05 audits, learning, verification and sentinels
+together. At noon about 350 of 28,000 bays were read 25 times an hour or more, and 11,500 not at all.
+
+| Idea | Result | Kept |
+|---|---|---|
+| A bucket of 2 that refills every 126 s | 3% to 4% at midday on Wednesday, in four runs; nothing over Tuesday (2.219 contacts both, missed 2.35 against 2.34) | No |
+| A bucket of 5 | The same contacts, 1% more errors | No |
+| Future demand weighted 0.4 or 1, a memory of half an hour, other surcharges at the limit | Within the noise | No |
+| The risk's curvature, for air | 15% fewer contacts and 16% more errors: no better than a higher price | No |
+| Damping high risks, for air | No better | No |
+| Counts weighing 4, not 12 | 13% of air's contacts at equal labels, but the error of counts already uses 0.9 of its allowance | No |
+| A doubt of 0.002 an hour for every river, not 0.0003 | 2.85 contacts against 2.56, and no fewer errors | No |
+| One price all day, chosen with hindsight | Bays 2.43 with the day's use at 0.99, but three hours fail | It is the bound: the hourly gate costs about 6% |
+| Lumpiness applied to the day's allowance as to the hour's | Air 4.18 against 3.16 | No: a day averages its lumps |
+| Lumpiness weighted by the age of readings, to tell rivers from air | Both were near 1,000 s | No |
+
+We expected the largest gain from timing reads at the saturated places, and found none. What is left in bays is chance.
+
 ## What we would try next
 
-1. Margins that follow each shard's own hourly noise. Rivers use about half of their allowance, because a single jump can spoil an hour.
+1. Correct the stated probabilities by what `Upsets` knows. That should cut the error of counts, which holds air's contacts up.
 2. One price for a kind across shards. Each shard meets the aim alone, which is safe and a little dearer.
-3. A start that needs no hour to settle. Runs of an hour or so at the evening peak miss the daily allowance by a few percent.
-4. Demand by time of day, which this scenario cannot reward and a real city would.
+3. Demand by time of day, which this scenario cannot reward and a real city would.

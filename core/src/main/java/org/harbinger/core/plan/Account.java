@@ -14,7 +14,7 @@ final class Account {
     private static final double USUAL_SECONDS = 6 * 3600;
     private static final double INERTIA_PER_ALLOWANCE = 0.25;
     /** In seconds' queries. It keeps an account that opens at night from chasing errors too few to matter by day. */
-    private static final double FIRST_INERTIA_SECONDS = 18;
+    private static final double FIRST_INERTIA_SECONDS = 50;
 
     private static final double DEBT_MEMORY_SECONDS = 24 * 3600;
     private static final double REPAY_SECONDS = 6 * 3600;

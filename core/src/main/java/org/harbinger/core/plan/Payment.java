@@ -7,7 +7,7 @@ import org.harbinger.core.plan.wire.Books;
  * for the day's sake, times an {@link Urgency} for the hour's. Not thread-safe.
  */
 final class Payment {
-    private static final double FIRST = 50;
+    private static final double FIRST = 42;
     private static final double LEAST = 0.5;
     private static final double MOST = 20_000;
     /** Urgency is for a bad spell. What lasts above this passes into the usual payment, over an hour or so. */

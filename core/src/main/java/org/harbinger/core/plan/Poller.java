@@ -19,10 +19,10 @@ final class Poller {
     private final Demand demand;
     private final Silences silences;
     private final Prices prices;
-    /** Risks by the earlier and by the later of two readings, each times the stakes placed between them. */
-    private double byEarlier;
+    /** By side, the risks after the earlier and the later of two readings, each times the stakes placed between them. */
+    private final double[] byEarlier = new double[2];
 
-    private double byLater;
+    private final double[] byLater = new double[2];
     /** The last sensor to be read, whose later risk is known only once the forecaster has learnt the reading. */
     private int pendingSlot;
 
@@ -42,35 +42,39 @@ final class Poller {
             return 0;
         }
         boolean claimed = p > 0.5f;
-        double drift = Math.clamp((byEarlier + byLater + 2) / (2 * byEarlier + 2), 0.5, 2);
-        double risk = drift * prices.trust(claimed).likelyRisk(Stakes.risk(p), ageMillis());
+        int side = claimed ? 1 : 0;
+        double drift = Math.clamp((byEarlier[side] + byLater[side] + 2) / (2 * byEarlier[side] + 2), 0.5, 2);
+        double risk = drift * prices.trust(claimed).usualRisk(Stakes.risk(p), ageMillis());
         return claimed ? -risk : risk;
     }
 
     /** Call it before the forecaster learns a reading that replaces one of this age. */
     void noteReading(int slot, long ageMillis) {
-        byLater += pendingStakes > 0 ? pendingStakes * askedRisk(pendingSlot) : 0;
+        addRisks(byLater);
         pendingSlot = slot;
         pendingStakes = (double) demand.perSecond(slot) * ageMillis / 1000;
         if (forecaster.lastReadMillis(slot) == Long.MIN_VALUE) {
             pendingStakes = 0;
         }
-        byEarlier += pendingStakes > 0 ? pendingStakes * askedRisk(slot) : 0;
+        addRisks(byEarlier);
     }
 
     void fade(double seconds) {
         double kept = StrictMath.exp(-seconds / MEMORY_SECONDS);
-        byEarlier *= kept;
-        byLater *= kept;
+        for (int side = 0; side < 2; side++) {
+            byEarlier[side] *= kept;
+            byLater[side] *= kept;
+        }
     }
 
-    private double askedRisk(int slot) {
-        double risk = 0;
-        for (int entry = 0; entry < Demand.RANGES; entry++) {
-            float share = demand.share(slot, entry);
-            risk += share > 0 ? share * Stakes.risk(freshChance(slot, demand.range(slot, entry))) : 0;
+    private void addRisks(double[] bySide) {
+        for (int entry = 0; entry < Demand.RANGES && pendingStakes > 0; entry++) {
+            float share = demand.share(pendingSlot, entry);
+            if (share > 0) {
+                float p = freshChance(pendingSlot, demand.range(pendingSlot, entry));
+                bySide[p > 0.5f ? 1 : 0] += pendingStakes * share * Stakes.risk(p);
+            }
         }
-        return risk;
     }
 
     private float freshChance(int slot, Range range) {

@@ -19,18 +19,20 @@ import org.harbinger.core.plan.wire.Sample;
  */
 final class Prices {
     // Each aims inside its tolerance, since it steers by an estimate; an hour is mostly luck, so far inside.
-    private static final Tolerance DAILY = new Tolerance(1.01, 0.002);
+    private static final Tolerance DAILY_MISSED = new Tolerance(1.015, 0.002);
+    private static final Tolerance DAILY_WRONG = new Tolerance(1.06, 0.002);
     private static final Tolerance HOURLY = new Tolerance(1, 0.0034);
-    private static final Tolerance QUIET = new Tolerance(0.96, 0.0033);
+    private static final Tolerance QUIET = new Tolerance(0.96, 0.0037);
     private static final Tolerance CROWDED = new Tolerance(1.05, 0.002);
-    private static final double ROOM_FOR_LUMPS = 1.2;
+    private static final double ROOM_FOR_LUMPS = 0.8;
     private static final double STALER_IN_LUMPS = 0.7;
+    private static final double DOUBT_IN_LUMPS = 0.08;
     private static final double LEGAL_POLL_SECONDS = 121;
     /** At the legal poll. An operator who accepts a slower one accepts as many times more. */
     private static final double MOST_UNCHECKED = 0.028;
 
     /** One sort of error is never priced further below the other than this. */
-    private static final double MOST_TILT = 3;
+    private static final double MOST_TILT = 4;
 
     private static final float FIRST_STORM_WEIGHT = 0.25f;
     private static final double MOST_STORM_WEIGHT = 6;
@@ -193,8 +195,8 @@ final class Prices {
         if (seconds == 0) {
             return;
         }
-        forMissed.settle(everywhere.missed, everywhere.allowedMissed(DAILY), everywhere.queries, seconds);
-        forWrong.settle(everywhere.wrong, everywhere.allowedWrong(DAILY), everywhere.queries, seconds);
+        forMissed.settle(everywhere.missed, everywhere.allowedMissed(wary(DAILY_MISSED)), everywhere.queries, seconds);
+        forWrong.settle(everywhere.wrong, everywhere.allowedWrong(wary(DAILY_WRONG)), everywhere.queries, seconds);
         forMissed.raiseTo(forWrong.usual() / MOST_TILT);
         forWrong.raiseTo(forMissed.usual() / MOST_TILT);
         // A night's calm counts twice, for the night that will follow the day.
@@ -206,6 +208,11 @@ final class Prices {
                     ofQuiet.steer(quiet.excess(QUIET) * allowed, allowed, quiet.queries, seconds * quiet.evidence());
             quietBoost = boosted(quietBoost, move);
         }
+    }
+
+    /** Where errors are lumpy, the estimate of the poller's is rough too. */
+    private Tolerance wary(Tolerance tolerance) {
+        return new Tolerance(tolerance.times() - DOUBT_IN_LUMPS * lumpiness.variance(), tolerance.share());
     }
 
     private double uncheckedExcess(Tally tally) {

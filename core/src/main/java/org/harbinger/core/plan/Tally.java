@@ -32,8 +32,9 @@ final class Tally {
         missed += weight * sample.getMissed();
         wrong += weight * sample.getWrong();
         unchecked += weight * sample.getUnchecked();
-        // In a nearest-k answer a false claim also pushes out a true match.
-        pollerMissed += weight * (sample.getTop() > 0 ? entered + left : entered);
+        // In a nearest-k answer a false claim also pushes out a true match, unless a missed one has taken that place.
+        double pushedOut = sample.getTop() > 0 ? left * StrictMath.exp(-sample.getTop() * entered) : 0;
+        pollerMissed += weight * (entered + pushedOut);
         pollerWrong += weight * left;
     }
 

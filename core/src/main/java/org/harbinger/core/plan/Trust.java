@@ -18,6 +18,8 @@ final class Trust {
     /** How many failed tests it takes to move halfway from trusting the forecasts. */
     private static final double PRIOR_FAILURES = 5;
 
+    private static final float UPSET_EXTRA = 3;
+
     private final Upsets upsets = new Upsets();
     private double blamedOnRisk;
     private double risks;
@@ -33,13 +35,18 @@ final class Trust {
         return usualRisk(risk, ageMillis) + upsets.addedRisk(risk, ageMillis);
     }
 
-    private float usualRisk(float risk, long ageMillis) {
+    float usualRisk(float risk, long ageMillis) {
         return factor * risk + perHour * (float) ageMillis / 3_600_000;
     }
 
     /** The risk to plan by. Errors that share a cause come in bursts, so a lucky spell earns no discount. */
     float realRisk(float risk, long ageMillis) {
         return Math.min(0.5f, likelyRisk(risk, ageMillis) + Math.max(0, 1 - factor) * risk);
+    }
+
+    /** The risk by which to value a read. An upset is new, and left alone would last about as long as the reading has. */
+    float urgentRisk(float risk, long ageMillis) {
+        return Math.min(0.5f, realRisk(risk, ageMillis) + UPSET_EXTRA * upsets.addedRisk(risk, ageMillis));
     }
 
     void test(float risk, long ageMillis, boolean failed, double weight) {

@@ -161,7 +161,7 @@ final class Valuation {
             if (share > 0) {
                 Range range = demand.range(slot, entry);
                 float p = probability(slot, range, nowMillis);
-                float risk = prices.trust(p > 0.5f).realRisk(Stakes.risk(p), ageMillis);
+                float risk = prices.trust(p > 0.5f).urgentRisk(Stakes.risk(p), ageMillis);
                 sum += share * prices.cost(p > 0.5f, topShare) * Math.max(risk, leastRisk);
             }
         }
