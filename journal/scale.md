@@ -16,9 +16,21 @@ Now requests wait in a bounded `Backlog` and replies are made only in short turn
 20 ms long; a part that wants reads carries no rows; and the bytes waiting on all of a server's connections have one bound.
 The same run then lost no server, but still failed 2,038 of 224,149 queries and answered 1,265 in part.
 
-What is left is bytes: 5,000 answers of thousands of rows have to leave three small machines. Sharing work on the
-coordinator cannot help, since each of hundreds sees only a few of the herd. More read-only replicas of a hot shard would.
-We did not run 1,000 machines, because that run is made once and would have failed in the same way.
+We guessed that what was left was bytes, and that only more replicas of a hot shard would help. A closer look, on 40 one-core
+servers with shards of 2,500, said otherwise:
+
+- The busiest replicas had sent 110 to 280 MB in six bursts, but had handled some 400,000 packets each.
+- The JIT compiler had taken 40% to 46% of each server's CPU. The same herds left 256 of 57,250 queries short of whole on
+  cold servers, and 62 on warm ones.
+- A replica that was 40 ms late was hedged, so under a herd a part could be asked of all three. `Paces` now excuses a server that is
+  slow but answering.
+- The client sent a herd to the three holders, who then had to send every answer as well as make its parts. It now overflows to
+  the servers that follow them in its list.
+- The balancer made 365 moves among 86 groups in nine minutes, since load was averaged over 30 s. It is now two minutes. That
+  helped less than we hoped: the 100-server run made 337 moves among 179 groups in seven, the first spreading included.
+
+With all of these and a lower priority for the compiler, 100 servers answered all but 39 of 164,157 whole. We did not measure the changes apart,
+and the earlier run had larger shards and twice the traffic. Read-only replicas were not built.
 
 ## Sending a query to its data
 
@@ -31,14 +43,33 @@ With it, 10 servers answer 96% as many queries a core as 3.
 On `harborline-region` each server used 3.5 of its 8 cores, while the process that carries its network traffic sat at 80% to 95%
 of one. Only 32% of the queries were answered whole. Ten servers at 50,000 a second collapsed likewise, at 2 cores each, and
 were clean at 25,000. That points at the network, though we did not prove it. Our own fault is the collapse: admission
-watches loop lag, which stays low, and the client sends a late query again after a second, which adds bytes. Admission
-should also watch unsent bytes, and the client should ration overdue retries as it does hedges. Neither is built.
+watches loop lag, which stays low, and the client sends a late query again after a second, which adds bytes. [overload.md](overload.md) has the cure.
 
 The region run also met two faults that are fixed: a server halted because a reply to a returning replica was sent from the
 wrong thread, and one ran out of file descriptors.
 
+## A thousand machines, and no verdict
+
+The cluster formed, loaded, and ran the scenario's eight minutes and its read-back. We lost the result through our own planning.
+The machines came from a fixed allowance of core-hours. Copying the program to the 400 gateways took 90 s where we had allowed 30, so the
+first start missed its origin and had to be repeated. We had never timed `check` on 650 MB of logs: it was about half way after
+100 s when the allowance ran out, and the logs were too large to bring back. Next time, time the check at full size first, and keep the machine that
+gathers the logs apart from the rest. The faults also came 15 s before the scenario's times, and their victims were chosen before the start.
+
+The run did show one thing that 100 servers had hidden. Nearly every server was sending to the same 10 to 20, which
+could not keep up. We see two causes in the code, though without the logs we cannot prove either:
+
+1. Thirty city-wide counts a second went to servers in turn, and each asked all of some 120 air shards. Sharing a count for half a
+   second does nothing when a server sees one every 20 s.
+2. A client that did not yet know a place's holders asked any server, so a hot shard soon had 563 coordinators, each with a TLS handshake.
+
+Now queries with no area are pointed at three servers, and in a large cluster a new place picks its server from the client's
+list. Neither change has run on many machines.
+
 ## Runs that we threw away
 
+- One run showed 45 verified rows that lasted up to 5,006 ms. The load's clock was 42 to 69 ms ahead of the gateways'. With the clocks
+  set within 3 ms, the same cluster showed none.
 - Three servers at 15,000 a second showed 158,804 sequence violations. The 20-server cluster was still alive, with the same
   credentials and the same gateway addresses, and was probing the new city. Two clusters must never share a gateway.
 - Twice a load process started before the kind models had been uploaded, and stopped. One run had four fifths of its

@@ -8,15 +8,15 @@ import java.util.concurrent.CompletableFuture;
  * Lets requests start only as fast as the network can carry their replies. A request is small and its reply is large,
  * so it is the request that waits. Confined to its loop.
  *
- * <p>A burst waits its turn, for seconds if need be. A line that has not emptied for {@link #STANDING_NANOS} is an
+ * <p>A burst waits its turn, for seconds if need be. A line that has stood for {@link #STANDING_NANOS} is an
  * overload, and from then on whoever cannot start almost at once is refused.
  */
 public final class Turnstile {
     private static final long BURST_PATIENCE_NANOS = 3_000_000_000L;
     private static final long STANDING_NANOS = 4_000_000_000L;
     private static final long OVERLOAD_PATIENCE_NANOS = 50_000_000;
-    /** An overload is over once nobody has had to wait for this long. */
-    private static final long CALM_NANOS = 1_000_000_000;
+    /** Each second with a line is forgiven by this many without one, so that a lull does not end an overload. */
+    private static final int CALM_PER_CROWDED = 4;
 
     private static final long LOOK_NANOS = 2_000_000;
     private static final int MOST_WAITING = 4_096;
@@ -30,8 +30,8 @@ public final class Turnstile {
     private final long windowBytes;
     private final Deque<Waiter> line = new ArrayDeque<>();
     private long usualReplyBytes;
-    private long crowdedSinceNanos;
-    private long lastCrowdedNanos;
+    private long crowdedNanos;
+    private long countedToNanos;
 
     /** Requests start while fewer than {@code windowBytes} are queued, so the turnstile with the wider window goes first. */
     public Turnstile(Loop loop, Clock clock, Uplink uplink, long windowBytes) {
@@ -39,7 +39,7 @@ public final class Turnstile {
         this.clock = clock;
         this.uplink = uplink;
         this.windowBytes = windowBytes;
-        this.lastCrowdedNanos = clock.monotonicNanos() - CALM_NANOS;
+        this.countedToNanos = clock.monotonicNanos();
     }
 
     /** Whether a request may start now, in which case it has been counted. If not, it can {@link #await} its turn. */
@@ -54,9 +54,8 @@ public final class Turnstile {
         }
         long nowNanos = clock.monotonicNanos();
         if (line.isEmpty()) {
-            if (nowNanos - lastCrowdedNanos >= CALM_NANOS) {
-                crowdedSinceNanos = nowNanos;
-            }
+            crowdedNanos = Math.max(0, crowdedNanos - (nowNanos - countedToNanos) / CALM_PER_CROWDED);
+            countedToNanos = nowNanos;
             loop.schedule(LOOK_NANOS, this::advance);
         }
         Waiter waiter = new Waiter(new CompletableFuture<>(), nowNanos);
@@ -79,9 +78,9 @@ public final class Turnstile {
 
     private void advance() {
         long nowNanos = clock.monotonicNanos();
-        long patienceNanos =
-                nowNanos - crowdedSinceNanos > STANDING_NANOS ? OVERLOAD_PATIENCE_NANOS : BURST_PATIENCE_NANOS;
-        lastCrowdedNanos = nowNanos;
+        crowdedNanos = Math.min(2 * STANDING_NANOS, crowdedNanos + nowNanos - countedToNanos);
+        countedToNanos = nowNanos;
+        long patienceNanos = crowdedNanos > STANDING_NANOS ? OVERLOAD_PATIENCE_NANOS : BURST_PATIENCE_NANOS;
         while (!line.isEmpty()) {
             boolean inTime = nowNanos - line.getFirst().sinceNanos <= patienceNanos;
             if (inTime && !take()) {

@@ -44,6 +44,15 @@ class EchoWindowTest {
     }
 
     @Test
+    void aLullDoesNotMakeAnOverloadABurstAgain() {
+        offer(1, 2);
+        offer(6, 10);
+        offer(1, 2);
+        offer(6, 2);
+        assertThat(longestWaitNanos).isLessThan(60 * MILLI);
+    }
+
+    @Test
     void aBurstWaitsItsTurnOutsideTheNetwork() {
         offer(1, 2);
         offer(4, 1);

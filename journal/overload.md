@@ -1,0 +1,37 @@
+# Shedding load when the network is full
+
+## The problem
+
+On many machines, two runs collapsed while their servers used under half of their cores. We reproduced it on one machine, with
+`scenarios/surge.yaml` and the loopback capped at 300 Mbit/s. The surge offers about twice what that carries. Only 11% of
+the run's queries were answered whole, fewer than were sent outside the surge, and the median query timed out.
+
+The kernel takes a 12 kB answer at once, so a server saw nothing wrong. Meanwhile Raft's confirmations sat in the same queue, so
+answers became incomplete, and the client sent each late query again every second.
+
+## Options
+
+| Signal | Why not, or why |
+|---|---|
+| Unsent bytes in the sockets, our first plan | One answer fits any socket's buffer, and the queue may be in a switch. Not built. |
+| The kernel's round trip for each client | A slow phone would look like our own congestion. Not built. |
+| A limit in the client | Thousands of apps, each with one request under way, never reach it. Not built. |
+| The time that read confirmations take | They give up after a few hundred ms, just when the signal is needed. Not built. |
+| Echoes to other servers, sent as bytes go out | They wait in the same queues, and cost nothing when little is sent. Built: `EchoWindow`. |
+
+An echo that returns shows that the bytes before it have left. That gives a window, as in TCP, with no rate to tune. A
+request is counted at the usual size of a reply as it starts, since its own reply comes too late to hold back the next ones.
+
+Refusing at once would fail a herd, which is over in 2 s. So a `Turnstile` queues a burst, and refuses only once its line has stood
+for 4 s. The price is that the first seconds of a real overload are slow.
+
+## What went wrong
+
+- **"Not late yet" meant "no limit"** in the first version. A model test showed the whole line being let go at once each time an echo
+  came back in time. The window now grows only by what the network has been seen to carry.
+- **An overloaded shard answered 503,** which the client takes for a broken server, so it tried every server in its list without a pause. It is now 429.
+- **A second without a line ended an overload,** and the next requests queued for seconds again. One run's p99 was 2.1 s, which we put down to
+  that. Time with a line is now forgiven slowly.
+- The window lets requests go in bursts, which leaves the model's network idle for 4% of the time. We left that.
+
+The figures are in [docs/scale.md](../docs/scale.md#overload).
