@@ -1,12 +1,18 @@
 package org.harbinger.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.ClusterException.Reason;
+import org.harbinger.cluster.wire.Frame;
+import org.harbinger.runtime.Endpoint;
 import org.junit.jupiter.api.Test;
 
 class RpcTest {
@@ -48,6 +54,26 @@ class RpcTest {
         cluster.crash("a");
         assertThat(cluster.failureOf(call("b", "a"))).isEqualTo(Reason.UNAVAILABLE);
         assertThat(cluster.failureOf(call("b", "nobody"))).isEqualTo(Reason.UNAVAILABLE);
+    }
+
+    @Test
+    void aServerOfTheFirstReleaseIsNotHeard() {
+        List<String> heard = new ArrayList<>();
+        cluster.rpc("a").register(SERVICE, (from, request) -> {
+            heard.add(from);
+            return CompletableFuture.completedFuture(request);
+        });
+        long firstMark = UUID.nameUUIDFromBytes("test".getBytes(UTF_8)).getLeastSignificantBits();
+        Frame.Builder frame =
+                Frame.newBuilder().setTo("a").setFromAddress("b:1").setService(SERVICE);
+        Endpoint endpoint = cluster.host("b").network().dial((_, _) -> {});
+
+        endpoint.send("a:1", frame.setFrom("old").setCluster(firstMark).build().toByteArray());
+        endpoint.send(
+                "a:1", frame.setFrom("new").setCluster(firstMark + 1).build().toByteArray());
+        cluster.simulation.runFor(TIMEOUT);
+
+        assertThat(heard).containsExactly("new");
     }
 
     @Test

@@ -35,6 +35,13 @@ class JsonTextTest {
         assertThat(text(out -> JsonText.ninePlaces(out, 0, scaled))).isEqualTo(plain(scaled, 9));
     }
 
+    @Property(seed = "1", tries = 5000)
+    void writesEveryDigitOfAnyLong(@ForAll @LongRange(min = Long.MIN_VALUE + 1) long scaled) {
+        assertThat(text(out -> JsonText.integer(out, 0, scaled))).isEqualTo(plain(scaled, 0));
+        assertThat(text(out -> JsonText.fourPlaces(out, 0, scaled))).isEqualTo(plain(scaled, 4));
+        assertThat(text(out -> JsonText.ninePlaces(out, 0, scaled))).isEqualTo(plain(scaled, 9));
+    }
+
     @Test
     void escapesEachCharacterAtEachPlaceInStringsOfEachLength() {
         for (int length = 1; length <= 18; length++) {

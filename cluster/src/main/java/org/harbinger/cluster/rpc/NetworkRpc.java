@@ -1,7 +1,5 @@
 package org.harbinger.cluster.rpc;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -10,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,7 +49,7 @@ public final class NetworkRpc implements Rpc {
     private final Host host;
     private final List<Loop> allLoops;
     private final String self;
-    private final long cluster;
+    private final ClusterMark mark;
     private final ServerIdentity identity;
     private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
@@ -71,8 +68,7 @@ public final class NetworkRpc implements Rpc {
                 .distinct()
                 .toList();
         this.self = config.server();
-        this.cluster =
-                UUID.nameUUIDFromBytes(config.clusterId().getBytes(UTF_8)).getLeastSignificantBits();
+        this.mark = new ClusterMark(config.clusterId());
         this.identity = identity;
         // A random start keeps a reply to the previous process from matching a call of this one.
         this.lastCall = new AtomicLong(host.newRandom().nextLong());
@@ -214,7 +210,7 @@ public final class NetworkRpc implements Rpc {
 
     private Frame.Builder frame(String to, Frame.Kind kind, ByteString payload) {
         return Frame.newBuilder()
-                .setCluster(cluster)
+                .setCluster(mark.value())
                 .setFrom(self)
                 .setFromAddress(address)
                 .setTo(to)
@@ -279,7 +275,7 @@ public final class NetworkRpc implements Rpc {
         @Override
         public void receive(Peer peer, byte[] bytes) {
             Frame frame = listening && peer.role() == Role.SERVER ? parse(bytes) : null;
-            if (frame == null || frame.getCluster() != cluster || !frame.getTo().equals(self)) {
+            if (frame == null || !mark.isOn(frame) || !frame.getTo().equals(self)) {
                 return;
             }
             if (!identity.addresses().containsKey(frame.getFrom())) {
