@@ -205,9 +205,13 @@ final class District {
                 start().blur(evidence.of(current.direction()));
             }
         }
-        if (!departure.confirmed() || nowMillis - departure.middleMillis() < SHARPEN_MILLIS) {
-            departure = front(
-                    evidence.of(Profile.opposite(current.direction())), nowMillis, DEPARTURES_PER_HOUR, departures);
+        Onset back = evidence.of(Profile.opposite(current.direction()));
+        if (shift.isGradual() && nowMillis < Ramp.soonestFallMillis(arrival, shift.riseMillis())) {
+            // The rise may have turned out longer than it seemed when some of this evidence was taken.
+            back.ruleOutThePast();
+            departure = Front.NONE;
+        } else if (!departure.confirmed() || nowMillis - departure.middleMillis() < SHARPEN_MILLIS) {
+            departure = front(back, nowMillis, DEPARTURES_PER_HOUR, departures);
         }
         Storm next = new Storm(current.direction(), arrival, arrival.confirmed() ? departure : Front.NONE);
         boolean settled = departure.chance() > 1 - SUSPECT_CHANCE

@@ -54,8 +54,7 @@ final class Ramp {
     /** How much likelier it is if the storm began to leave at a moment, than if it is still on. */
     float departureRatio(long startMillis) {
         long arrivalMillis = storm.arrival().middleMillis();
-        // A fall during the rise would look just like the end of the rise, which is the simpler explanation.
-        if ((float) (startMillis - arrivalMillis) < riseMillis) {
+        if (startMillis < soonestFallMillis(storm.arrival(), (long) riseMillis)) {
             return 1;
         }
         float then = risen(earlierMillis, arrivalMillis);
@@ -63,6 +62,17 @@ final class Ramp {
         float goneThen = risen(earlierMillis, startMillis);
         float loss = risen(laterMillis, startMillis) - goneThen;
         return density(then - goneThen, gain - loss, slack(startMillis)) / density(then, gain, 0);
+    }
+
+    /** A fall before this would look just like the end of the rise, which is the simpler explanation. */
+    static long soonestFallMillis(Front arrival, long riseMillis) {
+        return arrival.middleMillis() + riseMillis + 4 * SLACK_MILLIS;
+    }
+
+    /** Whether the sensor has risen much less than it would have at its earlier pace. */
+    boolean hasSlowed() {
+        float pace = before.shown / (float) (earlierMillis - storm.arrival().middleMillis());
+        return change + 2 * noise < 0.6f * pace * (float) (laterMillis - earlierMillis);
     }
 
     /** Whether the first reading showed the sensor's own size, so that the pair can tell when the rise ended. */
