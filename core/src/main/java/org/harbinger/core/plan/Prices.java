@@ -41,6 +41,10 @@ final class Prices {
 
     /** Sensors that are read as often as allowed can still be unchecked, so that aim may be out of reach. */
     private static final double MOST_FOR_UNCHECKED = 3;
+    /** A herd is far more queries than it counts for, so its reads are the cheapest way to leave fewer unchecked. */
+    private static final double CROWDS_PART_OF_UNCHECKED = 0.75;
+
+    private static final double MOST_FOR_UNCHECKED_CROWDS = 8;
 
     private static final double MOST_BOOST = 50;
     private static final double CROWDED_SETTLING_SECONDS = 120;
@@ -186,8 +190,9 @@ final class Prices {
     /** The boost fades with no evidence at all, since herds leave. */
     private void followCrowds(double seconds) {
         double speed = seconds * Math.max(0.2, crowded.evidence()) / CROWDED_SETTLING_SECONDS;
-        double excess =
-                Math.max(crowded.excess(CROWDED), crowdedBoost < MOST_FOR_UNCHECKED ? uncheckedExcess(crowded) : 0);
+        double excess = Math.max(
+                crowded.excess(CROWDED),
+                crowdedBoost < MOST_FOR_UNCHECKED_CROWDS ? uncheckedExcess(crowded) / CROWDS_PART_OF_UNCHECKED : 0);
         crowdedBoost = boosted(crowdedBoost, StrictMath.pow(Math.clamp(excess, 0.5, 2), speed));
     }
 
