@@ -21,10 +21,10 @@ final class Prices {
     // Each aims inside its tolerance, since it steers by an estimate; an hour is mostly luck, so far inside.
     private static final Tolerance DAILY_MISSED = new Tolerance(1.015, 0.002);
     private static final Tolerance DAILY_WRONG = new Tolerance(1.06, 0.002);
-    private static final Tolerance HOURLY = new Tolerance(1, 0.0034);
+    private static final Tolerance HOURLY = new Tolerance(0.99, 0.0031);
     private static final Tolerance QUIET = new Tolerance(0.96, 0.0037);
     private static final Tolerance CROWDED = new Tolerance(1.05, 0.002);
-    private static final double ROOM_FOR_LUMPS = 0.8;
+    private static final double ROOM_FOR_LUMPS = 0.7;
     private static final double STALER_IN_LUMPS = 0.7;
     private static final double DOUBT_IN_LUMPS = 0.08;
     private static final double LEGAL_POLL_SECONDS = 121;
@@ -122,6 +122,11 @@ final class Prices {
     /** The leader has come across a sensor in a storm. */
     void noteStorm() {
         calmSeconds = 0;
+    }
+
+    /** As for {@link Lumpiness#variance}. Writer thread only. */
+    double lumpiness() {
+        return lumpiness.variance();
     }
 
     Trust trust(boolean claimed) {

@@ -26,8 +26,11 @@ final class Rounds {
     private static final int MOST_LOOKS_PER_TURN = 600;
 
     private static final double AUDIT_SECONDS = 72 * 3600;
-    /** Sure sensors that were read together would otherwise all go unread together, and no upset could show. */
-    private static final double SURE_AUDIT_SECONDS = 8 * 3600;
+    /**
+     * Sure sensors that were read together would otherwise all go unread together, and no upset could show. This is the
+     * mean time between their audits where errors are lumpiest.
+     */
+    private static final double SURE_AUDIT_SECONDS = 2 * 3600;
 
     private static final long SURE_AUDIT_AGE_MILLIS = 300_000;
     /** A reading older than this is replaced within the hour or so, whatever the forecast and the demand. */
@@ -133,7 +136,7 @@ final class Rounds {
 
     private boolean isAudited(int slot, double luckSeconds, long ageMillis, long nowMillis) {
         return luckSeconds > AUDIT_SECONDS
-                || (luckSeconds > SURE_AUDIT_SECONDS
+                || (luckSeconds * prices.lumpiness() > SURE_AUDIT_SECONDS
                         && ageMillis > SURE_AUDIT_AGE_MILLIS
                         && valuation.isTakenOnTrust(slot, nowMillis));
     }

@@ -29,7 +29,7 @@ final class Study {
     private static final int FOLLOWER_SENSORS = 100;
 
     private static final int MOST_THINNING = 8;
-    private static final float COUNT_WEIGHT = 12;
+    private static final float COUNT_WEIGHT = 14;
     /** One for each shard would grow to that shard's size, at 16 bytes a sensor. */
     private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
 

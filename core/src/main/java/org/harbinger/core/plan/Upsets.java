@@ -15,7 +15,7 @@ final class Upsets {
     /** A reading much younger than this was probably taken after the upset. */
     private static final float EXPOSED_MILLIS = 400_000;
 
-    private static final double LUCK_DEVIATIONS = 1.5;
+    private static final double LUCK_DEVIATIONS = 1.25;
     private static final double PRIOR_TESTS = 10;
 
     private final double[] failures = new double[RISKS.length];
