@@ -30,6 +30,17 @@ changes when they do.
 The whole command took 26 minutes and 113 CPU-minutes on a machine with more work than cores. Scoring a twentieth of the
 clients instead moved the tuned figures of the first three baselines by up to 5%.
 
+## Running them less often
+
+Only the product changes from one `compare` of a case to the next, so the runs of the baselines that use no forecast are kept. The cache holds single runs
+and not their tuning, so a changed tuner still does its own search. A stale entry would fake a ratio, so the key is made of results and not of a version number:
+a fresh run of `poll`, and ten minutes of the baseline itself. A change to a rule that shows only after those minutes would be missed; empty the folder then.
+
+Tuning `demand-cache` on three hours of the day took 148 s of CPU with an empty cache and 35 s with a full one, and gave 3.945 contacts both times, as it had before.
+
+Scoring was 43% of a baseline's run, and half of that was the brute-force scope. Chords between stored points replaced the haversine there, and its share went from
+23% to 13%. On a busy machine the gain was lost in the noise: the same tuning had taken 134 s before, without the cache's short runs.
+
 ## The one weak figure
 
 `demand-poll` on bays is 17% above the prototype, and we did not find out why. Four changes made almost no difference. Each

@@ -28,9 +28,29 @@ serves its queued work before or after its timers by a coin toss, since a leader
 | `long-faults`, every answer checked | 127 million | 30 min | The checker and scorer, 74% |
 | `server-loss` after 2 min of warm-up | 175 million | 27 min | Raft steps 24%, labelling 20% |
 
-We hoped for `harborline-day` in a few minutes, and missed. The time is the product's own work for three servers, on one
-thread, so no change to the scheduler would help, and moving the judge to a second thread could save only a sixth.
-Searching over policies is left to the single-shard harness.
+Those are from release 0.1.0. We hoped for `harborline-day` in a few minutes, tried again, and still miss it.
+
+| Change | Share of the simulation's thread before, or gain |
+|---|---|
+| The judge works on a second thread, in batches and in order, so reports do not change | 7 to 16% |
+| The parallel collector, huge pages and compact headers | 44.8 s to 40.1 s, for 40 minutes at noon |
+| A follower studies fewer of the large samples of demand | Its study went from 10% to 6% at noon, with a faster scan too |
+| [Fewer log entries](contact-path.md), and one directory group for a small city with no faults | 8.5 to 6.9 million events |
+| A snapshot's rows are made as they are written | 3%; not timed alone |
+| Log files of 4 MB, since the disks are on the heap. With 32 MB the day ran out of a 1 GB heap. | Memory alone |
+
+Run side by side on 90 minutes at noon, 0.1.0 took 119 s and eab2652 took 92 s, although its planner made a quarter more contacts there. CPU time, the judge's
+included, fell only from 145 s to 134 s. The whole day took 21 minutes at 8ddf0ff, with a profiler attached and a load of 50 to 100 on 21 cores; we had no quiet
+machine to time it on.
+
+Our guess had been idle ticks, encoding and copies. Ticks were 2.5 to 4%, and encoding and parsing frames about 5%. The rest is the product deciding things:
+of that day's thread, answering took 28%, studying demand 24%, applying entries 13% and the planner's rounds 6%, and no method took over 6%.
+So only more threads could bring it to a few minutes, and we found no exact way to use them.
+
+- **A thread for each machine.** Machines may run apart only for as long as a frame takes, 0.1 ms. The day has 2,600 events a second, so most such windows hold none.
+- **A simulation for each kind.** Kinds share their gateways, and at noon a gateway runs at the 32 reads a second that the servers allow themselves.
+  Apart, each kind would have it all, and the published figure would be flattered. The harness already runs kinds apart, for searching.
+- **Fewer samples on the leader** would save perhaps a tenth, but they also steer the price.
 
 The first load of 2 million sensors took no virtual time at all, so each kind filled one shard before the first split, and
 it was still halving them after 8 minutes. The simulated client now paces a bulk load at 20,000 rows a second.

@@ -12,6 +12,7 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SpareRows;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.calls.Futures;
@@ -79,6 +80,9 @@ public final class SimClient implements ClusterUnderTest {
                     if (failure != null || !answer.complete()) {
                         troubles.accept("a query of " + page.kind()
                                 + (failure == null ? " is incomplete" : " failed: " + failure));
+                    }
+                    if (failure == null && !request.isJudged()) {
+                        SpareRows.giveBack(answer.rows());
                     }
                 });
     }
