@@ -52,9 +52,3 @@ would fail the first verification after every quiet spell.
 The first test of a late reply had the radio hold one read for 200 s while a newer one overtook it. It failed, because no
 newer one was sent: an open charge blocks further reads until the gateway settles it. The test now asserts that, and
 `ShardStateTest` covers a reply that the network delays.
-
-## Left as it is
-
-- An operator's command that reaches no server says nothing for 35 s, since it waits out a restart.
-- A row that looks swapped is named but loaded as written, unless `--fix-swapped` is given.
-- A sensor's contacts give their purpose, but not the app that caused them.

@@ -10,8 +10,9 @@ sensor. The look-up and the write were two calls, until [a first use](first-use.
 
 **Swapped coordinates.** The wrong guess was that a range check and named columns were enough. Printing the span of
 places showed latitude 8.8 in a real file of German car parks: one row of its 88 with a place was swapped, and in range.
-Refusing such rows could refuse a real outlier, and so an export; turning them round unasked is a guess. They are loaded
-as written and named, and one option turns them round. This is weaker than a safe default.
+Refusing such rows could refuse a real outlier, and so an export; turning them round unasked is a guess. They were first
+loaded as written and named, which put a sensor in the wrong country under the defaults. They are [now refused](interfaces.md#imports),
+unless the row comes from an export.
 
 **Finding the header.** Each separator is tried, and the record that names the most wanted columns wins. Running about
 250 re-saved variants of five files found one real fault in that: a fully quoted file is a syntax error under the wrong
@@ -25,4 +26,4 @@ network's training at 347. Times recur across sensors, so they are remembered: t
 22.7 s, in one run each. A file whose times all differ gains nothing. In an export of 500,000 sensors, guarding cells
 took 79 samples against 117 for parsing the replies. A quick test for ordinary text took the CPU time from 8.0 to 7.0 s,
 which is no better than an earlier run without it and without the profiler; the wall time, 6.1 s before and 10.5 s
-after, followed the machine's load. Two million rows on three servers have not been timed.
+after, followed the machine's load. [Timings](../docs/timings.md) has two million rows on three servers.

@@ -4,7 +4,7 @@ import { chromium } from "playwright-core";
 
 const VISITS = 5;
 const PAGES = [
-  { name: "map page", path: "/", content: "#sensors li" },
+  { name: "map page", path: "/", content: "#legend li" },
   { name: "API page", path: "/docs.html", content: ".opblock" },
 ];
 
