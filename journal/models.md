@@ -71,9 +71,9 @@ Geometric means of the three days, as a change in log loss against the same buil
 | Weight decay | -0.1% | +0.1% | -0.1% | Yes: bays' rose from 0.94 to 0.96 |
 | Profile in 12 periods, not 24 | +0.1% | +0.1% | 0.0% | Yes: 24 bytes |
 | A shard-wide liveliness term | 0.0% | 0.0% | +0.2% | Yes: see below |
-| Weekday and weekend profiles, given the true calendar | -0.1% | -0.6% | | No |
+| Weekday and weekend profiles, given the true calendar | -0.1% | -0.6% | | No, but see days off below |
 | Each bay's own hazard by time in state | -0.2% | | | No |
-| Each sensor's spikiness and flicker | | -0.2% | -0.4% | No: 24 bytes |
+| Each sensor's spikiness and flicker | | -0.2% | -0.4% | No: 24 bytes. Later, for continuous values only. |
 | Two mixture parts, not three | | 0.0% | +1.5% | No |
 | Four parts | | 0.0% | -0.2% | No |
 | Noise on the inputs in training | 0.0% | +1.7% | +0.8% | No |
@@ -111,3 +111,116 @@ Rows of weights are separate arrays and are added four at a time, so that the JI
 incubating Vector API. `exp` and `log` are our own few lines, since replicas must learn the same bits. The first edge
 cache could be filled by six one-off edges, and then cost 200 ns a sensor in place of 2. It now keeps busy edges through
 growth, and never evicts one for a newcomer.
+
+## A second look, on the planner's own readings
+
+Contacts were a fifth over the target, so we asked how much better any forecast could be. We recorded every reading that the
+planner took in the harness on `harborline-day` (tuning sources), and replayed them to each variant. Unless a line says
+otherwise, a figure is the change in log loss at the scenario's edges on those readings, against release 0.1.0. It is the geometric mean of
+Tuesday and Wednesday, with Thursday too for air, and Thursday and Monday for rivers. Another training seed moves air by about
+0.2 of a point and rivers by 0.4.
+
+### The ceiling
+
+Boosted trees started from the product's own log odds, learnt from Tuesday's and Thursday's readings, and were scored on
+Wednesday's. They had 40 to 50 inputs, from each sensor's whole week of history and its last readings, with no limit on memory.
+
+| Inputs added | Bays | Docks | Air |
+|---|---|---|---|
+| None: recalibration alone | 0.0% | -0.1% | -0.2% |
+| Time of day, finely | 0.0% | -0.1% | -0.2% |
+| Time in state and earlier stays, or the last eight readings | 0.0% | -0.2% | -1.2% |
+| Its own profile at three widths | -0.2% | -0.3% | -0.2% |
+| The same from weekdays only | -0.3% | -0.6% | -0.1% |
+| Its own hazard by time in state, or its own crossings from this level | -0.2% | -0.3% | -0.5% |
+| Its own recent surprises | 0.0% | leaked | leaked |
+| The whole kind's surprises in the last minutes | 0.0% | leaked | leaked |
+| All | **-0.7%** | -2.5%, with the leak | -2.6%, with the leak |
+
+The leak was ours: a reading's outcome at one edge reached the inputs for the next edge. We chased that gain in docks with 30
+new inputs before we saw that it lay far from the edge, where no real signal could. So the last two figures are upper bounds.
+
+The `quick` fit costs bays 0.9% in log loss, and in one harness run 0.7% in contacts and 0.6% in errors: roughly 2% at equal errors.
+**So even the trees' forecast would save bays 1% or 2% of their contacts.** The target cannot be reached from here.
+
+### What was tried
+
+| Idea | Bays | Docks | Air | Rivers | Kept |
+|---|---|---|---|---|---|
+| Days off weigh a quarter in the profile, and are an input | -0.25% | -0.3% | | | Yes. Saturday: +0.1% and 0.0% |
+| With that, the kind's pulse by quarter of an hour | -0.31% | -0.3% | | | For two states |
+| With days off, 24 periods | -0.3% | -0.4% | | | No: 24 bytes |
+| Time of day as 48 inputs a state | 0.0% | | | | No |
+| Baselines that a spike hardly moves | | | -0.2% | -0.3% | Yes |
+| With those, slopes limited at 20, not 5 | | | -0.6% | | Yes, at 30 |
+| Shares of still and reversed readings, and sizes of changes | | | | -2.2% | Yes |
+| All of those and 20 more inputs, with the old limit | | 0.0% | -0.6% | -1.9% | No |
+| Training on chances at random edges too | | +0.5% | -0.2% | +0.2% | No |
+| More weight on short ages | +0.1% | +0.2% | -0.1% | | No |
+| Momentum | | +0.1% | +1.0% | | No |
+| Dropout (air and rivers with the baselines) | +0.1% | | +0.2% | 0.0% | No |
+| Three times the examples | | -0.1% | | | No |
+| The same, with wider layers and the 30 inputs | | -0.4% | | | No: four times the training |
+| Hidden layers of 32 and 16 or 24 | +0.3% | | +0.8% | +0.6% | No |
+| Training mostly on small counts, against -0.36% without | | -0.55% | | | No: twice the training |
+| All that was kept so far, and some examples that look hours ahead | -0.3% | -0.4% | -0.8% | -1.5% | 7fdb114 |
+| With a sensor's spikiness over weeks | | | -1.2% | -2.5% | 6b6739c |
+
+The limit on slopes was a fault. A spike pulls hard on a scale, and cutting that pull short biases every tail thin.
+
+Days off are found, not given, since the product knows no time zone. The best 48 hours explained 0.55 of what differs between
+days for bays and 0.83 for docks, and fell on the weekend. Continuous kinds get none, because one week of weather would pass for a timetable.
+
+### How much of it held
+
+Log loss of all sensors, read at random gaps, before and after both commits.
+
+| Case | Bays | Docks | Air | Rivers |
+|---|---|---|---|---|
+| Held-out sources, Wednesday | -0.5% | -0.3% | +0.3% | +1.0% |
+| The same, Tuesday and Thursday | | | +1.1%, -0.6% | +3.7%, -0.8% |
+| Tuning sources on Friday, Sunday and Monday, not used before | | | -1.2%, -0.9%, -0.8% | +7.9%, +1.9%, +0.1% |
+
+Bays and docks held, air held on new days but not on new sources, and **rivers gained nothing**. Their network learns 30 series by
+heart, and more inputs help it to. Two cures were each worth about 2% over six days, and neither is shipped. A third of the
+examples cost air 1%, and we found no rule that tells the two apart without counting copies. Adding mirrored histories suits a
+river, but would turn a temperature's day upside down, and we had no such trace to test on.
+
+In the harness, with the planner of 0327d36: contacts a sensor-hour, and missed plus false in percent.
+
+| Case | Before | After |
+|---|---|---|
+| Bays, Wednesday | 2.57, 3.85 | 2.58, 3.87 |
+| Bays, Thursday | 2.57, 3.44 | 2.49, 3.52 |
+| Docks, Wednesday | 4.29, 1.47 | 4.27, 1.47 |
+| Docks, Tuesday | 4.37, 1.54 | 4.34, 1.54 |
+| Air, Wednesday | 3.45, 1.06 | 3.25, 1.08 |
+| Air, Tuesday | 3.41, 1.27 | 3.18, 1.30 |
+| Rivers, Wednesday | 2.37, 0.32 | 2.23, 0.31 |
+| Rivers, Tuesday | 1.89, 0.26 | 1.90, 0.24 |
+| Rivers, Saturday, seed 23 | 12.74, 3.88 | 10.36, 4.53 |
+
+A few hot sensors move a day's errors by 1% or 2% on luck, so the harness cannot see the gain in bays. Four more pairs with the
+earlier planner gave 1.8% fewer contacts and 1.3% more errors, which is also no change.
+
+### The hours that fail
+
+We traced the wrong answers of failing hours to their sources.
+
+- **Bays at night.** We blamed the feed's reset. In three of the four hours traced, about half of the false claims came from one source
+  at a stated risk of 0.1% or 0.2%, in readings 10 to 30 minutes old. That is for the planner to bound.
+- **Rivers.** In each of three hours, one gauge rose 0.08 to 0.13 m between readings 25 to 90 minutes apart, and its copies
+  made 57% to 77% of the errors.
+- **Calibration in a short run.** Air's hours on one day ran from 0.012 to 0.095, with either sign, and the day came to 0.006.
+  An hour of 45 series is too small a sample for a bound of 0.03, and only learning one copy from another would hide that.
+- **Docks an hour after their last reading** are stated 0.05 to 0.1 too likely to have bikes in the rush hours, day after day. Days off,
+  the pulse, examples that look far ahead and weight on small counts all left that as it was. We did not find the cause.
+
+### Size and speed
+
+A bay's value, its value in calm and its last three steps are bits, and now share a long with the time. With its means as
+fractions, that is 28 bytes less. A continuous model grew by 26, so the benchmark's mix saves 14 bytes a sensor. New inputs
+go after the old ones, so a network of version 1 loads with zero weights for them and gives the same answers.
+
+Learning a bay's reading has no hot spot: a third is the forecast, a third the watch for storms, and under a third training. At
+5 µs, 2 million sensors read three times an hour cost each replica 1% of a core, so we left it.

@@ -47,9 +47,16 @@ final class Rhythm {
     /** By direction and quarter. */
     private final float[][] logPulses;
 
+    private final float[][] pulses = new float[2][QUARTERS];
+
     private Rhythm(int firstHourOff, float[][] logPulses) {
         this.firstHourOff = firstHourOff;
         this.logPulses = logPulses;
+        for (int direction = UP; direction <= DOWN; direction++) {
+            for (int quarter = 0; quarter < QUARTERS; quarter++) {
+                pulses[direction][quarter] = Maths.exp(logPulses[direction][quarter]);
+            }
+        }
     }
 
     /** Continuous kinds get none: they follow the weather, and a few weeks of that would pass for a timetable. */
@@ -124,7 +131,7 @@ final class Rhythm {
         float sum = 0;
         for (int sample = 0; sample < samples; sample++) {
             long atMillis = fromMillis + lengthMillis * (2 * sample + 1) / (2L * samples);
-            sum += Maths.exp(logPulses[direction][Math.floorMod(atMillis / QUARTER_MILLIS, QUARTERS)]);
+            sum += pulses[direction][Math.floorMod(atMillis / QUARTER_MILLIS, QUARTERS)];
         }
         return sum / samples;
     }
