@@ -69,6 +69,11 @@ final class Ramp {
         return arrival.middleMillis() + riseMillis + 4 * SLACK_MILLIS;
     }
 
+    /** Whether both readings came before the end of a rise that takes this long. */
+    boolean isWithin(float candidateMillis) {
+        return (float) (laterMillis - storm.arrival().middleMillis()) <= candidateMillis;
+    }
+
     /** Whether the sensor has risen much less than it would have at its earlier pace. */
     boolean hasSlowed() {
         float pace = before.shown / (float) (earlierMillis - storm.arrival().middleMillis());

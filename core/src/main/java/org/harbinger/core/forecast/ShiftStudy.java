@@ -101,18 +101,15 @@ final class ShiftStudy {
     }
 
     /**
-     * A pair that has not clearly slowed cannot show that the rise has ended, so for it the longest time fits as well as
-     * any. Otherwise a front placed a little late would, over many pairs, seem to have just stopped.
+     * A pair that has not clearly slowed cannot show that the rise has ended, so for it every time that outlasts it fits
+     * as well as any. Otherwise a front placed a little late would, over many pairs, seem to have just stopped.
      */
     void noteRise(Ramp ramp) {
-        if (!ramp.knowsOwnSize()) {
-            return;
-        }
         float best = Float.NEGATIVE_INFINITY;
-        for (int i = 0; i < RISES; i++) {
+        for (int i = 0; ramp.knowsOwnSize() && i < RISES; i++) {
             float fit = ramp.fitOfRise(RISE_MILLIS[i]);
             best = Math.max(best, fit);
-            riseFits[i] += i == RISES - 1 && !ramp.hasSlowed() ? best : fit;
+            riseFits[i] += ramp.isWithin(RISE_MILLIS[i]) && !ramp.hasSlowed() ? best : fit;
         }
     }
 
