@@ -52,6 +52,16 @@ So we ran the whole day of bays, the kind whose queries wait most, in the harnes
 
 Both pass every gate, and the difference is no more than a step along the usual curve of errors against contacts.
 
+Docks and air are mostly read ahead, so they would feel the later outcomes and the followers' thinner study. We replayed ten hours of those two kinds
+alone at eab2652, as it is and with the 10 ms beat, prompt outcomes and the full study put back. One run each:
+
+| | Docks: contacts, missed / false in % | Air |
+|---|---|---|
+| Put back | 4.42, 0.83 / 0.52 | 3.28, 0.49 / 0.55 |
+| As it is | 4.40, 0.81 / 0.54 | 3.35, 0.50 / 0.57 |
+
+Air's 2% may be chance or a real cost; one pair of runs cannot tell.
+
 ## Why short runs make more contacts than they did
 
 Runs of 15 s on two million sensors made 7 to 11% more contacts than the tag `baseline`, and the beat was the suspect. These are
