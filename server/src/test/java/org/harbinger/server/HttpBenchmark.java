@@ -3,7 +3,6 @@ package org.harbinger.server;
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.lang.management.ManagementFactory;
-import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,10 +26,8 @@ import org.harbinger.api.SpareRows;
 import org.harbinger.api.WireNames;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Session;
-import org.harbinger.index.IndexNode;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;
-import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
 import org.harbinger.runtime.Uplink;
@@ -125,10 +122,7 @@ final class HttpBenchmark {
         Path folder = Files.createTempDirectory("harbinger-benchmark");
         Credentials.create(folder);
         RealHost host = RealHost.startWithoutDisk(loops, Credentials.load(folder, Role.SERVER));
-        IndexNode node = (IndexNode) Proxy.newProxyInstance(
-                HttpBenchmark.class.getClassLoader(),
-                new Class<?>[] {IndexNode.class},
-                (_, _, args) -> CompletableFuture.supplyAsync(() -> work(workMicros), (Loop) args[2]));
+        SearchRoute.Index index = (_, _, loop) -> CompletableFuture.supplyAsync(() -> work(workMicros), loop);
         Route health = Route.onLoop(
                 "GET /healthz",
                 Route.Access.ANYONE,
@@ -136,7 +130,7 @@ final class HttpBenchmark {
         new HttpFront(
                         host,
                         Uplink.ENDLESS,
-                        List.of(new SearchRoute(node, host.clock()).route(), health),
+                        List.of(new SearchRoute(index, _ -> List.of(), host.clock()).route(), health),
                         (_, _) -> "",
                         new Metrics())
                 .listen(new HostPort("127.0.0.1", port), null);
