@@ -43,6 +43,8 @@ final class Listing {
     private final Topology topology;
     private final Gathering gathering;
     private final boolean inCellOrder;
+    /** What nobody answered for in a narrower ring. Asking again would cost a timeout for each ring. */
+    private List<Part> lost = List.of();
 
     Listing(Coordinator coordinator, Query query, Topology topology, Gathering gathering) {
         this.coordinator = coordinator;
@@ -133,7 +135,11 @@ final class Listing {
         for (Pin pin : pins) {
             for (ShardRange range : Coordinator.rangesOf(
                     query.kind(), pin.getFromCell(), pin.getFromCell() + pin.getCells(), topology)) {
-                pieces.add(gathering.fetch(ring, range, query.limit(), pin.getChange(), after, 0));
+                pieces.add(
+                        isLost(range)
+                                ? CompletableFuture.completedFuture(
+                                        List.of(Part.without(Part.Standing.MISSING, range.fromCell(), range.toCell())))
+                                : gathering.fetch(ring, range, query.limit(), pin.getChange(), after, 0));
             }
         }
         return PartFetcher.concat(pieces).thenCompose(all -> {
@@ -141,10 +147,18 @@ final class Listing {
                     .mapToLong(part -> (long) part.rows().size() + part.rowsLeft())
                     .sum();
             // A row beyond the page shows that the ring reached its end, and that there is another page.
-            return ring.equals(query) || found > query.limit() || all.stream().anyMatch(Part::wantsReads)
-                    ? CompletableFuture.completedFuture(all)
-                    : fetchPage(cursor, pins, RING_GROWTH * ringSquareMeters);
+            if (ring.equals(query) || found > query.limit() || all.stream().anyMatch(Part::wantsReads)) {
+                return CompletableFuture.completedFuture(all);
+            }
+            lost = all.stream()
+                    .filter(part -> part.standing() == Part.Standing.MISSING)
+                    .toList();
+            return fetchPage(cursor, pins, RING_GROWTH * ringSquareMeters);
         });
+    }
+
+    private boolean isLost(ShardRange range) {
+        return lost.stream().anyMatch(part -> part.fromCell() < range.toCell() && range.fromCell() < part.toCell());
     }
 
     private Query narrowed(PagePosition after, double ringSquareMeters) {

@@ -178,6 +178,27 @@ class SearchTest {
     }
 
     @Test
+    void aLaterPageDoesNotWaitForASilentShardOnceForEachRing() {
+        TestCluster cluster = new TestCluster(5, 5);
+        List<Sensor> sensors = IntStream.range(0, 12)
+                .mapToObj(i -> Sensor.of("d" + i, KIND, "north", 51.5 + i * 1e-5, -0.125))
+                .toList();
+        cluster.await(cluster.registry().putAll(sensors));
+        cluster.runSeconds(20);
+        List<String> holders =
+                cluster.node().topology().shardsOf(KIND).getFirst().members();
+        Query query = everything().withArea(CITY).withLimit(5);
+        String cursor = cluster.search("s0", query).nextCursor();
+        holders.forEach(server -> cluster.machine(server).pause());
+
+        long startNanos = cluster.sim.nowNanos();
+        Answer page = cluster.search(cluster.running().getFirst(), query.withCursor(cursor));
+
+        assertThat(page.complete()).isFalse();
+        assertThat(Duration.ofNanos(cluster.sim.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5));
+    }
+
+    @Test
     void aHerdPastWhatTheReplicasCanHoldIsRefusedAndTheRestAnsweredWhole() {
         TestCluster cluster = new TestCluster(5, 5);
         cluster.register(5);
