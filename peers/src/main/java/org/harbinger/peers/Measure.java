@@ -51,6 +51,9 @@ final class Measure implements Callable<Integer> {
     /** As many as a trial is given. */
     private static final int CLIENT_THREADS = 14;
 
+    /** A cold client that meets the full rate falls behind, and is then too slow ever to catch up. */
+    private static final long GENTLE_MILLIS = 15_000;
+
     private static final int CHECKED_QUERIES = 500;
     private static final double CLOCK_TICKS_PER_SECOND = 100;
 
@@ -80,8 +83,10 @@ final class Measure implements Callable<Integer> {
         Readings readings = city.readings();
         Scenario scenario = Traffic.atRate(readings.world().scenario(), queriesPerSecond);
         City sensors = readings.world().city();
-        ObjectNode report =
-                play(new Traffic(scenario, sensors, -warmUpSeconds * 1000, durationSeconds * 1000, 0, Slot.ONLY));
+        Scenario gentle = Traffic.atRate(scenario, queriesPerSecond / 4);
+        ObjectNode report = play(
+                new Traffic(gentle, sensors, 0, GENTLE_MILLIS, 0, Slot.ONLY),
+                new Traffic(scenario, sensors, -warmUpSeconds * 1000, durationSeconds * 1000, 0, Slot.ONLY));
         Feed.Fed fed = stopFeed();
         report.putPOJO("feed", fed);
         report.put(
@@ -91,8 +96,10 @@ final class Measure implements Callable<Integer> {
         return 0;
     }
 
-    private ObjectNode play(Traffic traffic) {
+    private ObjectNode play(Traffic gentle, Traffic traffic) {
         try (HttpCluster http = new HttpCluster(List.of(url), "", Format.JSON, CLIENT_THREADS)) {
+            Schedule atOnce = new Schedule(http, new Timeline(System.currentTimeMillis()));
+            http.await(QuerySender.send(atOnce, gentle, new Witness() {}));
             Timeline timeline = new Timeline(System.currentTimeMillis() + (1 + warmUpSeconds) * 1000);
             Schedule schedule = new Schedule(http, timeline);
             Supplier<Use> meter =
