@@ -56,6 +56,9 @@ public final class CityModels {
 
     /** Takes up the kinds' models of an earlier training, in the order of {@link #kindsOf}. */
     public static CityModels of(World world, Timeline timeline, List<byte[]> kindModels) {
+        if (kindModels.stream().anyMatch(model -> model.length == 0)) {
+            throw new IllegalArgumentException("the cluster lacks a kind's model; let the city step finish first");
+        }
         List<Kind> kinds = kindsOf(world);
         List<Fitter> fitters = IntStream.range(0, kinds.size())
                 .mapToObj(kind -> Fitter.of(kinds.get(kind), kindModels.get(kind)))
