@@ -116,6 +116,12 @@ public final class Planner {
         rounds.hasten(slot);
     }
 
+    /** On every replica: nobody knows what became of a probe, as when its leader has gone. It may have been answered. */
+    public void onLostOutcome(int slot, long timeMillis) {
+        grow(timeMillis);
+        silences.rest(slot, timeMillis);
+    }
+
     /** On a follower, about once a second: bytes for the leader's {@link #mergeDemand}. Empty if there is no news. */
     public byte[] drainDemand() {
         return Bulletin.newBuilder().addAllSamples(sampler.drain()).build().toByteArray();

@@ -74,7 +74,12 @@ final class Silences {
             recentReturns += answered ? 1 : 0;
             recentExpectedReturns += expected;
         }
-        lastContact[slot] = ticks(nowMillis);
+        rest(slot, nowMillis);
+    }
+
+    /** Starts the sensor's rest, from a moment at which it may have been contacted. */
+    void rest(int slot, long contactMillis) {
+        lastContact[slot] = ticks(contactMillis);
     }
 
     /** When several outages end within a minute or two, every silent sensor is soon tried. Writer thread only. */

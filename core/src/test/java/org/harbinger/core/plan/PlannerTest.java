@@ -137,6 +137,15 @@ class PlannerTest {
     }
 
     @Test
+    void aSensorWhoseOutcomeWasLostRestsBeforeItIsReadAgain() {
+        town.pass(HOUR);
+        town.leader.onLostOutcome(50, town.nowMillis);
+
+        assertThat(town.pass(4, NEAREST)).isNotEmpty().noneMatch(c -> c.slot() == 50);
+        assertThat(town.pass(10, NEAREST)).anyMatch(c -> c.slot() == 50);
+    }
+
+    @Test
     void thePriceSurvivesASnapshot() {
         town.pass(HOUR, LISTING);
         Planner restored = town.newPlanner();

@@ -113,7 +113,9 @@ public final class Accounts {
                     slot,
                     Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), table.readsPerHour(slot)));
         }
-        if (close.getEnding() != Ending.ENDING_NOT_SENT && close.getEnding() != Ending.ENDING_UNKNOWN) {
+        if (close.getEnding() == Ending.ENDING_UNKNOWN) {
+            state.contents.planner().onLostOutcome(slot, charge.getChargedAtMs());
+        } else if (close.getEnding() != Ending.ENDING_NOT_SENT) {
             learn(state, slot, close, charge);
         }
         listener.closed(close, charge);
