@@ -8,8 +8,8 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Label;
 import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
-import org.harbinger.core.geo.Shape;
 import org.harbinger.api.SpareRows;
+import org.harbinger.core.geo.Shape;
 
 /** Turns the packed {@link Entry entries} that a store finds into rows, and drops those outside the area. */
 final class Hits {
