@@ -41,4 +41,4 @@ reads are contacts too. That does not pay for 60 bytes a sensor and a harder pro
 - Keeping one read in reserve for a retry (read only with 2 in the bucket) cost 2%: 2.50 against 2.45, at errors of 3.95 and 4.00.
 
 What did pay, by about 2% in each of three runs, is a price for each sensor that climbs past its own usual value as its bucket empties
-(`Admission`).
+(`ReadAdmission`).

@@ -15,9 +15,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import org.harbinger.api.Refusal;
 import org.harbinger.transfer.HistoryImport;
+import org.harbinger.transfer.ImportReport;
 import org.harbinger.transfer.Registry;
 import org.harbinger.transfer.RemoteRegistry;
-import org.harbinger.transfer.Report;
 import org.harbinger.transfer.SensorImport;
 import org.harbinger.transfer.Source;
 import org.harbinger.transfer.Times;
@@ -108,7 +108,7 @@ final class ImportCommand implements Callable<Integer> {
         boolean listed = false;
         try (Writer out =
                 new BufferedWriter(new OutputStreamWriter(Files.newOutputStream(list), StandardCharsets.UTF_8))) {
-            Report report = new Report(out);
+            ImportReport report = new ImportReport(out);
             cluster.asOperator(operator -> load(new RemoteRegistry(operator), report));
             System.out.print((dryRun ? "Dry run: nothing was changed.\n" : "") + report.summary());
             listed = report.refused() > 0;
@@ -144,7 +144,7 @@ final class ImportCommand implements Callable<Integer> {
                 : allowSwapped ? SensorImport.Swapped.KEEP : SensorImport.Swapped.REFUSE;
     }
 
-    private Report load(Registry registry, Report report) {
+    private ImportReport load(Registry registry, ImportReport report) {
         Source source = reading.source(file);
         try (ProgressBar bar = new ProgressBar()) {
             if (history) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
- * One request, from its first attempt to its outcome. It runs on its {@link Lane}.
+ * One request, from its first attempt to its outcome. It runs on its {@link ClientLane}.
  *
  * <ul>
  *   <li>A broken connection, a damaged reply or a 5xx moves on to another server, round after round until the deadline.
@@ -39,23 +39,23 @@ final class Call<T> {
     private static final long SECOND_OPINION_NANOS = 75_000_000;
     private static final long ROUND_PAUSE_NANOS = 100_000_000;
 
-    private final Lane lane;
+    private final ClientLane lane;
     private final Request<T> request;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
     private final List<Attempt> attempts = new ArrayList<>(2);
-    private final List<Link> tried = new ArrayList<>(2);
+    private final List<ServerLink> tried = new ArrayList<>(2);
 
-    private final List<Link> distrusted = new ArrayList<>(0);
+    private final List<ServerLink> distrusted = new ArrayList<>(0);
 
     private long lastAttemptNanos;
     private boolean hedged;
     private boolean turnedAway;
     private @Nullable T incomplete;
-    private @Nullable Link incompleteFrom;
+    private @Nullable ServerLink incompleteFrom;
     private String lastProblem = "no server answered in time";
 
-    Call(Lane lane, Request<T> request) {
+    Call(ClientLane lane, Request<T> request) {
         this.lane = lane;
         this.request = request;
     }
@@ -109,7 +109,7 @@ final class Call<T> {
     /** Sends the request to a server not yet tried, and says whether there was one. */
     private boolean attempt(boolean evenIfDown) {
         long nowNanos = System.nanoTime();
-        Link link = lane.pick(tried, request.place(), nowNanos);
+        ServerLink link = lane.pick(tried, request.place(), nowNanos);
         if (link == null || (link.isDown() && !evenIfDown)) {
             return false;
         }
@@ -119,7 +119,7 @@ final class Call<T> {
         return true;
     }
 
-    private void accept(T reply, Link from) {
+    private void accept(T reply, ServerLink from) {
         long nowNanos = System.nanoTime();
         if (request.isWhole().test(reply)) {
             if (incompleteFrom != null) {
@@ -136,7 +136,7 @@ final class Call<T> {
         }
     }
 
-    private void refused(Refusal refusal, Link by) {
+    private void refused(Refusal refusal, ServerLink by) {
         if (refusal.code() == Refusal.Code.UNAVAILABLE) {
             by.shun(System.nanoTime());
             moveOn(by, refusal);
@@ -150,14 +150,14 @@ final class Call<T> {
         }
     }
 
-    private void moveOn(Link from, Throwable cause) {
+    private void moveOn(ServerLink from, Throwable cause) {
         lastProblem = from.server() + ": " + Objects.requireNonNullElse(cause.getMessage(), cause);
         if (attempts.isEmpty() && incomplete == null) {
             attempt(true);
         }
     }
 
-    private void distrust(Link link) {
+    private void distrust(ServerLink link) {
         distrusted.add(link);
         lastProblem = link.server()
                 + ": its certificate is not trusted for that name; name its authority with --trust, or trust() in Java";
@@ -189,12 +189,12 @@ final class Call<T> {
         attempts.clear();
     }
 
-    private final class Attempt implements Connection.Listener {
-        private final Link link;
+    private final class Attempt implements ServerConnection.Listener {
+        private final ServerLink link;
         private final long sentNanos;
-        private final Connection connection;
+        private final ServerConnection connection;
 
-        Attempt(Link link, long nowNanos) {
+        Attempt(ServerLink link, long nowNanos) {
             this.link = link;
             this.sentNanos = nowNanos;
             String target = request.target().apply(nowNanos - startNanos);

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HarbingerClient implements AutoCloseable {
     private final EventLoopGroup group;
-    private final List<Lane> lanes = new ArrayList<>();
+    private final List<ClientLane> lanes = new ArrayList<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final Format format;
     private final HttpHeaders searchHeaders = new DefaultHttpHeaders();
@@ -53,7 +53,7 @@ public final class HarbingerClient implements AutoCloseable {
         group = new MultiThreadIoEventLoopGroup(
                 options.threads, new DefaultThreadFactory("harbinger-client", true), NioIoHandler.newFactory());
         for (int i = 0; i < options.threads; i++) {
-            lanes.add(new Lane(group.next(), options.servers, tls, options.patience.toNanos(), options.threads));
+            lanes.add(new ClientLane(group.next(), options.servers, tls, options.patience.toNanos(), options.threads));
         }
         defaultSession = newSession();
     }
@@ -81,7 +81,7 @@ public final class HarbingerClient implements AutoCloseable {
         return new Operator(this::nextLane, token);
     }
 
-    private Lane nextLane() {
+    private ClientLane nextLane() {
         return lanes.get(Math.floorMod(turn.getAndIncrement(), lanes.size()));
     }
 

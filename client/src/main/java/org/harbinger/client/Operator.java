@@ -38,10 +38,10 @@ public final class Operator {
 
     private static final String RECOVERIES = "/v1/recoveries";
 
-    private final Supplier<Lane> lanes;
+    private final Supplier<ClientLane> lanes;
     private final HttpHeaders headers = new DefaultHttpHeaders();
 
-    Operator(Supplier<Lane> lanes, String token) {
+    Operator(Supplier<ClientLane> lanes, String token) {
         this.lanes = lanes;
         if (!token.matches("[!-~]*")) { // Checked here, since the HTTP library's complaint could quote the token.
             throw new IllegalArgumentException("the operator's token holds a space or a character that no token has");
@@ -163,7 +163,7 @@ public final class Operator {
                 (reply, length, server, sentNanos) -> Json.MAPPER.readValue(reply, 0, length, replyType),
                 reply -> true,
                 null);
-        Lane lane = lanes.get();
+        ClientLane lane = lanes.get();
         return lane.submit(() -> lane.call(request));
     }
 

@@ -18,12 +18,12 @@ import org.harbinger.wire.SearchUrl;
  * <p>Futures complete on one of the client's threads, so their callbacks must not block. They fail with a {@link Refusal}.
  */
 public final class Session {
-    private final Lane lane;
+    private final ClientLane lane;
     private final Format format;
     private final HttpHeaders headers;
     private final Delivery delivery = new Delivery();
 
-    Session(Lane lane, Format format, HttpHeaders headers) {
+    Session(ClientLane lane, Format format, HttpHeaders headers) {
         this.lane = lane;
         this.format = format;
         this.headers = headers;

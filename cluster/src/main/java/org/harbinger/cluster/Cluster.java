@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.replica.LocalReplicas;
 import org.harbinger.cluster.rpc.NetworkRpc;
-import org.harbinger.cluster.store.Recovery;
+import org.harbinger.cluster.store.LogRecovery;
 import org.harbinger.cluster.store.ServerIdentity;
 import org.harbinger.cluster.store.SnapshotFiles;
 import org.harbinger.runtime.Host;
@@ -28,7 +28,7 @@ public final class Cluster {
     public static Cluster open(Host host, ClusterConfig config) throws IOException {
         ServerIdentity identity = ServerIdentity.open(host, config);
         SnapshotFiles snapshots = new SnapshotFiles(host);
-        Recovery recovery = Recovery.read(host.disk(), snapshots);
+        LogRecovery recovery = LogRecovery.read(host.disk(), snapshots);
         NetworkRpc rpc = new NetworkRpc(host, config, identity);
         LocalReplicas replicas = new LocalReplicas(host, config, rpc, snapshots, recovery);
         rpc.onUnreachable(replicas::suspect);

@@ -19,7 +19,7 @@ import org.eclipse.californium.elements.config.UdpConfig;
  * further requests, each of which would be a contact that no ledger saw. So the request is non-confirmable, and
  * block-wise transfer is off.
  */
-final class CoapLink implements Link, AutoCloseable {
+final class CoapLink implements DeviceLink, AutoCloseable {
     private final CoapEndpoint endpoint;
 
     CoapLink() throws IOException {

@@ -34,7 +34,7 @@ import org.harbinger.runtime.Transport;
  * Reads a device with one GET on a connection of its own, and follows no redirect. The JDK's clients are no use here:
  * both silently repeat a GET whose connection closes before the reply.
  */
-final class HttpLink implements Link {
+final class HttpLink implements DeviceLink {
     private final Bootstrap bootstrap;
     private final SslContext tls = SslContextBuilder.forClient().build();
 

@@ -39,9 +39,9 @@ final class TlsEndpoint implements Endpoint {
     private final Credentials credentials;
     private final Receiver receiver;
     private final int maxConnections;
-    private final Map<String, Connection> dialled = new ConcurrentHashMap<>();
+    private final Map<String, TlsConnection> dialled = new ConcurrentHashMap<>();
     private final AtomicLong waitingBytes = new AtomicLong();
-    private final Set<Connection> accepted = ConcurrentHashMap.newKeySet();
+    private final Set<TlsConnection> accepted = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable Channel listener;
     private volatile String address = "";
@@ -83,7 +83,7 @@ final class TlsEndpoint implements Endpoint {
 
     @Override
     public void send(String hostPort, byte[] frame) {
-        Connection connection = dialled.get(hostPort);
+        TlsConnection connection = dialled.get(hostPort);
         if (connection == null || connection.ended().isDone()) {
             connection = reconnect(hostPort);
         }
@@ -101,8 +101,8 @@ final class TlsEndpoint implements Endpoint {
         if (listening != null && listening.isOpen()) {
             listening.close().awaitUninterruptibly();
         }
-        dialled.values().forEach(Connection::close);
-        accepted.forEach(Connection::close);
+        dialled.values().forEach(TlsConnection::close);
+        accepted.forEach(TlsConnection::close);
     }
 
     boolean isClosed() {
@@ -110,8 +110,8 @@ final class TlsEndpoint implements Endpoint {
     }
 
     private void accept(Channel channel) {
-        Connection connection =
-                new Connection(host.loopOf(channel.eventLoop()), this::deliver, 2 * MAX_UNUSED_TICKS, waitingBytes);
+        TlsConnection connection =
+                new TlsConnection(host.loopOf(channel.eventLoop()), this::deliver, 2 * MAX_UNUSED_TICKS, waitingBytes);
         connection.attach(channel, credentials.listening(), host.handshakes());
         accepted.add(connection);
         connection.ended().whenComplete((_, failure) -> {
@@ -123,8 +123,8 @@ final class TlsEndpoint implements Endpoint {
         }
     }
 
-    private synchronized @Nullable Connection reconnect(String hostPort) {
-        Connection previous = dialled.get(hostPort);
+    private synchronized @Nullable TlsConnection reconnect(String hostPort) {
+        TlsConnection previous = dialled.get(hostPort);
         if (closed || (previous != null && !previous.ended().isDone())) {
             return previous;
         }
@@ -133,7 +133,7 @@ final class TlsEndpoint implements Endpoint {
         }
         boolean retry = previous != null && !previous.wasEstablished();
         NettyLoop loop = host.loopOf(loops.next());
-        Connection connection = new Connection(loop, this::deliver, MAX_UNUSED_TICKS, waitingBytes);
+        TlsConnection connection = new TlsConnection(loop, this::deliver, MAX_UNUSED_TICKS, waitingBytes);
         connection.ended().exceptionally(failure -> {
             if (!retry && !connection.wasEstablished()) {
                 LOG.warn("Cannot reach {}: {}", hostPort, failure.toString());
@@ -155,7 +155,7 @@ final class TlsEndpoint implements Endpoint {
                 });
     }
 
-    private void connect(Connection connection, NettyLoop loop, String hostPort) {
+    private void connect(TlsConnection connection, NettyLoop loop, String hostPort) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.eventLoop())
                 .channel(Transport.socketChannel())

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class SimEndpoint implements Endpoint {
     private final SimHost host;
     private final String address;
-    private final Map<String, Link> dialled = new HashMap<>();
-    private final List<Link> accepted = new ArrayList<>();
+    private final Map<String, SimLink> dialled = new HashMap<>();
+    private final List<SimLink> accepted = new ArrayList<>();
 
     /** Null once closed, which lets a dead process's state go. */
     private @Nullable Receiver receiver;
@@ -32,7 +32,7 @@ final class SimEndpoint implements Endpoint {
 
     @Override
     public void send(String hostPort, byte[] frame) {
-        Link link = dialled.get(hostPort);
+        SimLink link = dialled.get(hostPort);
         if (link == null || !link.isOpen()) {
             link = isOpen() ? connect(hostPort) : null;
         }
@@ -44,12 +44,12 @@ final class SimEndpoint implements Endpoint {
     @Override
     public void close() {
         receiver = null;
-        accepted.forEach(Link::reset);
+        accepted.forEach(SimLink::reset);
         accepted.clear();
         dialled.clear();
     }
 
-    private @Nullable Link connect(String hostPort) {
+    private @Nullable SimLink connect(String hostPort) {
         SimNetwork network = host.machine().simulation().network();
         SimEndpoint listener = network.lastListenerAt(hostPort);
         if (listener == null) {
@@ -57,7 +57,7 @@ final class SimEndpoint implements Endpoint {
                     .add(network.drawArrivalNanos(host.machine()), Event.Cause.FRAME, () -> unreachable(hostPort));
             return null;
         }
-        Link link = new Link(this, listener);
+        SimLink link = new SimLink(this, listener);
         if (!listener.isOpen()) {
             link.reset();
             return null;

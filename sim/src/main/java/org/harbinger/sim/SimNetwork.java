@@ -109,7 +109,7 @@ public final class SimNetwork {
     }
 
     /** Puts a frame on the wire: decides whether, when and how often it arrives. */
-    void carry(Link link, byte[] frame) {
+    void carry(SimLink link, byte[] frame) {
         fingerprint = (fingerprint * 31 + simulation.nowNanos()) * 31 + Arrays.hashCode(frame);
         bytesSent += frame.length;
         Conditions conditions = conditionsOf(link.sender());

@@ -5,7 +5,7 @@ public final class BadFile extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
 
     BadFile(String message) {
-        super(Cells.printable(message, 600));
+        super(CellText.printable(message, 600));
     }
 
     BadFile(long line, String message) {

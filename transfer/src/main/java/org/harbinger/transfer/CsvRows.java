@@ -25,10 +25,10 @@ final class CsvRows {
 
     private record Header(char separator, long line, List<String> names, Map<Column, Integer> positions) {}
 
-    private final Layout layout;
+    private final WantedColumns layout;
     private final Consumer<Row> rows;
 
-    CsvRows(Layout layout, Consumer<Row> rows) {
+    CsvRows(WantedColumns layout, Consumer<Row> rows) {
         this.layout = layout;
         this.rows = rows;
     }
@@ -97,15 +97,15 @@ final class CsvRows {
     private static Row row(long line, List<String> fields, Header header) {
         Map<Column, String> cells = new EnumMap<>(Column.class);
         header.positions.forEach((column, position) ->
-                cells.put(column, position < fields.size() ? Cells.unguard(fields.get(position)) : ""));
+                cells.put(column, position < fields.size() ? CellText.unguard(fields.get(position)) : ""));
         Refusal flaw = null;
         int idPosition = header.positions.getOrDefault(Column.ID, fields.size());
         String id = idPosition < fields.size() ? fields.get(idPosition) : "";
         if (width(fields) > header.names.size()) {
             flaw = Refusal.invalid("row", "has more cells than the header; quote text that holds the separator");
-        } else if (Cells.isRounded(id)) {
+        } else if (CellText.isRounded(id)) {
             flaw = Refusal.invalid("id", "was rounded by a spreadsheet; format the column as text and fill it again");
-        } else if (Cells.gainedPoint(id)) {
+        } else if (CellText.gainedPoint(id)) {
             flaw = Refusal.invalid(
                     "id", "looks like a number that gained .0; take that off, or keep it with ' before the id");
         }

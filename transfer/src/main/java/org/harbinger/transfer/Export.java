@@ -78,12 +78,12 @@ public final class Export {
 
     private static List<String> cells(Sensor sensor) {
         return List.of(
-                Cells.guard(sensor.id()),
-                Cells.guard(sensor.kind()),
-                Cells.guard(sensor.gateway()),
+                CellText.guard(sensor.id()),
+                CellText.guard(sensor.kind()),
+                CellText.guard(sensor.gateway()),
                 Double.toString(sensor.lat()),
                 Double.toString(sensor.lon()),
-                Cells.guard(sensor.name()),
+                CellText.guard(sensor.name()),
                 Integer.toString(sensor.capacity()),
                 Integer.toString(sensor.readsPerHour()),
                 Boolean.toString(sensor.paused()));

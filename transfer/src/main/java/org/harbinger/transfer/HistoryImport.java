@@ -64,14 +64,14 @@ public final class HistoryImport {
 
     private final Registry registry;
     private final Options options;
-    private final Report report;
+    private final ImportReport report;
     private final Progress progress;
     private final Map<Kind, Sample> samples = new LinkedHashMap<>();
     private long rows;
     private long readings;
     private long sensors;
 
-    public HistoryImport(Registry registry, Options options, Report report, Progress progress) {
+    public HistoryImport(Registry registry, Options options, ImportReport report, Progress progress) {
         this.registry = registry;
         this.options = options;
         this.report = report;
@@ -111,7 +111,7 @@ public final class HistoryImport {
         }
     }
 
-    private List<Series.Usable> usable(Map<String, Series> part, Report refusals) {
+    private List<Series.Usable> usable(Map<String, Series> part, ImportReport refusals) {
         Map<String, Sensor> registered = registry.find(List.copyOf(part.keySet()));
         Map<String, Kind> kinds = registry.kinds().stream().collect(Collectors.toMap(Kind::name, kind -> kind));
         List<Series.Usable> usable = new ArrayList<>();
@@ -162,7 +162,7 @@ public final class HistoryImport {
     }
 
     private void fitSensors(Spill spill, Map<Kind, Fitter> fitters) throws IOException {
-        Report alreadyTold = new Report(Writer.nullWriter());
+        ImportReport alreadyTold = new ImportReport(Writer.nullWriter());
         try (Pipeline pipeline = new Pipeline()) {
             for (int part = 0; part < spill.parts(); part++) {
                 List<Series.Usable> all = usable(spill.read(part), alreadyTold).stream()

@@ -38,14 +38,14 @@ final class JsonRows {
     private static final int MAX_SHAPES = 1000;
     private static final double MAX_EXACT_WHOLE = 0x1p53;
 
-    private final Layout layout;
+    private final WantedColumns layout;
     private final Consumer<Row> rows;
     private final Map<List<String>, Map<Column, Integer>> shapes = new HashMap<>();
     private final Set<Column> found = EnumSet.noneOf(Column.class);
     private List<String> firstNames = List.of();
     private boolean inStations;
 
-    JsonRows(Layout layout, Consumer<Row> rows) {
+    JsonRows(WantedColumns layout, Consumer<Row> rows) {
         this.layout = layout;
         this.rows = rows;
     }

@@ -43,7 +43,7 @@ public final class SensorImport {
 
     private final Registry registry;
     private final Options options;
-    private final Report report;
+    private final ImportReport report;
     private final Progress progress;
     private final IntSet repeatedHashes = new IntOpenHashSet();
     private final Map<String, Placed> firstOfId = new HashMap<>();
@@ -56,7 +56,7 @@ public final class SensorImport {
     private long rows;
     private long copies;
 
-    public SensorImport(Registry registry, Options options, Report report, Progress progress) {
+    public SensorImport(Registry registry, Options options, ImportReport report, Progress progress) {
         this.registry = registry;
         this.options = options;
         this.report = report;

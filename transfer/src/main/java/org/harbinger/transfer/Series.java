@@ -24,14 +24,14 @@ final class Series {
         values.add(value);
     }
 
-    void refuseAll(String id, String cause, Report report) {
+    void refuseAll(String id, String cause, ImportReport report) {
         for (int row = 0; row < lines.size(); row++) {
             report.refuse(lines.getLong(row), id, cause, "");
         }
     }
 
     /** Puts the readings in time order, without fault codes and repeats. Empty if none is left. */
-    Optional<Usable> clean(String id, Kind kind, Report report) {
+    Optional<Usable> clean(String id, Kind kind, ImportReport report) {
         int[] order = IntStream.range(0, lines.size()).toArray();
         IntArrays.stableSort(order, (a, b) -> Long.compare(timesMillis.getLong(a), timesMillis.getLong(b)));
         LongArrayList keptMillis = new LongArrayList(order.length);

@@ -23,7 +23,7 @@ public record Source(Path file, Charset encoding, Map<Column, String> columns) {
 
     /** Hands over each row in order, whatever the format. The file must have the {@code required} columns. */
     void read(List<Column> required, List<Column> optional, Consumer<Row> rows) throws IOException {
-        Layout layout = new Layout(required, optional, columns);
+        WantedColumns layout = new WantedColumns(required, optional, columns);
         try {
             String head = head();
             try (Text text = Text.open(this)) {

@@ -33,18 +33,18 @@ final class Desk {
         file = folder.resolve("input");
     }
 
-    Report load(String text) throws IOException {
+    ImportReport load(String text) throws IOException {
         return load(text.getBytes(StandardCharsets.UTF_8));
     }
 
-    Report load(byte[] bytes) throws IOException {
-        Report report = newReport();
+    ImportReport load(byte[] bytes) throws IOException {
+        ImportReport report = newReport();
         new SensorImport(registry, options, report, QUIET).run(source(bytes));
         return report;
     }
 
-    Report loadHistory(String text) throws IOException {
-        Report report = newReport();
+    ImportReport loadHistory(String text) throws IOException {
+        ImportReport report = newReport();
         new HistoryImport(registry, historyOptions, report, QUIET).run(source(text.getBytes(StandardCharsets.UTF_8)));
         return report;
     }
@@ -63,9 +63,9 @@ final class Desk {
         return Objects.requireNonNull(registry.sensors.get(id), id);
     }
 
-    private Report newReport() {
+    private ImportReport newReport() {
         refused = new StringWriter();
-        return new Report(refused);
+        return new ImportReport(refused);
     }
 
     private Source source(byte[] bytes) throws IOException {

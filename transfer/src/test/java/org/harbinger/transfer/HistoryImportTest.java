@@ -68,7 +68,7 @@ class HistoryImportTest {
         Desk clean = new Desk(folder);
         clean.register(desk.sensor("a"));
         clean.loadHistory(HEADER + TWO_DAYS);
-        Report report = desk.loadHistory(HEADER + TWO_DAYS + """
+        ImportReport report = desk.loadHistory(HEADER + TWO_DAYS + """
                 a,2026-03-02T12:30:00Z,-999
                 a,null,5
                 a,-1,5

@@ -52,7 +52,7 @@ class RoundTripTest {
                 assertThat(record.getField(textColumn)).doesNotContainPattern(RUNS_AS_FORMULA);
             }
         }
-        assertThat(Stream.of("007", "193358829981", "7", "'t Zand").map(Cells::guard))
+        assertThat(Stream.of("007", "193358829981", "7", "'t Zand").map(CellText::guard))
                 .containsExactly("'007", "'193358829981", "7", "'t Zand");
     }
 

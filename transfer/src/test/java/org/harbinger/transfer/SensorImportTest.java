@@ -120,7 +120,7 @@ class SensorImportTest {
 
     @Test
     void aSharedIdIsReportedAcrossBatches() throws IOException {
-        Report report = desk.load(rows(12_000) + "s0,3,4\ns1,1,2\nAa,1,2\nBB,3,4\n");
+        ImportReport report = desk.load(rows(12_000) + "s0,3,4\ns1,1,2\nAa,1,2\nBB,3,4\n");
         assertThat(report.summary())
                 .contains("12,002 created", "1 refused", "line 12002, id s0: conflicts with line 2");
         assertThat(desk.sensor("s0").lat()).isEqualTo(1);
@@ -151,7 +151,8 @@ class SensorImportTest {
 
     @Test
     void anUnknownPlaceNeverBecomesZero() throws IOException {
-        Report report = desk.load("id,lat,lon\na,0,0\nb,,\nc,5\nd,n/a,5\ne,51.4769,0\nf,48,85,2,35\ng,144.963,-37.814");
+        ImportReport report =
+                desk.load("id,lat,lon\na,0,0\nb,,\nc,5\nd,n/a,5\ne,51.4769,0\nf,48,85,2,35\ng,144.963,-37.814");
         assertThat(report.summary()).contains("3 refused: row has no place", "is at 0,0", "more cells", "look swapped");
         desk.load("{\"id\":\"h\",\"lat\":null,\"lon\":3}\n{\"type\":\"Feature\",\"id\":\"i\",\"geometry\":null}");
         assertThat(desk.registry.sensors).containsOnlyKeys("e");
@@ -187,7 +188,7 @@ class SensorImportTest {
 
     @Test
     void manyRefusalsFitOnAScreenAndAreAllListed() throws IOException {
-        Report report = desk.load("id,lat,lon,gateway\n" + "=x\33[0m,,\n".repeat(5000) + "a,1,2,unknown");
+        ImportReport report = desk.load("id,lat,lon,gateway\n" + "=x\33[0m,,\n".repeat(5000) + "a,1,2,unknown");
         assertThat(report.summary())
                 .contains("5,000 refused", "line 5002, id a")
                 .doesNotContain("\33")

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@link Reads} needs to know of a replica, for any thread to see.
+ * What {@link ReadConfirmer} needs to know of a replica, for any thread to see.
  *
  * <p>A replica publishes its footing before it applies an entry and at the end of each step, and nothing that a step
  * sends leaves before the step's end. So whoever acts on the published footing acts as if just before the step under

@@ -25,8 +25,8 @@ final class LeaderCall {
     private static final long WATCH_NANOS = Duration.ofMillis(200).toNanos();
     private static final long MIN_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
 
-    private final Server server;
-    private final Lane lane;
+    private final LocalServer server;
+    private final ReplicaLane lane;
     private final long deadlineNanos;
     private final CompletableFuture<ByteString> result = new CompletableFuture<>();
     private final List<String> candidates;
@@ -37,7 +37,7 @@ final class LeaderCall {
     private Cancellable watch = () -> {};
     private ClusterException lastFailure;
 
-    LeaderCall(Server server, Lane lane, LeaderRequest request, List<String> hints, Duration timeout) {
+    LeaderCall(LocalServer server, ReplicaLane lane, LeaderRequest request, List<String> hints, Duration timeout) {
         this.server = server;
         this.lane = lane;
         this.request = request;

@@ -20,7 +20,7 @@ import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.cluster.Witnesses;
-import org.harbinger.cluster.store.Recovery;
+import org.harbinger.cluster.store.LogRecovery;
 import org.harbinger.cluster.store.SharedLog;
 import org.harbinger.cluster.store.SnapshotFiles;
 import org.harbinger.cluster.wire.Batch;
@@ -34,7 +34,7 @@ import org.harbinger.cluster.wire.RecoveryRequest;
 import org.harbinger.runtime.Host;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Replicas} of a server. It keeps no state of a group: each call goes to the group's {@link Lane}. */
+/** The {@link Replicas} of a server. It keeps no state of a group: each call goes to the group's {@link ReplicaLane}. */
 public final class LocalReplicas implements Replicas {
     private static final CompletableFuture<ByteString> NO_REPLY = CompletableFuture.completedFuture(ByteString.EMPTY);
     private static final Duration CREATE_ATTEMPT = Duration.ofSeconds(1);
@@ -45,18 +45,18 @@ public final class LocalReplicas implements Replicas {
 
     private final Host host;
     private final Rpc rpc;
-    private final Recovery recovery;
-    private final Server server;
-    private final List<Lane> lanes;
+    private final LogRecovery recovery;
+    private final LocalServer server;
+    private final List<ReplicaLane> lanes;
     private final Map<Long, Replica> directory = new ConcurrentHashMap<>();
     private final CompletableFuture<StateMachine.Factory> machines = new CompletableFuture<>();
     private final CompletableFuture<Witnesses> witnesses = new CompletableFuture<>();
 
-    public LocalReplicas(Host host, ClusterConfig config, Rpc rpc, SnapshotFiles files, Recovery recovery) {
+    public LocalReplicas(Host host, ClusterConfig config, Rpc rpc, SnapshotFiles files, LogRecovery recovery) {
         this.host = host;
         this.rpc = rpc;
         this.recovery = recovery;
-        this.server = new Server(
+        this.server = new LocalServer(
                 host,
                 config,
                 rpc,
@@ -68,7 +68,7 @@ public final class LocalReplicas implements Replicas {
                 group -> machines.join().create(group),
                 group -> witnesses.join().of(group));
         this.lanes = host.loops().stream()
-                .map(loop -> new Lane(server, loop, directory))
+                .map(loop -> new ReplicaLane(server, loop, directory))
                 .toList();
     }
 
@@ -77,7 +77,7 @@ public final class LocalReplicas implements Replicas {
         machines.complete(machineFactory);
         witnesses.complete(witnessSource);
         for (Checkpoint stored : recovery.takeReplicas()) {
-            Lane lane = laneOf(stored.getState().getCharter().getGroup());
+            ReplicaLane lane = laneOf(stored.getState().getCharter().getGroup());
             lane.loop.execute(() -> lane.load(stored));
         }
         // Each loop runs its tasks in order, so whatever arrives from now on finds that loop's replicas loaded.
@@ -113,7 +113,7 @@ public final class LocalReplicas implements Replicas {
 
     public CompletableFuture<Void> close() {
         server.log().close();
-        return onEveryLane(Lane::close);
+        return onEveryLane(ReplicaLane::close);
     }
 
     @Override
@@ -201,13 +201,13 @@ public final class LocalReplicas implements Replicas {
     @Override
     public CompletableFuture<Void> leave() {
         long sinceNanos = server.nowNanos();
-        return onEveryLane(Lane::leave).thenCompose(_ -> awaitHandovers(sinceNanos));
+        return onEveryLane(ReplicaLane::leave).thenCompose(_ -> awaitHandovers(sinceNanos));
     }
 
     /** Other leaders learn of the leaving from their next heartbeat, and may hand this server a group until then. */
     private CompletableFuture<Void> awaitHandovers(long sinceNanos) {
         long elapsedNanos = server.nowNanos() - sinceNanos;
-        boolean handedOver = elapsedNanos > 2 * Lane.TICK_NANOS
+        boolean handedOver = elapsedNanos > 2 * ReplicaLane.TICK_NANOS
                 && directory.values().stream().noneMatch(replica -> hasLeadToGive(replica.status()));
         return handedOver || elapsedNanos > LEAVE_PATIENCE_NANOS
                 ? CompletableFuture.allOf()
@@ -246,7 +246,7 @@ public final class LocalReplicas implements Replicas {
     /** A batch is usually for one lane, since servers tend to have the same number of loops. */
     private CompletableFuture<ByteString> onBatch(String from, ByteString bytes) {
         List<Envelope> envelopes = Services.parse(Batch.parser(), bytes).getEnvelopesList();
-        for (Lane lane : lanes) {
+        for (ReplicaLane lane : lanes) {
             List<Envelope> share = new ArrayList<>();
             for (Envelope envelope : envelopes) {
                 if (laneOf(envelope.getGroup()).equals(lane)) {
@@ -261,7 +261,7 @@ public final class LocalReplicas implements Replicas {
     }
 
     private void checkpoint(long groupId) {
-        Lane lane = laneOf(groupId);
+        ReplicaLane lane = laneOf(groupId);
         lane.loop.execute(() -> {
             Replica replica = lane.replica(groupId);
             if (replica != null) {
@@ -270,12 +270,12 @@ public final class LocalReplicas implements Replicas {
         });
     }
 
-    private Lane laneOf(long groupId) {
+    private ReplicaLane laneOf(long groupId) {
         return lanes.get(Math.floorMod(groupId, lanes.size()));
     }
 
-    private <T> CompletableFuture<T> onLane(long groupId, Function<Lane, CompletableFuture<T>> task) {
-        Lane lane = laneOf(groupId);
+    private <T> CompletableFuture<T> onLane(long groupId, Function<ReplicaLane, CompletableFuture<T>> task) {
+        ReplicaLane lane = laneOf(groupId);
         CompletableFuture<CompletableFuture<T>> started = new CompletableFuture<>();
         lane.loop.execute(() -> {
             try {
@@ -287,7 +287,7 @@ public final class LocalReplicas implements Replicas {
         return started.thenCompose(result -> result);
     }
 
-    private CompletableFuture<Void> onEveryLane(Consumer<Lane> task) {
+    private CompletableFuture<Void> onEveryLane(Consumer<ReplicaLane> task) {
         return CompletableFuture.allOf(lanes.stream()
                 .map(lane -> onLane(lanes.indexOf(lane), _ -> {
                     task.accept(lane);

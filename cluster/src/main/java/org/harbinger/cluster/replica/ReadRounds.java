@@ -14,7 +14,7 @@ import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 
 /**
- * Runs the {@link Reads} of all a server's groups on the loop that has its connections. So the questions of all groups
+ * Runs the {@link ReadConfirmer} of all a server's groups on the loop that has its connections. So the questions of all groups
  * share one frame for each peer, and neither they nor their answers wait for a loop that is applying or planning.
  */
 final class ReadRounds {
@@ -30,11 +30,11 @@ final class ReadRounds {
     private final Clock clock;
     private final Outbox outbox;
     private final Map<Long, Replica> directory;
-    private final Queue<Reads> wanting = new ConcurrentLinkedQueue<>();
+    private final Queue<ReadConfirmer> wanting = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean due = new AtomicBoolean();
 
     /** Those that may have a question open. They are ticked until they have none. */
-    private final Set<Reads> asking = new LinkedHashSet<>();
+    private final Set<ReadConfirmer> asking = new LinkedHashSet<>();
 
     private long tick;
     private long nextBatchNanos;
@@ -53,7 +53,7 @@ final class ReadRounds {
     }
 
     /** Thread-safe. */
-    void want(Reads reads) {
+    void want(ReadConfirmer reads) {
         wanting.add(reads);
         if (!due.get() && due.compareAndSet(false, true)) {
             loop.execute(this::beginRounds);
@@ -88,9 +88,9 @@ final class ReadRounds {
         int groups = wanting.size();
         nextBatchNanos = clock.monotonicNanos() + Math.min(groups * GAP_NANOS_PER_GROUP, MOST_GAP_NANOS);
         for (int left = groups; left > 0; left--) {
-            Reads reads = wanting.remove();
+            ReadConfirmer reads = wanting.remove();
             if (asking.isEmpty()) {
-                loop.schedule(Lane.TICK_NANOS, this::onTick);
+                loop.schedule(ReplicaLane.TICK_NANOS, this::onTick);
             }
             asking.add(reads);
             reads.beginRound();
@@ -101,7 +101,7 @@ final class ReadRounds {
         tick++;
         asking.removeIf(reads -> !reads.tick());
         if (!asking.isEmpty()) {
-            loop.schedule(Lane.TICK_NANOS, this::onTick);
+            loop.schedule(ReplicaLane.TICK_NANOS, this::onTick);
         }
     }
 }

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * that may change Raft's state runs as a {@link #step}, after which the parts draw their conclusions.
  */
 final class Replica implements Group, Transport {
-    final Server server;
-    final Lane lane;
+    final LocalServer server;
+    final ReplicaLane lane;
     final Seat seat;
     final ReplicaStore store;
     final Gate gate;
@@ -42,7 +42,7 @@ final class Replica implements Group, Transport {
     final Elections elections;
     final Placement placement;
     final Compaction compaction;
-    final Reads reads;
+    final ReadConfirmer reads;
     final MachineDriver driver;
     final RaftCore core;
 
@@ -53,7 +53,7 @@ final class Replica implements Group, Transport {
     private boolean closed;
 
     /** Makes the machine and restores its snapshot. */
-    Replica(Server server, Lane lane, Checkpoint checkpoint) {
+    Replica(LocalServer server, ReplicaLane lane, Checkpoint checkpoint) {
         this.server = server;
         this.lane = lane;
         this.charter = checkpoint.getState().getCharter();
@@ -65,7 +65,7 @@ final class Replica implements Group, Transport {
         this.elections = new Elections(this);
         this.placement = new Placement(this);
         this.compaction = new Compaction(this);
-        this.reads = new Reads(this);
+        this.reads = new ReadConfirmer(this);
         this.driver = new MachineDriver(this, server.machines().create(this));
         this.core = new RaftCore(this, checkpoint, store, driver, this);
         this.status = new GroupStatus(id(), null, false, 0, 0, List.of(), List.of(), List.of(), 0, 0, "loading");

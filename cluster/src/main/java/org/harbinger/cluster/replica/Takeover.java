@@ -31,7 +31,8 @@ final class Takeover {
     private Takeover() {}
 
     /** Picks the survivor and tells it to take over. All must answer, since a silent one may be the best. Thread-safe. */
-    static CompletableFuture<String> run(Server server, long group, List<String> servers, ByteString firstCommand) {
+    static CompletableFuture<String> run(
+            LocalServer server, long group, List<String> servers, ByteString firstCommand) {
         RecoveryRequest question = RecoveryRequest.newBuilder().setGroup(group).build();
         List<CompletableFuture<Survivor>> answers = servers.stream()
                 .map(name -> call(server, name, question).exceptionally(failure -> {
@@ -72,14 +73,14 @@ final class Takeover {
                         new ClusterException(Reason.FAILED, "none of the servers has a replica of group " + group));
     }
 
-    private static CompletableFuture<Survivor> call(Server server, String name, RecoveryRequest request) {
+    private static CompletableFuture<Survivor> call(LocalServer server, String name, RecoveryRequest request) {
         return server.rpc()
                 .call(name, Services.RECOVER, request.toByteString(), TIMEOUT)
                 .thenApply(reply -> new Survivor(name, Services.parse(Envelope.parser(), reply)));
     }
 
     /** The survivor's side, on the group's loop. */
-    static CompletableFuture<Envelope> serve(Lane lane, RecoveryRequest request) {
+    static CompletableFuture<Envelope> serve(ReplicaLane lane, RecoveryRequest request) {
         Replica replica = lane.replica(request.getGroup());
         if (replica != null && request.getGeneration() > replica.generation()) {
             lane.replace(replica, alone(replica, request));

@@ -55,7 +55,7 @@ public final class SharedLog {
     private volatile boolean stalled;
 
     /** Goes on where {@code recovery} ended. {@code askForCheckpoint} gets a group's id, on any thread. */
-    public SharedLog(Host host, Recovery recovery, int segmentBytes, LongConsumer askForCheckpoint) {
+    public SharedLog(Host host, LogRecovery recovery, int segmentBytes, LongConsumer askForCheckpoint) {
         this.host = host;
         this.segmentBytes = segmentBytes;
         this.askForCheckpoint = askForCheckpoint;

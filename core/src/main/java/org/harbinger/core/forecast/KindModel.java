@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import org.harbinger.api.Kind;
 
 /** What all sensors of a kind share: the network, the rhythm, and whether they were learnt from history. */
-record KindModel(Network network, Rhythm rhythm, boolean trained) {
+record KindModel(NeuralNet network, Rhythm rhythm, boolean trained) {
     private static final float LARGEST_WEIGHT = 1000;
 
     static KindModel untrained(Kind kind) {
@@ -16,7 +16,7 @@ record KindModel(Network network, Rhythm rhythm, boolean trained) {
         Envelope envelope = Envelope.KIND_MODEL;
         ByteBuffer in = envelope.open(kind.family(), bytes);
         boolean first = Envelope.versionOf(bytes) == 1;
-        Network network = new Network(first ? Predictor.firstWidths(kind) : Predictor.widths(kind));
+        NeuralNet network = new NeuralNet(first ? Predictor.firstWidths(kind) : Predictor.widths(kind));
         envelope.require(in.remaining() == 1 + network.bytes() + (first ? 0 : Rhythm.BYTES), "has the wrong length");
         boolean trained = in.get() != 0;
         envelope.require(network.read(in) <= LARGEST_WEIGHT, "holds an impossible number");

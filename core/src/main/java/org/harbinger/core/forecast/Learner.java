@@ -81,7 +81,7 @@ final class Learner {
     void read(ByteBuffer in, int version) {
         boolean earlier = version < 3;
         readings = in.getInt();
-        Trainer stored = new Trainer(new Network(earlier ? Predictor.firstWidths(kind) : Predictor.widths(kind)), 0);
+        Trainer stored = new Trainer(new NeuralNet(earlier ? Predictor.firstWidths(kind) : Predictor.widths(kind)), 0);
         stored.read(in);
         trainer = earlier ? new Trainer(stored.network().widenedTo(Predictor.widths(kind)), 0) : stored;
         liveliness.read(in);

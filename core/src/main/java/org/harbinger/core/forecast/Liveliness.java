@@ -57,8 +57,8 @@ final class Liveliness {
     }
 
     /** A copy of a network, with this added to its output biases. */
-    Network applyTo(Network network) {
-        Network copy = network.copy();
+    NeuralNet applyTo(NeuralNet network) {
+        NeuralNet copy = network.copy();
         float[] biases = copy.outputBiases();
         for (int i = 0; i < biases.length; i++) {
             biases[i] += level * effects[i];

@@ -45,7 +45,7 @@ final class Predictor {
         track = model.track;
         profile = model.profile;
         curve = new Curve(kind);
-        units = Network.newUnits(widths(kind));
+        units = NeuralNet.newUnits(widths(kind));
     }
 
     static int[] widths(Kind kind) {
@@ -64,8 +64,8 @@ final class Predictor {
         return new int[] {inputs, 64, 32, new Curve(kind).parameters.length};
     }
 
-    static Network untrained(Kind kind, long seed) {
-        Network network = new Network(widths(kind));
+    static NeuralNet untrained(Kind kind, long seed) {
+        NeuralNet network = new NeuralNet(widths(kind));
         network.randomize(new SplittableRandom(seed));
         return network;
     }

@@ -50,10 +50,10 @@ final class Profile {
         this.kind = kind;
     }
 
-    static int bytes(Layout layout) {
+    static int bytes(Packing layout) {
         return 2 * PERIODS
-                + (layout == Layout.STATES ? 4 : 5) * Float.BYTES
-                + (layout == Layout.TEXTURED ? Spikiness.BYTES : 0);
+                + (layout == Packing.STATES ? 4 : 5) * Float.BYTES
+                + (layout == Packing.TEXTURED ? Spikiness.BYTES : 0);
     }
 
     static int opposite(int direction) {
@@ -72,7 +72,7 @@ final class Profile {
     /** Fits to the part of a history from {@code fromMillis} to {@code toMillis}, and all from {@code resumeMillis}. */
     void fit(History history, Rhythm rhythm, long fromMillis, long toMillis, long resumeMillis) {
         clear();
-        Tally tally = new Tally(PERIODS, PERIOD_MILLIS);
+        MovementTally tally = new MovementTally(PERIODS, PERIOD_MILLIS);
         Moves weighted = (direction, middleMillis, moved, steps) -> {
             float weight = rhythm.habitWeight(middleMillis);
             tally.add(direction, middleMillis, weight * moved, weight * steps);
@@ -228,25 +228,25 @@ final class Profile {
         spikiness.assumeEven(0);
     }
 
-    void write(ByteBuffer out, Layout layout) {
+    void write(ByteBuffer out, Packing layout) {
         out.putFloat(rate[UP]).putFloat(rate[DOWN]).putFloat(exposure[UP]).putFloat(exposure[DOWN]);
-        if (layout != Layout.STATES) {
+        if (layout != Packing.STATES) {
             out.putFloat(highest);
         }
         out.put(byPeriod);
-        if (layout == Layout.TEXTURED) {
+        if (layout == Packing.TEXTURED) {
             spikiness.write(out);
         }
     }
 
-    void read(ByteBuffer in, Layout layout) {
+    void read(ByteBuffer in, Packing layout) {
         rate[UP] = in.getFloat();
         rate[DOWN] = in.getFloat();
         exposure[UP] = in.getFloat();
         exposure[DOWN] = in.getFloat();
-        highest = layout == Layout.STATES ? 1 : in.getFloat();
+        highest = layout == Packing.STATES ? 1 : in.getFloat();
         in.get(byPeriod);
-        if (layout == Layout.TEXTURED) {
+        if (layout == Packing.TEXTURED) {
             spikiness.read(in);
         } else if (kind.family() == Family.CONTINUOUS) {
             spikiness.assumeEven(speed());

@@ -64,8 +64,8 @@ final class Rhythm {
         if (kind.family() == Family.CONTINUOUS) {
             return NONE;
         }
-        Tally hours = new Tally(WEEK_HOURS, HOUR_MILLIS);
-        Tally quarters = new Tally(QUARTERS, QUARTER_MILLIS);
+        MovementTally hours = new MovementTally(WEEK_HOURS, HOUR_MILLIS);
+        MovementTally quarters = new MovementTally(QUARTERS, QUARTER_MILLIS);
         Profile walker = new Profile(kind);
         for (History history : histories) {
             long endMillis = history.endMillis() + 1;
@@ -77,7 +77,7 @@ final class Rhythm {
         return new Rhythm(findDaysOff(hours), new float[][] {findPulses(quarters, UP), findPulses(quarters, DOWN)});
     }
 
-    private static int findDaysOff(Tally hours) {
+    private static int findDaysOff(MovementTally hours) {
         if (Arrays.stream(hours.exposed[UP]).filter(steps -> steps > 0).count() < LEAST_HOURS_SEEN) {
             return NO_DAYS_OFF;
         }
@@ -95,7 +95,7 @@ final class Rhythm {
         return firstHourOff;
     }
 
-    private static float[] findPulses(Tally quarters, int direction) {
+    private static float[] findPulses(MovementTally quarters, int direction) {
         float[] logPulses = new float[QUARTERS];
         for (int quarter = 0; quarter < QUARTERS; quarter++) {
             double moved = 0;

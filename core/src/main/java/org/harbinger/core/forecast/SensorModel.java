@@ -10,7 +10,7 @@ final class SensorModel {
     final Track track;
     final Profile profile;
 
-    final Layout layout;
+    final Packing layout;
 
     SensorModel(Kind kind) {
         this.kind = kind;
@@ -19,8 +19,8 @@ final class SensorModel {
         this.layout = layoutOf(kind);
     }
 
-    private static Layout layoutOf(Kind kind) {
-        return Layout.of(kind.family(), Envelope.SENSOR_MODEL.version);
+    private static Packing layoutOf(Kind kind) {
+        return Packing.of(kind.family(), Envelope.SENSOR_MODEL.version);
     }
 
     /** The length of a packed model. */
@@ -28,7 +28,7 @@ final class SensorModel {
         return bytes(kind, layoutOf(kind));
     }
 
-    private static int bytes(Kind kind, Layout layout) {
+    private static int bytes(Kind kind, Packing layout) {
         return layout.bytes(kind.family()) + Profile.bytes(layout);
     }
 
@@ -126,13 +126,13 @@ final class SensorModel {
     /** Reads a stored model of any version. Refuses one that is damaged, or is for another family. */
     void read(byte[] bytes) {
         ByteBuffer in = Envelope.SENSOR_MODEL.open(kind.family(), bytes);
-        Layout stored = Layout.of(kind.family(), Envelope.versionOf(bytes));
+        Packing stored = Packing.of(kind.family(), Envelope.versionOf(bytes));
         Envelope.SENSOR_MODEL.require(in.remaining() == bytes(kind, stored), "has the wrong length");
         clear();
         read(in, stored);
     }
 
-    private void read(ByteBuffer in, Layout stored) {
+    private void read(ByteBuffer in, Packing stored) {
         stored.read(in, track);
         profile.read(in, stored);
     }

@@ -11,9 +11,9 @@ final class Trainer {
     static final int BATCH = 64;
     private static final float SQUARES_KEPT = 0.99f;
 
-    private final Network network;
+    private final NeuralNet network;
     private final float decay;
-    private final Network meanSquares;
+    private final NeuralNet meanSquares;
     /** By layer and example: the layer's inputs, and the slope of the loss in its outputs. */
     private final float[][][] inputs;
 
@@ -22,11 +22,11 @@ final class Trainer {
     private int batches;
 
     /** Each step also shrinks the weights, by {@code decay} times the rate. */
-    Trainer(Network network, float decay) {
+    Trainer(NeuralNet network, float decay) {
         this.decay = decay;
         this.network = network;
         int[] widths = network.widths();
-        meanSquares = new Network(widths);
+        meanSquares = new NeuralNet(widths);
         inputs = new float[widths.length - 1][][];
         slopes = new float[widths.length - 1][][];
         for (int layer = 0; layer < inputs.length; layer++) {
@@ -35,7 +35,7 @@ final class Trainer {
         }
     }
 
-    Network network() {
+    NeuralNet network() {
         return network;
     }
 
@@ -71,7 +71,7 @@ final class Trainer {
             float[] earlier = slopes[layer - 1][example];
             float[] units = inputs[layer][example];
             Arrays.fill(earlier, 0);
-            Network.addRows(earlier, columns, slopes[layer][example]);
+            NeuralNet.addRows(earlier, columns, slopes[layer][example]);
             for (int i = 0; i < earlier.length; i++) {
                 earlier[i] *= Math.min(1, units[i] * 1e30f);
             }
@@ -88,7 +88,7 @@ final class Trainer {
                 factors[example] = row == rows.length - 1 ? 1 : inputs[layer][example][row];
             }
             Arrays.fill(gradient, 0);
-            Network.addRows(gradient, slopes[layer], factors);
+            NeuralNet.addRows(gradient, slopes[layer], factors);
             float[] weights = rows[row];
             float[] squares = meanSquares.layers[layer][row];
             for (int i = 0; i < weights.length; i++) {

@@ -2,7 +2,7 @@
  * Forecasts: the chance that a sensor's value is in a range at a given moment.
  *
  * <p>A {@code SensorModel} sums up one sensor's readings. The {@code Predictor} turns it into a {@code Curve} with the
- * help of a {@code Network} that the kind shares. The {@link org.harbinger.core.forecast.Fitter} makes both from
+ * help of a {@code NeuralNet} that the kind shares. The {@link org.harbinger.core.forecast.Fitter} makes both from
  * history, and the {@link org.harbinger.core.forecast.Forecaster} keeps them learning in a shard and serves queries.
  */
 package org.harbinger.core.forecast;

@@ -34,7 +34,7 @@ public final class Planner {
     private final Sampler sampler;
     private final Study study;
     private final Waiting waiting;
-    private final Admission admission;
+    private final ReadAdmission admission;
     private final Rounds rounds;
     private long steeredMillis;
 
@@ -48,7 +48,7 @@ public final class Planner {
         sampler = new Sampler(table, valuation, places);
         study = new Study(kind, table, forecaster, demand, places, prices, poller, random);
         waiting = new Waiting(table, valuation, places, prices);
-        admission = new Admission(table, silences, valuation, prices);
+        admission = new ReadAdmission(table, silences, valuation, prices);
         rounds = new Rounds(table, forecaster, valuation, admission, prices, random);
     }
 

@@ -1,6 +1,6 @@
 package org.harbinger.core.plan;
 
-import org.harbinger.core.plan.Tally.Tolerance;
+import org.harbinger.core.plan.ErrorTally.Tolerance;
 import org.harbinger.core.plan.wire.PriceList;
 import org.harbinger.core.plan.wire.Sample;
 
@@ -55,9 +55,9 @@ final class Prices {
 
     private static final double LARGEST_LUMP_ANSWERS = 20;
 
-    private final Tally everywhere = new Tally(RECENT_SECONDS);
-    private final Tally quiet = new Tally(600);
-    private final Tally crowded = new Tally(300);
+    private final ErrorTally everywhere = new ErrorTally(RECENT_SECONDS);
+    private final ErrorTally quiet = new ErrorTally(600);
+    private final ErrorTally crowded = new ErrorTally(300);
     private final Payment forMissed = new Payment();
     private final Payment forWrong = new Payment();
     private final Account ofQuiet = new Account();
@@ -139,7 +139,7 @@ final class Prices {
         lumpiness.test(risk, failed);
     }
 
-    /** The last two are as for {@link Tally#add}. */
+    /** The last two are as for {@link ErrorTally#add}. */
     void note(Sample sample, Standing standing, double entered, double left) {
         everywhere.add(sample, entered, left);
         if (standing != Standing.USUAL) {
@@ -225,7 +225,7 @@ final class Prices {
         return new Tolerance(tolerance.times() - DOUBT_IN_LUMPS * lumpiness.variance(), tolerance.share());
     }
 
-    private double uncheckedExcess(Tally tally) {
+    private double uncheckedExcess(ErrorTally tally) {
         return tally.uncheckedShare() / (MOST_UNCHECKED * pollSeconds / LEGAL_POLL_SECONDS);
     }
 

@@ -44,7 +44,7 @@ final class Rounds {
     private final SensorTable table;
     private final Forecaster forecaster;
     private final Valuation valuation;
-    private final Admission admission;
+    private final ReadAdmission admission;
     private final Prices prices;
     private final RandomGenerator random;
     private final int[] sentinels = new int[32];
@@ -59,7 +59,7 @@ final class Rounds {
             SensorTable table,
             Forecaster forecaster,
             Valuation valuation,
-            Admission admission,
+            ReadAdmission admission,
             Prices prices,
             RandomGenerator random) {
         this.table = table;

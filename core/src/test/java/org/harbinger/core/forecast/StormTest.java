@@ -158,7 +158,7 @@ class StormTest {
         return IntStream.range(0, SIZE / 3)
                 .mapToObj(town.forecaster::exportModel)
                 .map(model ->
-                        Arrays.copyOfRange(model, model.length - 4 - Profile.bytes(Layout.TEXTURED), model.length - 4))
+                        Arrays.copyOfRange(model, model.length - 4 - Profile.bytes(Packing.TEXTURED), model.length - 4))
                 .toList();
     }
 

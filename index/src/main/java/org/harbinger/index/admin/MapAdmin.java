@@ -52,7 +52,7 @@ public final class MapAdmin implements Admin {
     private final MapWatch watch;
     private final Reporter reporter;
     private final ShardCalls shards;
-    private final Recovery recovery;
+    private final ForcedRecovery recovery;
 
     public MapAdmin(
             Host host,
@@ -68,7 +68,7 @@ public final class MapAdmin implements Admin {
         this.watch = watch;
         this.reporter = reporter;
         this.shards = shards;
-        this.recovery = new Recovery(host, cluster.replicas(), map, watch, reporter, shards, directory);
+        this.recovery = new ForcedRecovery(host, cluster.replicas(), map, watch, reporter, shards, directory);
     }
 
     @Override

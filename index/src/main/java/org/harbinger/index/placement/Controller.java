@@ -58,7 +58,7 @@ public final class Controller {
     /** Shards whose sensors are all in one cell, with when that was found. */
     private final Map<Long, Long> uncuttable = new HashMap<>();
     /** Null unless this server leads the map. */
-    private @Nullable Census census;
+    private @Nullable Heartbeats census;
 
     private long lastRoundNanos;
     private boolean roundIsDue;
@@ -112,13 +112,13 @@ public final class Controller {
     private void round(boolean periodic) {
         Group replica = replicas.local(Topology.MAP_GROUP);
         long nowNanos = clock.monotonicNanos();
-        boolean wasPaused = nowNanos - lastRoundNanos > Census.FRESH_NANOS;
+        boolean wasPaused = nowNanos - lastRoundNanos > Heartbeats.FRESH_NANOS;
         lastRoundNanos = nowNanos;
         if (replica == null || !replica.isLeading()) {
             census = null;
             return;
         }
-        Census current = census == null || wasPaused ? new Census(clock) : census;
+        Heartbeats current = census == null || wasPaused ? new Heartbeats(clock) : census;
         census = current;
         Topology topology = map.topology();
         Map<Long, GroupLoad> loads = current.loads();
@@ -131,7 +131,7 @@ public final class Controller {
         }
     }
 
-    private List<Entry> plan(Census heard, Topology topology, boolean periodic) {
+    private List<Entry> plan(Heartbeats heard, Topology topology, boolean periodic) {
         List<Entry> servers = heard.deathsAndReturns(topology);
         servers.forEach(entry -> LOG.info(
                 "Server {} is {}",
@@ -149,7 +149,7 @@ public final class Controller {
         return layout.changes();
     }
 
-    private void tend(Topology topology, Census heard, GroupEntry group, GroupLoad load) {
+    private void tend(Topology topology, Heartbeats heard, GroupEntry group, GroupLoad load) {
         long id = group.getId();
         boolean votersDiffer = load.hasLeader() && !Set.copyOf(load.voters()).equals(Set.copyOf(group.getWantedList()));
         if (group.getShard().getParent() != 0 && !group.getCreated()) {

@@ -74,7 +74,7 @@ public final class HttpFront implements AutoCloseable {
     private final Router router;
     private final Guard guard;
     private final Observer observer;
-    private final Map<Loop, Lane> lanes = new HashMap<>();
+    private final Map<Loop, HttpLane> lanes = new HashMap<>();
     private final EventLoopGroup acceptor = Transport.newEventLoops("http-accept", 1);
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
@@ -88,7 +88,7 @@ public final class HttpFront implements AutoCloseable {
         this.router = new Router(routes);
         this.guard = guard;
         this.observer = observer;
-        host.queryLoops().forEach(loop -> lanes.put(loop, new Lane(loop, host.clock(), uplink)));
+        host.queryLoops().forEach(loop -> lanes.put(loop, new HttpLane(loop, host.clock(), uplink)));
     }
 
     /** Starts to serve, over TLS unless {@code tls} is null, and returns the port. */
@@ -154,15 +154,15 @@ public final class HttpFront implements AutoCloseable {
                 .setMaxInitialLineLength(MAX_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(Content.PIECE_BYTES);
-        Lane lane = Objects.requireNonNull(lanes.get(host.loopOf(channel.eventLoop())));
+        HttpLane lane = Objects.requireNonNull(lanes.get(host.loopOf(channel.eventLoop())));
         channel.pipeline()
                 .addLast(new HttpServerCodec(limits))
                 .addLast(new HttpContentCompressor(MIN_COMPRESSED_BYTES, StandardCompressionOptions.gzip(1, 15, 8)))
-                .addLast(new Connection(this, lane));
+                .addLast(new ClientConnection(this, lane));
     }
 
     /** Runs a request's handler if there is room. The future completes on the lane's loop. */
-    CompletableFuture<Reply> serve(Route route, Request request, Lane lane) {
+    CompletableFuture<Reply> serve(Route route, Request request, HttpLane lane) {
         try {
             return switch (route.handler()) {
                 case Route.OnLoop handler when route.access() == Route.Access.ANYONE -> handler.handle(request);
@@ -259,7 +259,7 @@ public final class HttpFront implements AutoCloseable {
 
     /** Closes the idle connections, and waits up to {@code patience} for the others' replies. Not for a loop to call. */
     public void finishDraining(Duration patience) {
-        channels.forEach(channel -> channel.pipeline().fireUserEventTriggered(Connection.CLOSE_IF_IDLE));
+        channels.forEach(channel -> channel.pipeline().fireUserEventTriggered(ClientConnection.CLOSE_IF_IDLE));
         channels.newCloseFuture().awaitUninterruptibly(patience.toMillis());
     }
 

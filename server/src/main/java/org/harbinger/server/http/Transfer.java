@@ -32,7 +32,7 @@ final class Transfer {
     private static final long SLOW_NANOS = 250_000_000;
 
     private final ChannelHandlerContext context;
-    private final Lane lane;
+    private final HttpLane lane;
     private final Content content;
     private final Runnable whenSent;
     private long blockedNanos;
@@ -40,7 +40,7 @@ final class Transfer {
     private @Nullable Cancellable expiry;
 
     /** {@code whenSent} runs once the socket has taken everything; never, if the connection breaks. */
-    Transfer(ChannelHandlerContext context, Lane lane, Content content, Runnable whenSent) {
+    Transfer(ChannelHandlerContext context, HttpLane lane, Content content, Runnable whenSent) {
         this.context = context;
         this.lane = lane;
         this.content = content;

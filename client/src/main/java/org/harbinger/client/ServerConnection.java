@@ -16,8 +16,8 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** One HTTP/1.1 connection, which carries one exchange at a time. It belongs to its {@link Link}'s loop. */
-final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+/** One HTTP/1.1 connection, which carries one exchange at a time. It belongs to its {@link ServerLink}'s loop. */
+final class ServerConnection extends SimpleChannelInboundHandler<FullHttpResponse> {
     private static final int MAX_REPLY_BYTES = 64 << 20;
 
     /** Hears exactly one outcome, unless it calls {@link #cancel} first. */
@@ -28,11 +28,11 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         void failed(Throwable cause);
     }
 
-    private final Link link;
+    private final ServerLink link;
     private final ChannelFuture connected;
     private @Nullable Listener listener;
 
-    Connection(Link link, Bootstrap bootstrap, @Nullable SslContext tls) {
+    ServerConnection(ServerLink link, Bootstrap bootstrap, @Nullable SslContext tls) {
         this.link = link;
         this.connected = bootstrap
                 .clone()
@@ -45,7 +45,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
                         HttpDecoderConfig config = new HttpDecoderConfig().setMaxChunkSize(MAX_REPLY_BYTES);
                         channel.pipeline()
                                 .addLast(new HttpClientCodec(config, false, false))
-                                .addLast(new HttpObjectAggregator(MAX_REPLY_BYTES), Connection.this);
+                                .addLast(new HttpObjectAggregator(MAX_REPLY_BYTES), ServerConnection.this);
                     }
                 })
                 .connect(link.host(), link.port());

@@ -3,7 +3,7 @@ package org.harbinger.core.plan;
 import org.harbinger.core.plan.wire.Sample;
 
 /** The errors expected in some recent answers, beside those that a poller would have made. Not thread-safe. */
-final class Tally {
+final class ErrorTally {
     /** How much worse than a poller counts as being as good: {@code times} its errors, plus {@code share} of answers. */
     record Tolerance(double times, double share) {}
 
@@ -19,7 +19,7 @@ final class Tally {
     double pollerMissed;
     double pollerWrong;
 
-    Tally(double memorySeconds) {
+    ErrorTally(double memorySeconds) {
         this.memorySeconds = memorySeconds;
     }
 

@@ -3,14 +3,14 @@ package org.harbinger.core.forecast;
 import java.util.function.IntUnaryOperator;
 
 /** Movement and its exposure in each direction, summed by the part of a day or a week in which it fell. */
-final class Tally {
+final class MovementTally {
     final double[][] moved;
     final double[][] exposed;
 
     private final int parts;
     private final long partMillis;
 
-    Tally(int parts, long partMillis) {
+    MovementTally(int parts, long partMillis) {
         this.parts = parts;
         this.partMillis = partMillis;
         moved = new double[2][parts];

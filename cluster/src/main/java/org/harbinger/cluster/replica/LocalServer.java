@@ -9,7 +9,7 @@ import org.harbinger.cluster.store.SnapshotFiles;
 import org.harbinger.runtime.Host;
 
 /** What all the replicas of a server share. Each part is thread-safe. */
-record Server(
+record LocalServer(
         Host host,
         ClusterConfig config,
         Rpc rpc,

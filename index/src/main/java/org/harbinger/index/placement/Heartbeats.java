@@ -15,7 +15,7 @@ import org.harbinger.runtime.Clock;
  * The heartbeats that the map's leader has received in one unbroken spell of leading. Silence counts only from the
  * start of the spell, so a leader that is new, or was paused, declares nobody dead at once. For one thread.
  */
-final class Census {
+final class Heartbeats {
     /** How long a heartbeat stays true: three periods. */
     static final long FRESH_NANOS = 3_000_000_000L;
 
@@ -25,7 +25,7 @@ final class Census {
 
     private record Heard(Heartbeat heartbeat, long atNanos) {}
 
-    Census(Clock clock) {
+    Heartbeats(Clock clock) {
         this.clock = clock;
         this.startNanos = clock.monotonicNanos();
     }

@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The replicas that share one loop, and with it one timer, one outbox and one wait for the disk. */
-final class Lane {
-    private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+final class ReplicaLane {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaLane.class);
     static final long TICK_NANOS = Duration.ofMillis(200).toNanos();
     private static final int MAX_WAITERS = 16_384;
 
@@ -29,7 +29,7 @@ final class Lane {
     final Loop loop;
     final RandomGenerator random;
 
-    private final Server server;
+    private final LocalServer server;
     private final Outbox outbox;
     private final Map<Long, Replica> directory;
     private final Map<Long, Replica> replicas = new LinkedHashMap<>();
@@ -44,7 +44,7 @@ final class Lane {
     private boolean closed;
 
     /** {@code directory} is where every thread finds this server's replicas. */
-    Lane(Server server, Loop loop, Map<Long, Replica> directory) {
+    ReplicaLane(LocalServer server, Loop loop, Map<Long, Replica> directory) {
         this.server = server;
         this.loop = loop;
         this.directory = directory;

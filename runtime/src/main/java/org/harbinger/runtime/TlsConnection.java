@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * record and a system call. While the loop itself keeps sending, as it does to confirm reads, frames from other threads
  * do not wake it: they ride along with its next, or leave after {@link #RIDE_NANOS}.
  */
-final class Connection extends ChannelInboundHandlerAdapter implements Peer {
+final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     /** A frame is dropped if this much is already waiting for the socket. */
     static final long MAX_WAITING_BYTES = 32 << 20;
 
@@ -58,7 +58,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private volatile long lastUsedNanos = System.nanoTime();
 
     /** {@code receiver} must not throw. */
-    Connection(NettyLoop loop, Receiver receiver, int maxUnusedTicks, AtomicLong endpointBytes) {
+    TlsConnection(NettyLoop loop, Receiver receiver, int maxUnusedTicks, AtomicLong endpointBytes) {
         this.loop = loop;
         this.receiver = receiver;
         this.liveness = new Liveness(maxUnusedTicks);

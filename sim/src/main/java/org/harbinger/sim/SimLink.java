@@ -5,22 +5,22 @@ import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Role;
 
 /** One direction of a connection. To the sender it stands for the recipient. */
-final class Link implements Peer {
+final class SimLink implements Peer {
     private final SimEndpoint from;
     private final SimEndpoint to;
     private final SimLoop recipientLoop;
-    private final Link reverse;
+    private final SimLink reverse;
     private long lastArrivalNanos;
 
     /** Opens a connection, and is its direction from the dialler to the listener. */
-    Link(SimEndpoint dialler, SimEndpoint listener) {
+    SimLink(SimEndpoint dialler, SimEndpoint listener) {
         this.from = dialler;
         this.to = listener;
         this.recipientLoop = listener.host().nextLoop();
-        this.reverse = new Link(this);
+        this.reverse = new SimLink(this);
     }
 
-    private Link(Link forward) {
+    private SimLink(SimLink forward) {
         this.from = forward.to;
         this.to = forward.from;
         this.recipientLoop = to.host().nextLoop();

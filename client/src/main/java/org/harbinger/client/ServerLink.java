@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * no byte has come for {@link #QUIET_NANOS}, the link asks for {@code /healthz}, and if the silence lasts for the
  * client's patience as well, the server is <em>down</em>, as it is when a connection breaks. Any byte brings it back.
  */
-final class Link implements Connection.Listener {
+final class ServerLink implements ServerConnection.Listener {
     private static final long QUIET_NANOS = 30_000_000;
     private static final long PING_PERIOD_WHILE_DOWN_NANOS = 200_000_000;
     private static final long PING_TIMEOUT_NANOS = 2_000_000_000;
@@ -39,7 +39,7 @@ final class Link implements Connection.Listener {
     private final @Nullable SslContext tls;
     private final long patienceNanos;
     private final int mostConnections;
-    private final Deque<Connection> idle = new ArrayDeque<>();
+    private final Deque<ServerConnection> idle = new ArrayDeque<>();
 
     private int underWay;
     private boolean down;
@@ -49,9 +49,9 @@ final class Link implements Connection.Listener {
     private long changedNanos = quietSinceNanos;
     private long rampNanos;
     private long pingSentNanos = quietSinceNanos;
-    private @Nullable Connection ping;
+    private @Nullable ServerConnection ping;
 
-    Link(URI server, Bootstrap bootstrap, @Nullable SslContext tls, long patienceNanos, int mostConnections) {
+    ServerLink(URI server, Bootstrap bootstrap, @Nullable SslContext tls, long patienceNanos, int mostConnections) {
         this.server = server;
         this.bootstrap = bootstrap;
         this.tls = tls;
@@ -126,7 +126,7 @@ final class Link implements Connection.Listener {
     }
 
     /** Starts an exchange, which the caller ends with {@link #ended}. */
-    Connection start(FullHttpRequest request, Connection.Listener listener, long nowNanos) {
+    ServerConnection start(FullHttpRequest request, ServerConnection.Listener listener, long nowNanos) {
         if (underWay++ == 0) {
             quietSinceNanos = nowNanos;
         }
@@ -137,9 +137,9 @@ final class Link implements Connection.Listener {
         underWay--;
     }
 
-    private Connection send(FullHttpRequest request, Connection.Listener listener) {
+    private ServerConnection send(FullHttpRequest request, ServerConnection.Listener listener) {
         request.headers().set(HttpHeaderNames.HOST, server.getRawAuthority());
-        Connection connection = idle.isEmpty() ? new Connection(this, bootstrap, tls) : idle.removeLast();
+        ServerConnection connection = idle.isEmpty() ? new ServerConnection(this, bootstrap, tls) : idle.removeLast();
         connection.send(request, listener);
         return connection;
     }
@@ -179,14 +179,14 @@ final class Link implements Connection.Listener {
         setDown(true, System.nanoTime());
     }
 
-    void keep(Connection connection) {
+    void keep(ServerConnection connection) {
         idle.addLast(connection);
         if (idle.size() > mostConnections) {
             idle.removeFirst().cancel();
         }
     }
 
-    void forget(Connection connection) {
+    void forget(ServerConnection connection) {
         idle.remove(connection);
     }
 

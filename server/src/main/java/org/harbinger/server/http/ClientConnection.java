@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request is judged by its head, so a body is kept only for a caller who may send one. A refused request's body is
  * read and dropped, so that the refusal is not lost in a reset.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class ClientConnection extends ChannelInboundHandlerAdapter {
     /** An event for the pipeline. */
     static final Object CLOSE_IF_IDLE = new Object();
 
@@ -42,7 +42,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final long CHECK_PERIOD_NANOS = 5_000_000_000L;
 
     private final HttpFront front;
-    private final Lane lane;
+    private final HttpLane lane;
     /** Requests sent ahead of their turn. Reading stops while there are any, so this holds one read's worth. */
     private final Deque<HttpObject> early = new ArrayDeque<>(1);
 
@@ -51,7 +51,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Cancellable watchdog;
     private long clientTurnSinceNanos = System.nanoTime();
 
-    Connection(HttpFront front, Lane lane) {
+    ClientConnection(HttpFront front, HttpLane lane) {
         this.front = front;
         this.lane = lane;
     }

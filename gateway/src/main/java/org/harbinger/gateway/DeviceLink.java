@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /** One way of asking a device. */
-interface Link {
+interface DeviceLink {
     /** A successful answer, and its age if it came from a cache. */
     record Answer(byte[] body, OptionalLong cachedMillis) {}
 

@@ -38,7 +38,7 @@ import org.harbinger.runtime.Host;
  * above any number that can have been given out, and then tell each affected shard to count its ledgers as spent and to
  * number from that floor. An interrupted run is finished by running it again.
  */
-final class Recovery {
+final class ForcedRecovery {
     /** More readings than a sensor's budget allows in 60 years. */
     private static final long SEQ_LEAP = 1L << 24;
     /** Sequence numbers must stay exact in JSON. */
@@ -70,7 +70,7 @@ final class Recovery {
         }
     }
 
-    Recovery(
+    ForcedRecovery(
             Host host,
             Replicas replicas,
             MapCache map,

@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * ignores what follows until its next checkpoint. A replica that ends so, or whose snapshot is damaged, is marked
  * incomplete, and its peers repair it.
  */
-public final class Recovery {
-    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+public final class LogRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
 
     /** One group's state as far as the log has been read. */
     private static final class Replay {
@@ -55,11 +55,11 @@ public final class Recovery {
     private int intactBytes;
     private boolean damaged;
 
-    private Recovery() {}
+    private LogRecovery() {}
 
     /** Reads and checks everything, and clears away snapshot files that no replica uses. Blocks. */
-    public static Recovery read(Disk disk, SnapshotFiles snapshots) throws IOException {
-        Recovery recovery = new Recovery();
+    public static LogRecovery read(Disk disk, SnapshotFiles snapshots) throws IOException {
+        LogRecovery recovery = new LogRecovery();
         List<Long> numbers = Segments.on(disk);
         for (long segment : numbers) {
             try (InputStream in = disk.read(Segments.name(segment))) {

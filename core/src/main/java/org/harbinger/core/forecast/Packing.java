@@ -7,7 +7,7 @@ import org.harbinger.api.Family;
  * How a sensor's {@link Track} is packed, in memory and in stored models alike. Each starts with the last reading, which
  * is all that a finished curve needs. A number that must follow many small changes keeps more digits than the rest.
  */
-enum Layout {
+enum Packing {
     /** For counts, and in version 1 for every family. */
     PLAIN,
     /** The same, and then the texture. Its profile also holds the spikiness. */
@@ -21,7 +21,7 @@ enum Layout {
     /** One for each of the last steps, set if it was a change. */
     private static final long FIRST_STEP_BIT = CALM_BIT << 1;
 
-    static Layout of(Family family, int version) {
+    static Packing of(Family family, int version) {
         return switch (family) {
             case TWO_STATE -> version == 1 ? PLAIN : STATES;
             case COUNT -> PLAIN;

@@ -15,15 +15,15 @@ import org.harbinger.api.Refusal;
 import org.harbinger.wire.BulkReport;
 
 /** What became of a file's rows: totals, refusals grouped by cause for people, and each refusal as CSV. One thread. */
-public final class Report {
+public final class ImportReport {
     private static final int MAX_CAUSES = 1000;
     private static final int CAUSES_SHOWN = 10;
     private static final int EXAMPLES_SHOWN = 3;
 
     private record Example(long line, String id, String found) {
         String describe() {
-            return "line " + line + (id.isEmpty() ? "" : ", id " + Cells.printable(id, 64))
-                    + (found.isEmpty() || found.equals(id) ? "" : ": " + Cells.printable(found, 60));
+            return "line " + line + (id.isEmpty() ? "" : ", id " + CellText.printable(id, 64))
+                    + (found.isEmpty() || found.equals(id) ? "" : ": " + CellText.printable(found, 60));
         }
     }
 
@@ -41,7 +41,7 @@ public final class Report {
     private long refused;
 
     /** The caller closes {@code fullList}. */
-    public Report(Writer fullList) {
+    public ImportReport(Writer fullList) {
         this.fullList = CsvWriter.builder().bufferSize(0).build(fullList);
         this.fullList.writeRecord("line", "id", "cause", "found");
     }
@@ -82,7 +82,7 @@ public final class Report {
     /** Rows are grouped by {@code cause}, so what is particular to one goes in {@code found}. */
     void refuse(long line, String id, String cause, String found) {
         refused++;
-        fullList.writeRecord(Long.toString(line), Cells.guard(id), Cells.guard(cause), Cells.guard(found));
+        fullList.writeRecord(Long.toString(line), CellText.guard(id), CellText.guard(cause), CellText.guard(found));
         String key = causes.size() < MAX_CAUSES || causes.containsKey(cause) ? cause : "other causes";
         Cause group = causes.computeIfAbsent(key, _ -> new Cause());
         group.rows++;
@@ -105,7 +105,7 @@ public final class Report {
                             Locale.ROOT,
                             "%,d refused: %s\n",
                             cause.getValue().rows,
-                            Cells.printable(cause.getKey(), 200)));
+                            CellText.printable(cause.getKey(), 200)));
                     cause.getValue()
                             .earliest
                             .forEach(row ->

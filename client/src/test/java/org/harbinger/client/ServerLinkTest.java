@@ -7,12 +7,12 @@ import java.net.URI;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class LinkTest {
+class ServerLinkTest {
     private static final long SECOND_NANOS = 1_000_000_000;
 
     @Test
     void aServerThatComesBackGetsItsShareByDegrees() {
-        Link link = new Link(URI.create("http://127.0.0.1:1"), new Bootstrap(), null, SECOND_NANOS, 1);
+        ServerLink link = new ServerLink(URI.create("http://127.0.0.1:1"), new Bootstrap(), null, SECOND_NANOS, 1);
         long nowNanos = System.nanoTime();
         link.setDown(true, nowNanos);
         link.setDown(false, nowNanos + 5 * SECOND_NANOS);
@@ -24,7 +24,7 @@ class LinkTest {
 
     @Test
     void aBriefSilenceDoesNotCutTheRampShort() {
-        Link link = new Link(URI.create("http://127.0.0.1:1"), new Bootstrap(), null, SECOND_NANOS, 1);
+        ServerLink link = new ServerLink(URI.create("http://127.0.0.1:1"), new Bootstrap(), null, SECOND_NANOS, 1);
         long nowNanos = System.nanoTime();
         link.setDown(true, nowNanos);
         link.setDown(false, nowNanos + 5 * SECOND_NANOS);
@@ -34,7 +34,7 @@ class LinkTest {
         assertThat(timesPreferred(link, nowNanos + 8 * SECOND_NANOS)).isLessThan(200);
     }
 
-    private static long timesPreferred(Link link, long nowNanos) {
+    private static long timesPreferred(ServerLink link, long nowNanos) {
         return IntStream.range(0, 1_000).filter(_ -> link.isPreferred(nowNanos)).count();
     }
 }

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** The columns that an import wants, and how to find them among a file's names. */
-record Layout(List<Column> required, List<Column> optional, Map<Column, String> chosen) {
+record WantedColumns(List<Column> required, List<Column> optional, Map<Column, String> chosen) {
     /** The position of each wanted column that is among {@code names}. */
     Map<Column, Integer> locate(List<String> names) {
         Map<Column, Integer> positions = new EnumMap<>(Column.class);

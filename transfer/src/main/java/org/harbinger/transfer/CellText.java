@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  * such text gets one more, which makes the two exact inverses and leaves a name like {@code 't Zand} alone. A formula
  * after a semicolon, tab or line break is guarded too, since some spreadsheets start a new cell there.
  */
-final class Cells {
+final class CellText {
     private static final String FORMULA = "[=+\\-@＝＋－＠]";
     private static final String SPACE = "[\\s\\p{Z}\\p{Cc}]";
     private static final String ALTERED_NUMBER = "(?!(?:0|[1-9]\\d{0,10})\\z)[\\d.][\\d.,:/%eE+\\- ]*+\\z";
@@ -25,7 +25,7 @@ final class Cells {
     private static final Pattern POINT_ZERO = Pattern.compile("\\s*\\d+[.,]0\\s*");
     private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}]");
 
-    private Cells() {}
+    private CellText() {}
 
     static String guard(String text) {
         if (isOrdinary(text)) {

@@ -10,11 +10,11 @@ import java.util.random.RandomGenerator;
  * <p>A layer has a row of weights for each input, and a last row of biases. Every inner loop adds multiples of
  * whole rows to another, which the JIT turns into vector instructions.
  */
-final class Network {
+final class NeuralNet {
     final float[][][] layers;
 
     /** All weights zero. */
-    Network(int... widths) {
+    NeuralNet(int... widths) {
         layers = new float[widths.length - 1][][];
         for (int layer = 0; layer < layers.length; layer++) {
             layers[layer] = new float[widths[layer] + 1][widths[layer + 1]];
@@ -92,13 +92,13 @@ final class Network {
         return rows[rows.length - 1];
     }
 
-    Network copy() {
+    NeuralNet copy() {
         return widenedTo(widths());
     }
 
     /** A copy that takes more inputs, and ignores them until it is trained. */
-    Network widenedTo(int[] widths) {
-        Network copy = new Network(widths);
+    NeuralNet widenedTo(int[] widths) {
+        NeuralNet copy = new NeuralNet(widths);
         for (int layer = 0; layer < layers.length; layer++) {
             float[][] from = layers[layer];
             float[][] to = copy.layers[layer];

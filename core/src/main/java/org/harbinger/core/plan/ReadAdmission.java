@@ -9,7 +9,7 @@ import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's last word on a read: its price, with surcharges for what is scarce. Writer thread only. */
-final class Admission {
+final class ReadAdmission {
     private static final double LAST_READ_OVER_USUAL = 1.5;
     private static final double USUAL_VALUE_GAIN = 0.1;
     private static final double FULL_GATEWAY_SURCHARGE = 10;
@@ -22,7 +22,7 @@ final class Admission {
     /** The geometric mean value of each sensor's recent reads, or 0. */
     private float[] usualValues = new float[0];
 
-    Admission(SensorTable table, Silences silences, Valuation valuation, Prices prices) {
+    ReadAdmission(SensorTable table, Silences silences, Valuation valuation, Prices prices) {
         this.table = table;
         this.silences = silences;
         this.valuation = valuation;

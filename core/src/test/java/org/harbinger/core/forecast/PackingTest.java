@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 import org.harbinger.api.Kind;
 import org.junit.jupiter.api.Test;
 
-class LayoutTest {
+class PackingTest {
     @Test
     void twoStatesPackedAfterEveryReadingStayCloseToOnesNeverPacked() {
         SplittableRandom random = new SplittableRandom(1);

@@ -7,7 +7,7 @@ import org.harbinger.runtime.Turnstile;
 import org.harbinger.runtime.Uplink;
 
 /** What the connections of one event loop share. Not thread-safe. */
-final class Lane {
+final class HttpLane {
     /** Each holds up to a page of rows, about 1 MB. */
     private static final int MAX_BLOCKED_TRANSFERS = 128;
 
@@ -19,7 +19,7 @@ final class Lane {
     private final Admission admission = new Admission(System.nanoTime());
     private final LinkedHashSet<Transfer> blocked = new LinkedHashSet<>();
 
-    Lane(Loop loop, Clock clock, Uplink uplink) {
+    HttpLane(Loop loop, Clock clock, Uplink uplink) {
         this.loop = loop;
         this.turnstile = new Turnstile(loop, clock, uplink, WINDOW_BYTES);
         loop.repeat(Admission.TICK_NANOS, () -> admission.tick(System.nanoTime()));

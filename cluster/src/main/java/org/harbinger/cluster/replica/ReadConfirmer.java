@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It runs on the loop of {@link ReadRounds}, and knows its replica by its {@link Footing}. Only a round that has to wait
  * for entries goes on to the replica's own loop.
  */
-final class Reads {
+final class ReadConfirmer {
     private static final int TIMEOUT_TICKS = 4;
     private static final int MAX_ROUNDS = 2_048;
 
@@ -69,7 +69,7 @@ final class Reads {
     private volatile CompletableFuture<?> latestCallers = CompletableFuture.allOf();
     private volatile long progressNanos;
 
-    Reads(Replica replica) {
+    ReadConfirmer(Replica replica) {
         this.replica = replica;
         this.rounds = replica.server.rounds();
         // A random start keeps an answer to the previous process from matching a round of this one.

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * One event loop with its own links to every server. Lanes share nothing, so nothing is locked. Only {@link #submit} may
  * be called from another thread. One periodic tick serves as the timer of every call and link.
  */
-final class Lane {
+final class ClientLane {
     private static final int MAX_CALLS = 8192;
 
     /** Over all lanes. Without a bound a slow server would be sent a storm of new connections, and grow slower still. */
@@ -40,17 +40,17 @@ final class Lane {
     private static final int CROWD_SURPLUS = 3;
 
     private final EventLoop loop;
-    private final List<Link> links = new ArrayList<>();
+    private final List<ServerLink> links = new ArrayList<>();
     private final Set<Call<?>> calls = new LinkedHashSet<>();
     private final Holders holders;
     private byte[] scratch = new byte[0];
     private int nextLink;
     private int hedgeCredit = MAX_SAVED_HEDGES * CALLS_PER_HEDGE;
-    private @Nullable Link stuck;
+    private @Nullable ServerLink stuck;
     private long stuckSinceNanos;
     private boolean closed;
 
-    Lane(EventLoop loop, List<URI> servers, @Nullable SslContext tls, long patienceNanos, int lanes) {
+    ClientLane(EventLoop loop, List<URI> servers, @Nullable SslContext tls, long patienceNanos, int lanes) {
         this.loop = loop;
         this.holders = new Holders(servers);
         Bootstrap bootstrap = new Bootstrap()
@@ -58,7 +58,7 @@ final class Lane {
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 3000);
         for (URI server : servers) {
-            links.add(new Link(
+            links.add(new ServerLink(
                     server,
                     bootstrap,
                     server.getScheme().equals("https") ? tls : null,
@@ -105,7 +105,7 @@ final class Lane {
      * Whether a request that is overdue at {@code link} may be sent elsewhere too. One stuck server at a time is left
      * freely. If many seem stuck the cluster is overloaded, and requests at the others are rationed as hedges are.
      */
-    boolean mayRepeat(Link link, long nowNanos) {
+    boolean mayRepeat(ServerLink link, long nowNanos) {
         if (stuck == null || nowNanos - stuckSinceNanos > STUCK_NANOS) {
             stuck = link;
             stuckSinceNanos = nowNanos;
@@ -123,15 +123,15 @@ final class Lane {
 
     /** A server that is neither full nor {@code excluded}: a healthy one that holds the place, or else the next in turn. */
     @Nullable
-    Link pick(List<Link> excluded, Holders.@Nullable Place place, long nowNanos) {
-        Link near = pickNear(excluded, holders.of(place), nowNanos);
+    ServerLink pick(List<ServerLink> excluded, Holders.@Nullable Place place, long nowNanos) {
+        ServerLink near = pickNear(excluded, holders.of(place), nowNanos);
         if (near != null) {
             return near;
         }
-        Link fallback = null;
+        ServerLink fallback = null;
         for (int i = 0; i < links.size(); i++) {
             nextLink = (nextLink + 1) % links.size();
-            Link link = links.get(nextLink);
+            ServerLink link = links.get(nextLink);
             if (excluded.contains(link) || link.isFull()) {
                 continue;
             }
@@ -149,14 +149,14 @@ final class Lane {
      * A holder, unless all are crowded, as in a herd. The overflow goes to the servers that follow the first holder in the
      * list, so that all clients choose the same few, and the holders need not open a connection to every server.
      */
-    private @Nullable Link pickNear(List<Link> excluded, int[] near, long nowNanos) {
+    private @Nullable ServerLink pickNear(List<ServerLink> excluded, int[] near, long nowNanos) {
         if (near.length == 0) {
             return null;
         }
         int crowd = 2 * calls.size() / links.size() + CROWD_SURPLUS;
         int first = ThreadLocalRandom.current().nextInt(near.length);
         for (int i = 0; i < near.length + links.size(); i++) {
-            Link link = links.get(
+            ServerLink link = links.get(
                     i < near.length ? near[(first + i) % near.length] : (near[0] + i - near.length) % links.size());
             if (!excluded.contains(link) && !link.isFull() && link.underWay() < crowd && link.isPreferred(nowNanos)) {
                 return link;

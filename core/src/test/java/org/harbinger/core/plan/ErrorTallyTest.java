@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 import org.harbinger.core.plan.wire.Sample;
 import org.junit.jupiter.api.Test;
 
-class TallyTest {
+class ErrorTallyTest {
     @Test
     void aPollerLosesNoMoreOfTheNearestFiveThanTheLargerOfItsTwoMistakes() {
         SplittableRandom random = new SplittableRandom(1);
@@ -18,7 +18,7 @@ class TallyTest {
             long left = random.doubles(5).filter(luck -> luck < 0.02).count();
             lost += Math.max(entered, left) / 5.0;
         }
-        Tally tally = new Tally(60);
+        ErrorTally tally = new ErrorTally(60);
 
         tally.add(Sample.newBuilder().setWeight(answers).setTop(5).build(), 0.02, 0.02);
 
