@@ -22,7 +22,7 @@ readings multiplies the bins between them, and no others. This one structure giv
 The shift's size is the last 128 seen, with no shape assumed. Each sensor keeps one number, its value but for the storm,
 and is expected to return to it.
 
-## What went wrong
+## What went wrong at first
 
 Figures are from the single-shard harness: 120,000 sensors at the full city's density, 60,000 of them hit, seeds 13 to
 15. The first version (77a7c25) had storm calibration errors of 0.010 to 0.040. After unrelated changes to the models,
@@ -42,13 +42,9 @@ rivers showed 0.09 and 0.14. Printing the beliefs beside the truth every 30 s fo
 River calibration on seed 14 went from 0.138 to 0.054 with the first cure, and to 0.008 with the next two. For docks on
 seed 15, the rim's cure, with five more minutes of attention after the end, took false claims from 4.0% to 1.7%.
 
-Rivers stay near the gate: 0.023 to 0.036 over seeds 13 to 16. Leaning toward a longer rise time missed fewer matches
-and was calibrated worse (0.030 to 0.040). The rise is hard to know until it has ended.
-
-**Those last two cures did not carry over to the large replay.** There river calibration was 0.046 before them (49b2091)
-and 0.051 after (447934a, which also has planner changes), so it misses the gate. The cause was not traced. A straight
-ramp with one rise time for a whole shard is the first thing to doubt. The tolerances and priors here were chosen while
-looking at the lab's storms, which are the only ones that we have.
+Those last two cures did not carry over to a replay of 400,000 sensors: river calibration was 0.046 before them (49b2091)
+and 0.051 after (447934a). We suspected the straight ramp, with one rise time for a whole shard. That was a wrong guess, as
+"Timing a gradual front" explains.
 
 Two more came from tests. Values that all grow livelier, each its own way, raised storms in whichever direction was
 luckier; unrest is now a rival hypothesis. And we assumed that counts shift by a share of their size, as the lab's do.
@@ -57,8 +53,88 @@ A test that took 8 bikes from every dock was off by 4 points, so the basis is no
 Keeping the moves of the first five minutes out of a sensor's swing made no clear difference (missed 0.46%, 0.31% and
 0.67%, against 0.53%, 0.29% and 0.39%), and was left out.
 
-A quiet city notices late: 20 to 90 s with 20,000 sensors and a query every 2 s. We tried following each surprising
-reading in a little-read shard with two more nearby. Over nine cases it took 20 to 100 s, and was left out.
+## Timing a gradual front
+
+On three new seeds, with 10,000 of 20,000 gauges hit, river calibration was 0.094, 0.084 and 0.054. So the earlier seeds had
+been kind. We printed the calibration bins for each minute of the storm, and each district's beliefs beside the truth.
+
+- **Dense districts placed the fall 40 to 100 s late, and were sure of it.** Sparse ones were right. More evidence made it
+  worse, so the likelihood was at fault: each pair of readings voted as if the front were a step between them. An early
+  reading, a centimetre down, ruled out the true moment, and a pair wholly on the slope voted for a later one.
+- The rise was placed about 12 s late in the same way, and least squares ended it at 150 s while it was still going on.
+- Gauges at the rim, in districts a tenth covered, were sure and wrong for the whole storm: 16 to 86% of the cases that were
+  given under 0.1, on two of the seeds.
+
+`Ramp` now asks of each moment what change it predicts for this sensor, and how near that came. The rise counts as ended only
+when sensors that were read twice have stopped. A district with no storm of its own borrows a neighbour's, and learns in 16
+cells where it reaches.
+
+| Rivers, seeds 21 / 22 / 23 | Before (8c78ad0) | After |
+|---|---|---|
+| Calibration from 2 minutes | 0.094 / 0.084 / 0.054 | 0.016 / 0.002 / 0.013 |
+| Missed from 5 minutes, % | 0.43 / 0.43 / 0.47 | 0.08 / 0.10 / 0.06 |
+| False from 5 minutes, % | 1.76 / 1.24 / 1.19 | 0.22 / 0.21 / 0.24 |
+| Contacts a sensor-hour | 8.7 / 7.9 / 9.0 | 7.5 / 6.9 / 7.7 |
+
+The first column had an hour of warm-up and the second 20 minutes. With 20, the old code gave 0.062, 0.59, 1.25 and 7.8 on seed
+22. The 0.002 flatters: under 1,000 cases were left in the middle bins, so they did not count. Counted, it would be 0.02.
+
+Three things went wrong on the way.
+
+| Fault | Seen as | Cure |
+|---|---|---|
+| A rise and a fall that overlap can mimic a step, or the end of a rise | Air "left" 10 s after it arrived and missed its real end (missed 3.6%, against 1.5%). Late-found rivers stayed 60% wrong after the storm. | No fall may begin before the rise has ended, and a tie goes to the step |
+| Borrowing at once, ahead of a front that was still coming | Its first witnesses said "not reached", and storm docks' false claims rose from 2.2% to 2.8% | A storm is lent when 30 s old: 1.8% |
+| A dropped false alarm was remembered as a past storm | Two districts never confirmed the real one | A young one is forgotten |
+
+### When has a rise ended?
+
+The single-shard harness passed ten seeds. Then a replay of the cluster on seed 27 gave a river calibration of 0.149, and its twin with no
+failover was bad too. Printing the rise time every 20 s showed it jumping between "still rising" and 60, 117 and 125 s. A front placed a few
+seconds late predicts a little too much growth from every pair of readings, and hundreds of pairs outvoted the margin for "still rising".
+The rest of the rise then passed for a fall.
+
+Now only a pair that has clearly slowed can end a rise. Our first version credited only the longest candidate for the other pairs, and so kept
+the level rising for 80 s after it had stopped. Crediting every candidate that outlasts the pair ends it within about 20 s, and that replay
+gives 0.001. The price is an overshoot: false claims from five minutes on went from 0.36% to 0.42% on that seed in the harness. A false fall
+can still flicker for half a minute just after the top.
+
+## A dock does not show its own shift
+
+Docks failed the slice gate from five minutes on all three seeds: false claims of 1.63%, 1.79% and 1.81%, where 1.27%, 1.41% and
+1.64% are allowed. We expected the errors in the seconds after the storm left. They were in the minutes after, among docks that
+were sure and so never read. A dock that held 19 bikes an hour before the front and none after it was expected to get all 19
+back, though the storm takes about 8.
+
+`Displacement` now weighs what the sensor showed against the storm's usual size, and an empty dock is taken to have gone on
+moving unseen. That gave 1.41%, 1.24% and 1.58%, and with the later lending 1.24% and 1.60% on the first and last. The margin is thin.
+
+## A storm where nobody asks
+
+With no demand, a sensor was read about twice a day, in no order, so a storm could pass unseen. We weighed three cures.
+
+| Option | Verdict |
+|---|---|
+| Read a few sensors when a query reaches a district that has been unread | Free in calm, but over a third of the queries cannot wait, and the alarm needs several rounds of reads. Not built. |
+| Call such sensors unchecked | Honest, but it is nearly always wrong, and fails `abstaining`. Not built. |
+| Patrol unread districts, and follow up a surprise at once | Built |
+
+An earlier try, following every surprising reading with two more, gained nothing, because it began only where there were readings.
+
+The test is a city of 120,000 with a query every 100 s, and a storm over 20,000. We counted the minutes from the front's
+start until under 5% of its sensors were given under 0.1 for the truth. Seeds 31 to 33; one of the bay storms never shows.
+
+| A district counts as watched for | Rivers | Air | Docks | Bays | Sentinels on `harborline-day`, a sensor-hour |
+|---|---|---|---|---|---|
+| 60 s (only its cost was measured alike) | | | | | 0.035 |
+| 120 s | 4, 3, over 16 | 2, 3, 2 | 0, 2, 6 | never, never | 0.025 |
+| 15 to 120 s, by its size (kept) | 3, 4, 3 | 2, 1, 2 | 2, 2, 0 | 4, 4 | 0.022 |
+
+The last column is the first five hours, and includes the sentinels of false alarms, which vary more than the options do. It is
+under 1% of the day's contacts. In a city a sixth as dense, with a storm over 5,000, the kept option took from 2 to 10 minutes.
+
+A river that is found late is still followed poorly at times, with 9% of its gauges sure and wrong on one seed. Nothing then
+shows when it began to rise, so the time and the length of the rise are confounded.
 
 ## A better poller than it looks
 
@@ -69,17 +145,62 @@ several times over for this reason.
 
 ## Storms that we did not tune on
 
-Seed 13 at commit 49b2091. Calibration is the range over the four kinds.
+Seed 26, in the city of 120,000, for rivers, docks and air. The first, third and fourth rows are from just before 7afad4a.
 
-| Storm | Slice gate for all storm sensors | Storm calibration |
-|---|---|---|
-| Crosses in 10 minutes, lasts 6 | Passed | 0.018 to 0.058 |
-| Lasts 3 minutes | Passed | 0.021 to 0.025 |
-| Crosses in 5 s, outlasts the run | Passed | 0.013 to 0.072 |
-| 4,000 sensors, about one district | **Failed** for every kind | 0.039 to 0.119 |
+| Storm | Slice gate for all storm sensors | From 5 minutes | Storm calibration |
+|---|---|---|---|
+| Lasts 3 minutes | Passed | Rivers miss 0.54%, over 0.43% | 0.005 to 0.032 |
+| Crosses in 10 minutes, lasts 6 (969574f) | **Failed** for docks | **Failed** for all | 0.035 to 0.067 |
+| Crosses in 5 s, outlasts the run | Passed | Passed | 0 to 0.012 |
+| 4,000 sensors, about one district | **Failed** for docks | **Failed** for docks and air | 0.032 to 0.054 |
 
-Districts that divide where sensors are dense would help the last. A fixed grid was chosen because it survives splits
+The slow front fails in the same places at 8c78ad0, where its errors are a little lower for docks and for missed rivers. It takes
+nearly two minutes to cross a district, which has only one moment for all its sensors. Lending ahead of it does some harm.
+
+The tolerances and priors here were chosen while looking at the lab's storms, which are the only ones that we have.
+
+Districts that divide where sensors are dense would help the slow and the small. A fixed grid was chosen because it survives splits
 and moves with no state to carry.
 
-Killing the busiest server two minutes into a storm, in a replay of the whole cluster, changed contacts from 279,906 to
-280,554, and the bays' missed share from 2.39% to 2.45%.
+## The full city
+
+A replay of `storm-front` with 10 minutes of warm-up took 54 minutes of CPU and kept 7 GB alive, so we tuned on cuts and other seeds.
+
+| Commit | First minute above calm | Storm calibration: bays, docks, air, rivers | Gates that failed |
+|---|--:|---|---|
+| 8c78ad0 | 23,763 | 0.008, 0.026, 0.013, **0.047** | `calibration` for rivers; `quality` and `slices` were not judged |
+| 473aa99 | 22,399 | 0.006, 0.013, 0.027, 0.015 | `quality` and `slices` for air, whose false claims were 0.98% in the city and 0.27% in the storm |
+
+The cut is harsher in one way: half of its city is hit. There the first minute cost 13,301 contacts for 60,000 sensors, over the same
+proportion of 12,000.
+
+## Herds
+
+We suspected that the herd took gateway capacity from the other kinds, since `threshold-herd` failed its gates for bays and air. It does not.
+The harness runs each kind apart, and bays failed there too (missed 2.96%, against 3.07% in the replay and 2.72% allowed). The cause was the
+evening peak, and the planner's hourly controls (0327d36) cured most of it.
+
+| Commit | Contacts over the twin's | Read again within 5 s | Gate that failed |
+|---|--:|--:|---|
+| 0327d36 | 1.11 | 0 | Unchecked, 3.06% |
+| 9f84376: a herd aims at three quarters of the usual unchecked share | 1.15 | 1 | Unchecked, 3.02% |
+| 1451fd2 | 1.19 | 0 | Rivers missed, 0.33% against 0.32% |
+
+The tighter aim bought little, and spent most of the ratio's margin. It was chosen after seeing this scenario.
+
+The one early read came 3.8 s after its predecessor. We first blamed a probe that left late, and were about to lengthen the rest to 7 s. But a
+probe can be at most 2 s late, which cannot give that gap. The only other path that we found is a charge closed with its outcome unknown,
+as after a change of leader, which started no rest. It does now.
+
+## A lost server
+
+The contact ratio used to be estimated against other sensors. A replay repeats exactly up to its first fault, so a twin run can pick the same
+server and count the same sensors.
+
+| Run | Sensors that the server led | Contacts over the twin's in 10 minutes | In the first | Three copies |
+|---|--:|--:|--:|--:|
+| 200,000 sensors on 5 servers | 19,856 | 1.03 | 1.10 | 36 s |
+| 500,000 on 10 | 23,942 | 0.93 | 1.02 | 31 s |
+| 120,000 on 4, two minutes into a storm | 33,593 | 1.01 | 1.04 | 40 s |
+
+A new replica starts with no demand. That did not show in these ratios, since the new leader is an old follower, so we left it.
