@@ -24,7 +24,8 @@ import tools.jackson.core.JacksonException;
  *
  * <ul>
  *   <li>A broken connection, a damaged reply or a 5xx moves on to another server, round after round until the deadline.
- *   <li>A read is also sent elsewhere when its server is down, when that server alone is overdue, or, for a few, when it is just slow. The first reply wins.
+ *   <li>A read is also sent elsewhere when its server is down, when that server alone is overdue, or, for a few, when
+ *       it is just slow. The first reply wins.
  *   <li>A 429 is tried on one other server only, so that clients do not multiply an overload.
  *   <li>An incomplete answer is held while one other server is asked, briefly: the first may be the one cut off.
  *   <li>Any other refusal is final, and so is a round in which no server's certificate was trusted.

@@ -6,8 +6,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 
 /**
- * The replicated state of one group. Every method but {@link #readStamp} is called on the group's loop. A method that throws halts the
- * process, since carrying on would let replicas differ: refuse a bad command through its result.
+ * The replicated state of one group. Every method but {@link #readStamp} is called on the group's loop. A method that
+ * throws halts the process, since carrying on would let replicas differ: refuse a bad command through its result.
  */
 public interface StateMachine {
     /** Applies a command that is fsynced on a majority. Indexes rise, with gaps. The result goes to the proposer. */
@@ -22,7 +22,10 @@ public interface StateMachine {
     /** Called with true once this replica leads and has applied every earlier entry, and with false when it stops. */
     default void leadershipChanged(boolean leading) {}
 
-    /** The leader's bytes for a batch of confirmed reads: see {@link ReadPoint}. Called often and on any thread, so keep it small. */
+    /**
+     * The leader's bytes for a batch of confirmed reads: see {@link ReadPoint}. Called often and on any thread, so keep
+     * it small.
+     */
     default ByteString readStamp() {
         return ByteString.EMPTY;
     }

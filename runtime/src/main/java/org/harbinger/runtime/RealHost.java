@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * All of its threads are daemons.
  *
  * <p>A host with a disk has four sets of loops: for its state, for queries, for the connections of endpoints that
- * listen, and for those of endpoints that only dial, as to gateways. The kernel then shares the cores among them, and a long task in one set delays no other. One without a disk has one set.
+ * listen, and for those of endpoints that only dial, as to gateways. The kernel then shares the cores among them, and a
+ * long task in one set delays no other. One without a disk has one set.
  */
 public final class RealHost implements Host, Network, Closeable {
     /** The exit status of a process that halted itself. */
@@ -111,7 +112,10 @@ public final class RealHost implements Host, Network, Closeable {
         return new RealHost(threads, credentials, null);
     }
 
-    /** The event loops behind {@link #queryLoops}, for an HTTP server to share. Their channels come from {@link Transport}. */
+    /**
+     * The event loops behind {@link #queryLoops}, for an HTTP server to share. Their channels come from
+     * {@link Transport}.
+     */
     public EventLoopGroup eventLoops() {
         return queries.group;
     }

@@ -33,7 +33,10 @@ public final class Turnstile {
     private long crowdedNanos;
     private long countedToNanos;
 
-    /** Requests start while fewer than {@code windowBytes} are queued, so the turnstile with the wider window goes first. */
+    /**
+     * Requests start while fewer than {@code windowBytes} are queued, so the turnstile with the wider window goes
+     * first.
+     */
     public Turnstile(Loop loop, Clock clock, Uplink uplink, long windowBytes) {
         this.loop = loop;
         this.clock = clock;

@@ -14,8 +14,9 @@ import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 
 /**
- * Runs the {@link ReadConfirmer} of all a server's groups on the loop that has its connections. So the questions of all groups
- * share one frame for each peer, and neither they nor their answers wait for a loop that is applying or planning.
+ * Runs the {@link ReadConfirmer} of all a server's groups on the loop that has its connections. So the questions of all
+ * groups share one frame for each peer, and neither they nor their answers wait for a loop that is applying or
+ * planning.
  */
 final class ReadRounds {
     /**

@@ -93,7 +93,10 @@ final class District {
         return (key / COLUMNS + north) * COLUMNS + Math.floorMod(key + east, COLUMNS);
     }
 
-    /** When a confirmed arrival began, if it is gradual: earlier than {@link #evidence} shows. Calm needs no room for it. */
+    /**
+     * When a confirmed arrival began, if it is gradual: earlier than {@link #evidence} shows. Calm needs no room for
+     * it.
+     */
     Onset start() {
         if (start == null) {
             start = new Onset();

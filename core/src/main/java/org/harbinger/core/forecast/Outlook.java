@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The result is a mixture of three cases: no storm, one that is still on, and one that has gone. Each storm case
  * averages a fixed set of scenarios that spread over what is unsure: when each front passed, how fast it acts, and how
- * far it moves this sensor. A sensor that was read during the storm has shown something of its own size, and gives that back. The
- * scenarios do not depend on the edge, so ranges still agree with each other.
+ * far it moves this sensor. A sensor that was read during the storm has shown something of its own size, and gives that
+ * back. The scenarios do not depend on the edge, so ranges still agree with each other.
  */
 final class Outlook {
     private static final int SCENARIOS = Shift.QUANTILES;
@@ -37,7 +37,10 @@ final class Outlook {
         return storm.arrival().chance() >= LEAST_CHANCE && !gone;
     }
 
-    /** The chance of being at least {@code edge} at an age, in a district of which the storm covers a share. The whole model and its curve must be loaded. */
+    /**
+     * The chance of being at least {@code edge} at an age, in a district of which the storm covers a share. The whole
+     * model and its curve must be loaded.
+     */
     float atLeast(Storm storm, Shift shift, float cover, double edge, long ageMillis) {
         float calm = curve.atLeast(track.value, edge, ageMillis);
         if (edge <= kind.min() || edge > kind.max()) {

@@ -9,8 +9,9 @@ import org.harbinger.core.forecast.ModelRows.Desk;
 import org.harbinger.core.table.SensorTable;
 
 /**
- * Picks the few reads that a storm needs for its own sake: to find one (see {@link Patrol}), to settle a suspected front, to measure the shift, and to
- * notice the end. Only the leader uses it, and it keeps nothing that a new leader would miss. Writer thread only.
+ * Picks the few reads that a storm needs for its own sake: to find one (see {@link Patrol}), to settle a suspected
+ * front, to measure the shift, and to notice the end. Only the leader uses it, and it keeps nothing that a new leader
+ * would miss. Writer thread only.
  */
 final class Sentinels {
     private static final float MOST_PER_SECOND = 20;
@@ -136,7 +137,10 @@ final class Sentinels {
         return best;
     }
 
-    /** The less a sensor should have moved since it was read, the more it can surprise. A lead needs new voters, with room to move its way. */
+    /**
+     * The less a sensor should have moved since it was read, the more it can surprise. A lead needs new voters, with
+     * room to move its way.
+     */
     private static float patrolWorth(SensorModel model, District district, long nowMillis) {
         long ageMillis = model.track.ageMillis(nowMillis);
         boolean stuck = Patrol.isWatched(district, nowMillis) && model.track.value == model.wall(district.leaning);

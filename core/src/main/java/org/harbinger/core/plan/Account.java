@@ -24,7 +24,10 @@ final class Account {
     private double watchedSeconds;
     private double debt;
 
-    /** Takes in the rates of errors, allowed errors and queries, and returns the factor by which the payment should move. */
+    /**
+     * Takes in the rates of errors, allowed errors and queries, and returns the factor by which the payment should
+     * move.
+     */
     double steer(double errors, double allowed, double queries, double seconds) {
         double kept = StrictMath.exp(-seconds / USUAL_SECONDS);
         allowances = allowances * kept + allowed * seconds;

@@ -103,7 +103,10 @@ public final class Planner {
         rounds.turn(nowMillis, reads);
     }
 
-    /** On every replica: a contact has ended, and neither the table nor the forecaster knows yet. {@code value} is NaN if it brought no reading. */
+    /**
+     * On every replica: a contact has ended, and neither the table nor the forecaster knows yet. {@code value} is NaN
+     * if it brought no reading.
+     */
     public void onOutcome(int slot, double value, long timeMillis) {
         grow(timeMillis);
         if (!Double.isNaN(value)) {

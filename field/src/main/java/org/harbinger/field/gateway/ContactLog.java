@@ -12,7 +12,8 @@ import org.harbinger.field.world.City;
 
 /**
  * Writes transmissions to a CSV file. No field ever needs quoting. Any thread may use it. A row reaches the
- * operating system at once, so killing the field loses none. A write that fails throws, and so stops the field: a contact may not go unlogged.
+ * operating system at once, so killing the field loses none. A write that fails throws, and so stops the field: a
+ * contact may not go unlogged.
  */
 public final class ContactLog implements Consumer<Transmission>, Closeable {
     static final String HEADER = "time_ms,gateway,sensor,outcome,seq,value";

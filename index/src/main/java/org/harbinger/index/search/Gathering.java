@@ -22,7 +22,8 @@ import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One query's dealings with its shards: rounds of parts, with waits for sensors between them. A shard is asked again only if it wanted reads. Confined to the query's loop.
+ * One query's dealings with its shards: rounds of parts, with waits for sensors between them. A shard is asked again
+ * only if it wanted reads. Confined to the query's loop.
  */
 final class Gathering {
     /** How long one set of reads is waited for before asking again, so that one lost reply stalls nothing. */

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets the parts that cover a range of cells, from this server's replica if it can confirm that it is current and
- * otherwise from the first other replica that can. If none can, an unconfirmed part will do. What nobody answers for comes back as a missing part, and only overload fails it. Thread-safe.
+ * otherwise from the first other replica that can. If none can, an unconfirmed part will do. What nobody answers for
+ * comes back as a missing part, and only overload fails it. Thread-safe.
  */
 final class PartFetcher {
     /** A replica that is slower than this may be paused or cut off, so the next is asked as well. */

@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Burn {
 
-    /** Half the legal limit. Ledgers stand still while a shard has no leader, so a seed with long outages gets no closer. */
+    /**
+     * Half the legal limit. Ledgers stand still while a shard has no leader, so a seed with long outages gets no
+     * closer.
+     */
     private static final double LEAST_CONTACTS_A_SENSOR_HOUR = 15;
 
     /** How long a forced recovery rests sensors, by counting their budgets as spent. */

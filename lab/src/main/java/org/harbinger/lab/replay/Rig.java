@@ -17,7 +17,10 @@ import org.harbinger.lab.report.Judge;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Simulation;
 
-/** The machines of one simulated run, wired together: index servers, the field's gateways, and the judge's ear on the radio. */
+/**
+ * The machines of one simulated run, wired together: index servers, the field's gateways, and the judge's ear on the
+ * radio.
+ */
 public final class Rig {
     private static final int LOOPS = 2;
     private static final int SEEDS = 5;

@@ -5,8 +5,9 @@ package org.harbinger.server.http;
  *
  * <p>Counting requests under way cannot show overload, since a healthy one may wait seconds for a sensor. How late the
  * loop's own timer fires can. While it has been late for {@link #GRACE_NANOS}, which a pause or a burst does not cause,
- * the number of requests let in between two ticks shrinks to what would have been on time; whenever it is on time, that number grows. So the loop stays
- * busy with work that it finishes soon, and the excess is refused before it costs anything.
+ * the number of requests let in between two ticks shrinks to what would have been on time; whenever it is on time, that
+ * number grows. So the loop stays busy with work that it finishes soon, and the excess is refused before it costs
+ * anything.
  */
 final class Admission {
     static final long TICK_NANOS = 10_000_000;

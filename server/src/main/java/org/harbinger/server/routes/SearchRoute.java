@@ -30,7 +30,10 @@ public final class SearchRoute {
     /** Each loop encodes one piece at a time, and copies it into a pooled buffer at once. */
     private static final ThreadLocal<Bytes> SCRATCH = ThreadLocal.withInitial(Bytes::new);
 
-    /** What answers a query. It is called on a loop, must not block, and completes its future on that loop, with rows that it has no more use for. */
+    /**
+     * What answers a query. It is called on a loop, must not block, and completes its future on that loop, with rows
+     * that it has no more use for.
+     */
     public interface Index {
         CompletableFuture<Answer> search(Query query, String app, Loop loop);
     }
