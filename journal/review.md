@@ -32,4 +32,33 @@ deliberate and blur only estimates: the planner's counts of places and demand, a
 
 - The simulation runs queries and read confirmation on its groups' loops, so it hides some hops that a real server makes.
 - A cursor has a checksum but no signature. A forged one can name many pins, each of which costs a scan of its shard.
-- `Server`, `Lane`, `Census`, `Connection`, `Admission` and `Recovery` each name more than one class.
+
+## A second reading, after 0.1.0
+
+About 6,500 lines had been added, mostly for speed. The changes to the product were read for lost data, wrong answers,
+races, missing bounds, and anything that 0.1.0 had stored or that its clients send. This was reading only, with one new test of the search and no new fault runs.
+
+| Fault | How it was found | Change |
+|---|---|---|
+| A later page of a circle widens its ring until the page is full. A shard that no replica answers for fills nothing, so its timeout was spent once for each ring. | A simulated page took 55.6 s, and a client gives up after 5 | The shard is named as missing after its first timeout, and the page takes under 5 s (840f961) |
+| `load` refused a missing kind model as damaged bytes | Starting it before the city step had ended | It names the city step |
+| The architecture lacked two sets of threads, two modules and the steps that shed load | Following a query | Added |
+
+The first fix tried was to jump to the whole circle after a ring with a shard in trouble. It still waits twice, which is past the client's deadline.
+
+Four suspects were cleared:
+
+- **Recycled rows.** An answer's memory goes to the next answer. The only answers that queries share are counts, and they have no rows.
+- **A split's remainder,** built in the background, follows each entry of contacts and is dropped at any other command, so it equals one built on the loop.
+- **Ids in one array.** Readers take a published count first, and the text below it never changes.
+- **A 0.1.0 client** ignores the list of holders that servers now send for a query with no area.
+
+Twenty-two classes that shared a name with an unrelated one were renamed (30a5839). A search for repeated lines found only constructors,
+message definitions and tests' scenarios. No source file has 500 lines, and no method or field of the product is named only once.
+
+Left as it is:
+
+- `Prober` (about 440 lines) both proposes charges and settles old ones, and `SensorTable` (about 470) both stores and searches. Each should be split before it grows.
+- `PartFetcher` keeps three opinions of a server: suspect, silent and plodding. One record for each server would be easier to follow.
+- A sensor rests for 5.5 s in `Ledger` and for 6 s in `Silences`.
+- `Request` and `Registry` each still name two classes of the product, and the lab and the field reuse several of its names.
