@@ -31,7 +31,8 @@ answered a health check, and the controller gave it leaderships, while it still 
 It now leads nothing for 30 s, and the client raises its share over four times as long as it was away. That ended the
 incomplete answers (0, quiet), but the p99 was still 637 ms. The cold server kept falling silent for 100 ms, each
 relapse counted as a new and short absence, and so the ramp shrank to 0.4 s. It now outlives a relapse, and a slow request to a
-cold server is hedged outside the ration.
+cold server is hedged outside the ration. The return then cost nothing over 135 ms in two runs. What is left is the half-second
+of the kill itself, in which the median was 155 and 380 ms on shared cores. We did not trace that.
 
 ## A stop
 
@@ -60,6 +61,10 @@ that had read the old range just before would then miss them, which is a wrong a
 background, and the driver polls for it. What the parent keeps is built from the Seal on, and follows the contacts as a tidying
 does. Any other command abandons it, and Drop then copies on the loop as before, so in a bulk load that step still shows.
 
+**We could not show that this helped.** Before it, two splits took the p99 of their 10 s from 6.0 ms to 19 and 8.3 (quiet). All
+runs after it shared their cores, and gave 16 to 134 ms against 5.0 and 26. The work has left the loop, but a split also brings
+a new leader, cold caches and code that has not been compiled, and we did not separate those.
+
 A bulk load queued four calls of 10,000 rows on the loops. One run tried other sizes, four calls at a time for 9 s each (busy;
 108 ms without a load):
 
@@ -71,7 +76,9 @@ A bulk load queued four calls of 10,000 rows on the loops. One run tried other s
 | 500 | 76 ms | 0 | 12,000 |
 
 The server now cuts each call into slices of 700 rows for each server in the cluster. It grows with the cluster because a
-slice waits for its slowest shard, and with hundreds of shards one of them is always being split.
+slice waits for its slowest shard, and with hundreds of shards one of them is always being split. It has a price:
+registering 330,000 sensors took 30 and 35 s with slices against 28 and 25 s without, and about a tenth more CPU (load average 90 to 100).
+A bulk load still shows in the p99, since nothing slows it down while queries are late.
 
 ## Two small faults
 
