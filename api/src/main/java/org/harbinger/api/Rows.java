@@ -62,6 +62,11 @@ public final class Rows {
         return idStarts.length - 1;
     }
 
+    /** The memory that it takes, room to grow included. */
+    public long heapBytes() {
+        return idText.length + (long) Integer.BYTES * idStarts.length + (long) Long.BYTES * cells.length;
+    }
+
     /** Gives this object's memory to a new, empty one. Reading a row of this one fails from then on. */
     public Rows recycle() {
         Rows heir = new Rows(idText, idStarts, cells);

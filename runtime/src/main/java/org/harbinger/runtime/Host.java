@@ -35,6 +35,9 @@ public interface Host {
         return background();
     }
 
+    /** The most that the process's heap may hold. */
+    long heapBytes();
+
     /** A new generator, for use by one thread at a time. */
     RandomGenerator newRandom();
 

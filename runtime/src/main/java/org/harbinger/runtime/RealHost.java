@@ -146,6 +146,11 @@ public final class RealHost implements Host, Network, Closeable {
     }
 
     @Override
+    public long heapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
     public Executor background() {
         return task -> background.execute(NettyLoop.guarded(task, this::halt));
     }

@@ -15,6 +15,8 @@ import org.harbinger.runtime.Receiver;
 
 /** One life of a process on a {@link Machine}. Once it is dead, nothing that it does has any effect. */
 final class SimHost implements Host, Clock, Network {
+    private static final long HEAP_BYTES = 4L << 30;
+
     /** What socket buffers hold for a paused process. Further frames are lost. */
     private static final int MAX_BACKLOG_FRAMES = 4_096;
 
@@ -72,6 +74,11 @@ final class SimHost implements Host, Clock, Network {
     @Override
     public List<Loop> loops() {
         return publicLoops;
+    }
+
+    @Override
+    public long heapBytes() {
+        return HEAP_BYTES;
     }
 
     @Override

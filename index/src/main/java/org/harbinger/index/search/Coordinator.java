@@ -40,6 +40,7 @@ public final class Coordinator {
     private final PartFetcher fetcher;
     private final Shared<Query, Answer> counts;
     private final List<Backlog> backlogs;
+    private final Room room;
     private final AtomicInteger turn = new AtomicInteger();
 
     /** {@code clock} must be steady: forecasts are made for its time. */
@@ -51,6 +52,7 @@ public final class Coordinator {
         this.local = new LocalParts(replicas, clock, host.background());
         this.fetcher = new PartFetcher(rpc, local, topology, clock);
         this.counts = new Shared<>(clock, COUNT_LIFE_NANOS, MOST_SHARED_COUNTS);
+        this.room = new Room(host.heapBytes() / 4);
         this.backlogs = host.queryLoops().stream()
                 .map(loop -> new Backlog(loop, clock, rpc.uplink()))
                 .toList();
@@ -74,7 +76,12 @@ public final class Coordinator {
         if (map.shardsOf(query.kind()).isEmpty()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "the kind " + query.kind() + " is still being set up");
         }
-        Gathering gathering = new Gathering(this, query, app, loop);
+        Room.Claim claim = room.claim();
+        return gather(query, map, new Gathering(this, query, app, claim, loop), loop)
+                .whenComplete((_, _) -> claim.close());
+    }
+
+    private CompletableFuture<Answer> gather(Query query, Topology map, Gathering gathering, Loop loop) {
         return switch (query.mode()) {
             case TOP -> new Ranking(this, query, map, gathering).answer();
             case COUNT ->
@@ -141,9 +148,12 @@ public final class Coordinator {
                     PartCodec.encode(none, clock.monotonicNanos()).toByteString());
         }
         Backlog backlog = backlogs.get(Math.floorMod(turn.getAndIncrement(), backlogs.size()));
-        Supplier<CompletableFuture<ByteString>> reply = () -> local.read(PartCodec.decode(ask), backlog.loop(), backlog)
-                .thenApply(
-                        part -> PartCodec.encode(part, clock.monotonicNanos()).toByteString());
+        Room.Claim claim = room.claim();
+        Supplier<CompletableFuture<ByteString>> reply =
+                () -> local.read(PartCodec.decode(ask), claim, backlog.loop(), backlog)
+                        .thenApply(part ->
+                                PartCodec.encode(part, clock.monotonicNanos()).toByteString())
+                        .whenComplete((_, _) -> claim.close());
         return Futures.done().thenComposeAsync(_ -> backlog.admit(ask.getHedge(), reply), backlog.loop());
     }
 

@@ -42,6 +42,7 @@ final class Gathering {
 
     private final Coordinator coordinator;
     private final String app;
+    private final Room.Claim claim;
     private final Loop loop;
     private final long deadlineNanos;
     /** Parts of earlier rounds that had nothing to wait for, and so have counted the demand, by their first cell. */
@@ -50,7 +51,8 @@ final class Gathering {
     private final Map<String, Reason> refused = new HashMap<>();
     private boolean waitIsOver;
 
-    Gathering(Coordinator coordinator, Query query, String app, Loop loop) {
+    Gathering(Coordinator coordinator, Query query, String app, Room.Claim claim, Loop loop) {
+        this.claim = claim;
         this.coordinator = coordinator;
         this.app = app;
         this.loop = loop;
@@ -103,7 +105,7 @@ final class Gathering {
                 waitLeftMillis(),
                 finished.containsKey(range.fromCell()) ? 0 : share,
                 List.of());
-        return coordinator.fetcher().fetch(request, range.members(), loop);
+        return coordinator.fetcher().fetch(request, range.members(), claim, loop);
     }
 
     /** The parts of several ranges, which share the query's weight. With no weight, all are fetched afresh. */
@@ -123,7 +125,7 @@ final class Gathering {
     CompletableFuture<List<Part>> fetchOnly(Query query, ShardRange range, int asOfChange, List<String> ids) {
         PartRequest request = new PartRequest(
                 query, range.group(), range.fromCell(), range.toCell(), ids.size(), asOfChange, null, 0, 0, ids);
-        return coordinator.fetcher().fetch(request, range.members(), loop);
+        return coordinator.fetcher().fetch(request, range.members(), claim, loop);
     }
 
     long nowNanos() {

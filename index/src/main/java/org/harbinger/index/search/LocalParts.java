@@ -70,21 +70,22 @@ final class LocalParts {
     }
 
     /** Completes on {@code loop}, where it must be called. {@code maker} runs the work there, in its own time. */
-    CompletableFuture<Part> read(PartRequest request, Loop loop, Executor maker) {
+    CompletableFuture<Part> read(PartRequest request, Room.Claim claim, Loop loop, Executor maker) {
         Query query = request.query();
         // A request that carries no demand is a second look, and must be a fresh one.
         if (!Coordinator.isSharedCount(query) || request.demandShare() == 0) {
-            return new Read(request, loop, maker).start();
+            return new Read(request, claim, loop, maker).start();
         }
         return totals.get(
                 new TotalsKey(query, request.group(), request.fromCell(), request.toCell()),
                 loop,
-                () -> new Read(request, loop, maker).start());
+                () -> new Read(request, claim, loop, maker).start());
     }
 
     /** One request, from its confirmation to its part. Confined to its loop. */
     private final class Read {
         private final PartRequest request;
+        private final Room.Claim claim;
         private final Loop loop;
         private final Executor maker;
         private final CompletableFuture<Part> result = new CompletableFuture<>();
@@ -92,7 +93,8 @@ final class LocalParts {
         private @Nullable Cancellable timer;
         private boolean decided;
 
-        Read(PartRequest request, Loop loop, Executor maker) {
+        Read(PartRequest request, Room.Claim claim, Loop loop, Executor maker) {
+            this.claim = claim;
             this.maker = maker;
             this.request = request;
             this.loop = loop;
@@ -149,14 +151,19 @@ final class LocalParts {
             Vouch vouch = point == null ? null : ShardMachine.vouch(point);
             String leader = Objects.requireNonNullElse(group.leader(), "");
             if (isLarge(request.query(), contents)) {
-                background.execute(() -> {
-                    Part part = PartMaker.make(request, contents, vouch, leader, clock);
-                    loop.execute(() -> result.complete(part));
-                });
+                background.execute(() -> loop.execute(ending(PartMaker.make(request, contents, vouch, leader, clock))));
             } else {
                 // Its own task, so that a bug halts the process and is not swallowed by a future.
-                maker.execute(() -> result.complete(PartMaker.make(request, contents, vouch, leader, clock)));
+                maker.execute(() -> ending(PartMaker.make(request, contents, vouch, leader, clock))
+                        .run());
             }
+        }
+
+        /** Claims the part's memory at once, on any thread, and gives the step that ends this read on its loop. */
+        private Runnable ending(Part part) {
+            return claim.tryAdd(part.rows().heapBytes())
+                    ? () -> result.complete(part)
+                    : () -> result.completeExceptionally(Room.full());
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -65,21 +66,35 @@ final class PartFetcher {
     }
 
     /** The parts, in order of cell, tile the request's range exactly. Call it on {@code loop}, where it completes. */
-    CompletableFuture<List<Part>> fetch(PartRequest request, List<String> servers, Loop loop) {
+    CompletableFuture<List<Part>> fetch(PartRequest request, List<String> servers, Room.Claim claim, Loop loop) {
         CompletableFuture<Part> first = local.has(request.group())
-                ? local.read(request, loop, loop).thenCompose(part -> switch (part.standing()) {
-                    case MISSING -> new Race(request, servers, loop).start();
-                    case UNCONFIRMED -> new Race(request.withoutWait(), servers, loop).improveOn(part);
-                    case CURRENT, EXPIRED -> CompletableFuture.completedFuture(part);
-                })
-                : new Race(request, servers, loop).start();
+                ? local.read(request, claim, loop, loop)
+                        .exceptionally(PartFetcher::refuseIfBusy)
+                        .thenCompose(part -> switch (part.standing()) {
+                            case MISSING -> new Race(request, servers, claim, loop).start();
+                            case UNCONFIRMED -> new Race(request.withoutWait(), servers, claim, loop).improveOn(part);
+                            case CURRENT, EXPIRED -> CompletableFuture.completedFuture(part);
+                        })
+                : new Race(request, servers, claim, loop).start();
         return first.thenCompose(part -> part.toCell() == request.toCell()
                 ? CompletableFuture.completedFuture(List.of(part))
-                : followSplits(request, part, loop));
+                : followSplits(request, part, claim, loop));
+    }
+
+    private static Part refuseIfBusy(Throwable failure) {
+        throw isBusy(failure) ? overloaded() : new CompletionException(Futures.cause(failure));
+    }
+
+    private static boolean isBusy(@Nullable Throwable failure) {
+        return failure != null && ClusterException.of(failure).reason() == ClusterException.Reason.BUSY;
+    }
+
+    private static Refusal overloaded() {
+        return new Refusal(Refusal.Code.OVER_QUOTA, "the servers that hold this area are overloaded");
     }
 
     /** The map was stale: the shard has given part of its range away, and says to whom. */
-    private CompletableFuture<List<Part>> followSplits(PartRequest request, Part part, Loop loop) {
+    private CompletableFuture<List<Part>> followSplits(PartRequest request, Part part, Room.Claim claim, Loop loop) {
         List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
         if (part.toCell() > part.fromCell()) {
             pieces.add(CompletableFuture.completedFuture(List.of(part)));
@@ -93,6 +108,7 @@ final class PartFetcher {
                 pieces.add(fetch(
                         request.forRange(successor.getGroup(), cell, end),
                         known.isEmpty() ? successor.getServersList() : known,
+                        claim,
                         loop));
                 cell = end;
             }
@@ -111,6 +127,7 @@ final class PartFetcher {
     /** Asks other servers one after another, without waiting long for any. Confined to its loop. */
     private final class Race {
         private final PartRequest request;
+        private final Room.Claim claim;
         private final Loop loop;
         private final AskPart ask;
         private final List<String> servers = new ArrayList<>();
@@ -124,7 +141,8 @@ final class PartFetcher {
         private int asked;
         private boolean busy;
 
-        Race(PartRequest request, List<String> members, Loop loop) {
+        Race(PartRequest request, List<String> members, Room.Claim claim, Loop loop) {
+            this.claim = claim;
             this.request = request;
             this.loop = loop;
             this.ask = PartCodec.encode(request);
@@ -191,10 +209,10 @@ final class PartFetcher {
                     .toByteString();
             long askedAtNanos = clock.monotonicNanos();
             Duration timeout = Duration.ofMillis(LocalParts.patienceMillis(request) + REPLY_MILLIS);
-            CompletableFuture<ByteString> call = rpc.call(server, Service.PART.number(), message, timeout);
+            CompletableFuture<ByteString> call =
+                    rpc.call(server, Service.PART.number(), message, timeout).thenApply(this::keep);
             Futures.continueOn(loop, call, result, (reply, failure) -> {
-                boolean refused =
-                        failure != null && ClusterException.of(failure).reason() == ClusterException.Reason.BUSY;
+                boolean refused = isBusy(failure);
                 busy |= refused;
                 pending.remove(server);
                 if (failure == null || refused) {
@@ -212,6 +230,14 @@ final class PartFetcher {
                 }
             });
             return server;
+        }
+
+        /** On the network's thread, so that replies cannot pile up before a busy loop. Decoding doubles their size. */
+        private ByteString keep(ByteString reply) {
+            if (!claim.tryAdd(2L * reply.size())) {
+                throw Room.full();
+            }
+            return reply;
         }
 
         private void hear(@Nullable Part part, String server) {
@@ -239,8 +265,7 @@ final class PartFetcher {
             if (unconfirmed != null && silent.containsAll(pending)) {
                 finish(unconfirmed);
             } else if (pending.isEmpty() && busy) {
-                result.completeExceptionally(
-                        new Refusal(Refusal.Code.OVER_QUOTA, "the servers that hold this area are overloaded"));
+                result.completeExceptionally(overloaded());
             } else if (pending.isEmpty()) {
                 finish(Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell()));
             }

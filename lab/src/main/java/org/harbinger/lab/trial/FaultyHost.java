@@ -93,6 +93,11 @@ public final class FaultyHost implements Host, Clock, Network {
     }
 
     @Override
+    public long heapBytes() {
+        return real.heapBytes();
+    }
+
+    @Override
     public Executor background() {
         return real.background();
     }

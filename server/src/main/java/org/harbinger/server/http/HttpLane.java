@@ -11,6 +11,9 @@ final class HttpLane {
     /** Each holds up to a page of rows, about 1 MB. */
     private static final int MAX_BLOCKED_TRANSFERS = 128;
 
+    /** So does each of these. With no bound, a burst of large answers would all be half sent at once. */
+    private static final int MAX_YIELDING_TRANSFERS = 16;
+
     /** Over all lanes, the answers that may be queued in a congested network: a tenth of a second of 100 Mbit/s. */
     private static final long WINDOW_BYTES = 1_000_000;
 
@@ -18,6 +21,7 @@ final class HttpLane {
     private final Turnstile turnstile;
     private final Admission admission = new Admission(System.nanoTime());
     private final LinkedHashSet<Transfer> blocked = new LinkedHashSet<>();
+    private int yielding;
 
     HttpLane(Loop loop, Clock clock, Uplink uplink) {
         this.loop = loop;
@@ -35,6 +39,19 @@ final class HttpLane {
 
     Admission admission() {
         return admission;
+    }
+
+    /** Whether a transfer should go straight on to its next piece, since enough others are waiting for their turn. */
+    boolean isCrowded() {
+        return yielding >= MAX_YIELDING_TRANSFERS;
+    }
+
+    void yielded() {
+        yielding++;
+    }
+
+    void resumed() {
+        yielding--;
     }
 
     /** Notes that a reader's socket is full. If too many are, the one that has been full for longest is cut. */

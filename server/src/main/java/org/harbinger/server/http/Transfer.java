@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A piece is made only when the socket has taken the one before, and after the loop's other work. So a slow reader
  * holds one piece and no thread, a huge answer delays a small one by one piece, and the last piece is fresh when it
  * leaves. If the reader is slow and that piece expires, the connection is reset, which also drops what the kernel holds.
+ * On a {@linkplain HttpLane#isCrowded crowded} loop a reply does not wait its turn, so it gives up its memory sooner.
  */
 final class Transfer {
     /** A reader that has kept the socket full for this long in all is slow. */
@@ -74,6 +75,10 @@ final class Transfer {
         if (content.isDone() && (!taken || isSlow())) {
             content.expiresNanos().ifPresent(at -> expiry = lane.loop().schedule(at - System.nanoTime(), this::cut));
         }
+        if (written.isSuccess() && !content.isDone() && lane.isCrowded()) {
+            writeNext();
+            return;
+        }
         if (taken) {
             carryOn(written.isSuccess());
             return;
@@ -97,9 +102,11 @@ final class Transfer {
             whenSent.run();
         } else {
             // Unlike a plain task, a scheduled one lets the loop read its sockets first.
+            lane.yielded();
             context.executor()
                     .schedule(this::writeNext, 0, TimeUnit.NANOSECONDS)
                     .addListener(done -> {
+                        lane.resumed();
                         if (!done.isSuccess()) {
                             if (!done.isCancelled()) {
                                 HttpFront.logBroken(done.cause());

@@ -145,6 +145,51 @@ class HttpFrontTest {
     }
 
     @Test
+    void aBurstOfLongRepliesIsNotAllHalfSentAtOnce() throws IOException, InterruptedException {
+        int burst = 100;
+        CompletableFuture<Void> go = new CompletableFuture<>();
+        Semaphore arrived = new Semaphore(0);
+        AtomicInteger halfSent = new AtomicInteger();
+        AtomicInteger mostHalfSent = new AtomicInteger();
+        class TwoPieces implements Content {
+            private int made;
+
+            @Override
+            public ByteBuf nextPiece(ByteBufAllocator allocator) {
+                mostHalfSent.accumulateAndGet(halfSent.addAndGet(++made == 1 ? 1 : -1), Math::max);
+                return allocator.buffer(1).writeByte('0' + made);
+            }
+
+            @Override
+            public boolean isDone() {
+                return made == 2;
+            }
+        }
+        Route held = Route.onLoop("GET /held", APP, _ -> {
+            arrived.release();
+            return go.thenApply(_ -> Reply.of(HttpResponseStatus.OK, "text/plain", new TwoPieces()));
+        });
+        try (HttpFront busy = new HttpFront(host, Uplink.ENDLESS, List.of(held), (_, _) -> "", (_, _, _) -> {})) {
+            int itsPort = busy.listen(HostPort.parse("127.0.0.1:0"), null);
+            Socket[] clients = new Socket[burst];
+            for (int i = 0; i < burst; i++) {
+                clients[i] = new Socket(InetAddress.getLoopbackAddress(), itsPort);
+                clients[i].getOutputStream().write("GET /held HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
+            }
+            arrived.acquire(burst);
+            host.queryLoops().getFirst().execute(() -> go.complete(null));
+
+            for (Socket client : clients) {
+                try (client) {
+                    assertThat(new String(client.getInputStream().readAllBytes(), US_ASCII))
+                            .endsWith("12");
+                }
+            }
+        }
+        assertThat(mostHalfSent).hasValueBetween(2, burst / 4);
+    }
+
+    @Test
     void refusesWhatIsTooLargeOrMalformedInRfc9457Form() throws IOException {
         String tooMuch = "x".repeat(9000);
         Map<String, String> statuses = Map.of(
