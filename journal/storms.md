@@ -69,7 +69,7 @@ been kind. We printed the calibration bins for each minute of the storm, and eac
 when sensors that were read twice have stopped. A district with no storm of its own borrows a neighbour's, and learns in 16
 cells where it reaches.
 
-| Rivers, seeds 21 / 22 / 23 | Before (8c78ad0) | After |
+| Rivers, seeds 21 / 22 / 23 | Before (8c78ad0) | With these changes alone |
 |---|---|---|
 | Calibration from 2 minutes | 0.094 / 0.084 / 0.054 | 0.016 / 0.002 / 0.013 |
 | Missed from 5 minutes, % | 0.43 / 0.43 / 0.47 | 0.08 / 0.10 / 0.06 |
@@ -89,7 +89,7 @@ Three things went wrong on the way.
 
 ### When has a rise ended?
 
-The single-shard harness passed ten seeds. Then a replay of the cluster on seed 27 gave a river calibration of 0.149, and its twin with no
+The single-shard harness passed five seeds. Then a replay of the cluster on seed 27 gave a river calibration of 0.149, and its twin with no
 failover was bad too. Printing the rise time every 20 s showed it jumping between "still rising" and 60, 117 and 125 s. A front placed a few
 seconds late predicts a little too much growth from every pair of readings, and hundreds of pairs outvoted the margin for "still rising".
 The rest of the rise then passed for a fall.
@@ -170,6 +170,7 @@ A replay of `storm-front` with 10 minutes of warm-up took 54 minutes of CPU and 
 |---|--:|---|---|
 | 8c78ad0 | 23,763 | 0.008, 0.026, 0.013, **0.047** | `calibration` for rivers; `quality` and `slices` were not judged |
 | 473aa99 | 22,399 | 0.006, 0.013, 0.027, 0.015 | `quality` and `slices` for air, whose false claims were 0.98% in the city and 0.27% in the storm |
+| 339d07f, with the planner's hourly controls | 20,534 | 0.011, 0.020, 0.026, 0.015 | None. Contacts over the run rose from 3.60 to 4.14 a sensor-hour. |
 
 The cut is harsher in one way: half of its city is hit. There the first minute cost 13,301 contacts for 60,000 sensors, over the same
 proportion of 12,000.
@@ -201,6 +202,10 @@ server and count the same sensors.
 |---|--:|--:|--:|--:|
 | 200,000 sensors on 5 servers | 19,856 | 1.03 | 1.10 | 36 s |
 | 500,000 on 10 | 23,942 | 0.93 | 1.02 | 31 s |
+| 2 million on 40 (339d07f) | 17,537 | 1.06 | 1.14 | 31 s |
 | 120,000 on 4, two minutes into a storm | 33,593 | 1.01 | 1.04 | 40 s |
 
 A new replica starts with no demand. That did not show in these ratios, since the new leader is an old follower, so we left it.
+
+The full run fails `calibration` for rivers (0.057), and so does its twin. We did not trace it. The smaller runs show 0.001, but probably have too few
+doubtful gauges for the middle bins to count. Five minutes of warm-up is one suspect, and false alarms from slow recessions are another.
