@@ -25,7 +25,7 @@ final class Prices {
     private static final Tolerance QUIET = new Tolerance(0.96, 0.0037);
     private static final Tolerance CROWDED = new Tolerance(1.05, 0.002);
     private static final double ROOM_FOR_LUMPS = 0.7;
-    private static final double STALER_IN_LUMPS = 0.7;
+    private static final double STALER_IN_LUMPS = 0.45;
     private static final double DOUBT_IN_LUMPS = 0.08;
     private static final double LEGAL_POLL_SECONDS = 121;
     /** At the legal poll. An operator who accepts a slower one accepts as many times more. */
