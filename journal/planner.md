@@ -139,10 +139,50 @@ air and rivers.
 It still ran 4% high for bays at midday, and we first hid that in a margin that every kind paid for. The cause was second-order: in a
 nearest-k answer a false claim and a missed match can be the same loss.
 
+### Margins
+
+The margins were set on the five cases above, one peak-hour case and one daytime replay, all on the tuning sources.
+
+- **An hour of bays.** Its use varies by about 0.05 with luck in the busiest places and in the scored sample, so the aim is near 0.85.
+  The hour that failed most often was one in which the poller was lucky: 3.0% missed where 3.2% to 3.4% was expected.
+- **The harness is not the last word on an hour.** A replay of seven daytime hours agreed with it on bays (3.43 contacts against 3.40) and docks, but
+  spent less on air (3.08 against 3.77) and failed two hours that the harness passed. An air lump cost 0.85% there and 0.45% here. We did not
+  trace why. We then tightened the hourly aim by 2%, tripled the audits of sure forecasts where errors are lumpy, dropped them elsewhere,
+  and raised the weight of counts from 12 to 14, as servers that share a count note it once.
+- **A young account.** Opened at night, it raised the payment for false claims to 130 where the day needed about 25. An inertia of 50 s of
+  queries, a first payment of 40 and separate margins for the two errors took Wednesday's bays from 2.55 contacts, using 0.98 and 0.94 of the day's allowances, to 2.54, using 0.96 of both.
+
+| Wednesday, in the harness | Bays | Docks | Air | Rivers | City |
+|---|--:|--:|--:|--:|--:|
+| 0.1.0: contacts | 2.70 | 4.11 | 2.99 | 2.15 | 2.85 |
+| Its worst use of any allowance of `quality` or `slices` | 1.18 | 0.94 | 1.02 | 0.95 | |
+| 5706594: contacts | 2.59 | 4.21 | 3.68 | 2.32 | 2.90 |
+| Its worst use | 0.97 | 0.93 | 0.89 | 0.75 | |
+
+What bays saved went to air's margin.
+
+### The replays
+
+Six cases were then replayed at 5706594, with seeds and source sensors that the search had not used (the published case shares its seed).
+
+| Case | At 5706594 | With lumpy errors held closer to the poller's (8fd146a) |
+|---|---|---|
+| Published | 2.91; one river hour fails, 0.572% against just under that | 2.88; all pass |
+| Seed 41 | 2.76; the same river hour, 0.57% against 0.53% | 2.77; all pass |
+| Held-out sources, seed 42 | 2.97; one river hour, 0.58% against 0.55%, and air's count error, 0.60% against 0.57% | 2.99; the count error still fails |
+| Monday, seed 43 | 3.07; all pass | 3.09; all pass |
+| Saturday, seed 44 | 3.55; one air hour, five river hours and the least-asked rivers fail | 3.60; the rivers still fail |
+| `place_skew` 0.6, seed 45 | 3.65; all pass | 3.64; all pass |
+| Seed 46 | | 2.88; all pass |
+
+No bay or dock hour failed in any of them. The one constant was changed after seeing the first column, so only seed 46 is a clean test of it. On
+three tuning days it cost rivers 0.1 to 0.4 contacts, and moved their worst hour's use from 0.75 to 0.63, 0.66 and 0.79. Air's drop in the published
+case, 3.38 to 3.23, is chance.
+
 ### What no price cures
 
 On the Saturday under 1% of river gauges match, in some hours a handful. An hour's errors are then a few events in a few scored queries.
-Four versions of the planner, spending 3.6 to 11 contacts, each failed a different hour, once at the highest price allowed.
+Five versions of the planner, spending 3.6 to 11 contacts, each failed at least one hour, the last of them at the highest payment allowed.
 
 At Friday's evening peak 3.3% of the docks in answers are unchecked with errors at the poller's level, and more contacts (6.9 to 7.4) left it at 3.3%.
 The busiest docks are read as often as the law allows, and their forecasts still fall between 0.1 and 0.9.
@@ -173,7 +213,7 @@ together. At noon about 350 of 28,000 bays were read 25 times an hour or more, a
 | Damping high risks, for air | No better | No |
 | Counts weighing 4, not 12 | 13% of air's contacts at equal labels, but the error of counts already uses 0.9 of its allowance | No |
 | A doubt of 0.002 an hour for every river, not 0.0003 | 2.85 contacts against 2.56, and no fewer errors | No |
-| One price all day, chosen with hindsight | Bays 2.43 with the day's use at 0.99, but three hours fail | It is the bound: the hourly gate costs about 6% |
+| One price all day, chosen with hindsight | Bays 2.43 with the day's use at 0.99, but at least three hours fail | No: the controls and their margins cost about 6% more |
 | Lumpiness applied to the day's allowance as to the hour's | Air 4.18 against 3.16 | No: a day averages its lumps |
 | Lumpiness weighted by the age of readings, to tell rivers from air | Both were near 1,000 s | No |
 
@@ -182,5 +222,6 @@ We expected the largest gain from timing reads at the saturated places, and foun
 ## What we would try next
 
 1. Correct the stated probabilities by what `Upsets` knows. That should cut the error of counts, which holds air's contacts up.
-2. One price for a kind across shards. Each shard meets the aim alone, which is safe and a little dearer.
-3. Demand by time of day, which this scenario cannot reward and a real city would.
+2. A control for the error of counts, which failed on the held-out sources.
+3. One price for a kind across shards. Each shard meets the aim alone, which is safe and a little dearer.
+4. Demand by time of day, which this scenario cannot reward and a real city would.
