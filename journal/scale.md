@@ -64,7 +64,10 @@ could not keep up. We see two causes in the code, though without the logs we can
 2. A client that did not yet know a place's holders asked any server, so a hot shard soon had 563 coordinators, each with a TLS handshake.
 
 Now queries with no area are pointed at three servers, and in a large cluster a new place picks its server from the client's
-list. Neither change has run on many machines.
+list. Neither change has run on many machines, and our one local test showed no gain. Forty servers on one machine, at 400 queries a second
+for 40 s, went from 3,468 open sockets to 5,536 at `2dc4b94`, and from 3,416 to 5,736 with the changes. In the second run their compilers took
+most of the cores, so the client often found a server silent and went elsewhere; 26 of 8,181 answers were incomplete, against none. With
+heaps of 220 MB, under half of what the manual asks, `2dc4b94` answered all whole on G1, and the later commit only 40% on Shenandoah.
 
 ## Runs that we threw away
 
