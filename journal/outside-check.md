@@ -68,7 +68,7 @@ then had no leader for the 75 s that the check waits. Run B was stopped there, s
 A first attempt had no violations and proved little: the driver started the wrong process as the field, and there were
 17 contacts. A check that was never exercised, or whose doctored record is missed, fails the run.
 
-## A second check, on the final product
+## A second check, on release 0.1.0
 
 Another model that had written none of the product added ten checks for what the manual had since come to promise, and
 ran the whole again with 300 MB heaps. These runs end about 10 s after the restore. No server stopped unasked.
@@ -105,6 +105,92 @@ for keys, quotas and the two forms.
 | Three searches in run C got "cursor has expired" amid splits and restarts. One was a first page, with no cursor. | 56a79b0 covers first pages, and c1f7464 changed how a split numbers its changes. D and E had no 410. |
 | In burn seed 146, with no fault in force, a forced recovery left one group stuck and timed out after 35 s. A second run revived it, and nothing was lost. | It was 1 of 91 forced steps. Fixed since: see [failover.md](failover.md#two-small-faults). |
 | Just after a failover, `confidence=1` left a sensor unchecked as `not-worth-a-read`, though it had two reads left. The next search verified it. | The label was safe, and the reason misled. It is now `budget`. |
+
+## A third check, after 0.1.0
+
+A third model that had written none of the product extended the same driver and checker; all these tests are model-written.
+The servers had 300 MB heaps and the launcher's JVM flags, and the machine was busy. The last commit checked is **8fd146a**.
+
+New in the traffic: a rolling restart by SIGTERM with searches waiting on the server, a SIGTERM in a split, circles of up to 79
+pages read slowly from any server, readers that leave a whole kind's listing in a tiny socket for up to 7 s, a flood of 700 such
+listings at a time, an app that asks for verified readings everywhere, and new ids that are long, not ASCII, or need escaping.
+
+| Promise | Checks on 8fd146a | Violations |
+|---|---|---|
+| Verified means fresh, and `verified_for_ms` is true | 12,095 | 0 |
+| A reliable listing has every sensor in scope | 7,572, of which 1,081 in pages | 0 |
+| 30 contacts an hour; the bucket | 8,602; 4,511 | 0 |
+| Acknowledged registrations and models stay | 13,271; 12,354 | 0 |
+| Sequence numbers never fall, and each reading is real | 254,826 | 0 |
+| New: each row has its own sensor's place and distance | 1,055,855 | 0 |
+| New: the counts equal the labels listed | 6,491 | 0 |
+| New: SIGTERM ends within 8 s; it finishes the requests under way | 6; 87 | 0 |
+| New: a flood gets 200, or 429 with `Retry-After` | 4,900 replies, all 200 (58 of 2,800 were 429 on fd7c5df) | 0 |
+| New: an app keeps to its allowance, and another is still served | 1; 1 | 0 |
+| A list of contacts that says `complete` has them all | 1,892 | **1** |
+| The other checks of the tables above | | 0 |
+
+None of the 1,451 pages served during a SIGTERM was incomplete. All 39 doctored records were caught.
+
+A second program tests the scan and the paging without faults. It puts 4,000 sensors and more at the poles, on the antimeridian, on
+cube edges and in heaps, moves some and splits their shards, and compares with brute force. On 8fd146a, 570 listings in 6,461 pages,
+570 counts and 266 `top` answers were all right.
+
+In the upgrade runs, 0.1.0 makes and loads the cluster, and the traffic never stops. A wipe, a crash of all servers, a forced
+recovery and a restore follow.
+
+| Run | Commit | Seed | Searches | Writes | Outcome |
+|---|---|---|---|---|---|
+| Faults | eab2652 | 101 | 13,356 | 4,311 | No promise broken |
+| Upgrade, one at a time | eab2652 | 102 | | | **Two old servers halted**; stopped |
+| Upgrade, one at a time | 7455b22's change | 103 | 8,396 | 1,984 | No violation |
+| Upgrade, all at once | 7455b22's change | 104 | 7,209 | 1,566 | No violation |
+| Faults | 58772dd | 105 | 13,373 | 4,549 | No violation |
+| Faults | d2f11cb | 106 | | | Void: the driver's shell ended, and its hang-up signal stopped a paused server |
+| Faults | 27f3451 | 106 | | | **A server ran out of heap** in the flood; stopped |
+| Upgrade, one at a time | 27f3451 | 108 | 6,925 | 2,526 | No violation |
+| Faults | fd7c5df | 106 | 12,921 | 5,861 | No violation |
+| Upgrade, one at a time | fd7c5df | 110 | 7,171 | 2,726 | No violation |
+| Faults | 8fd146a | 111 | 12,033 | 5,279 | One contact listed late |
+| Upgrade, all at once | 8fd146a | 112 | 5,720 | 2,109 | No violation; healthy 3.5 s after the start |
+
+**A rolling upgrade halted the old servers.** With one of five upgraded, a split sent version 2 models to two old replicas, and both
+halted. The manual did not say how to upgrade. Writing version 1 until the last server is upgraded would allow a rolling upgrade, but
+the two versions also apply commands differently, so it would mean keeping the old forecasts. Since 7455b22 the versions ignore each
+other, which is only a partition, and the manual says to stop them all. One at a time now loses nothing, but groups go unserved meanwhile.
+
+**A burst of large listings ran a server out of heap.** Admission bounded the number of searches and not their size, and a loop sent all
+its answers a piece each in turn, so it held all their rows at once. With 600 MB heaps, 5,000 listings of 4,800 sensors stopped a
+server within 3 s. A limit at the door cannot work, since the whole burst is in before any size is known. Since fd7c5df a crowded
+loop finishes a reply before it starts another, and parts are counted as they appear, up to a quarter of the heap.
+
+| 5,000 searches, after the fix | Heap | Outcome |
+|---|---|---|
+| Of 4,800 rows, at one server, three times | 600 MB | All answered |
+| Of 10,000 rows from one shard, three times | 600 MB | 43 to 60% answered, the rest 429. With `wait_ms=4000` that took 77 s. |
+| The same from split shards on five servers, uncompressed, five times | 600 MB | 0.4 to 9% answered, 6 readers reset, the rest 429 |
+| A herd over 2 s, of 1,100 rows each, six times | 530 MB | All answered within 2.7 s |
+
+**A contact can be listed late. This is open.** A sensor was removed and registered again while a probe was out. Seven seconds after
+that probe its list of contacts said `complete` without it, since only closed charges are listed. The next look, 200 s later, had it.
+
+One new check was itself wrong, and was dropped. It expected `shard-unavailable` only in incomplete answers, and flagged 119 entries
+in the first run. That reason is also given when a leader cannot start a read, as the manual now says.
+
+Still not covered: network cuts and a full network, power loss, full disks, clock jumps, storms, HTTPS, the Java client, an app's limit on
+repeats, and a whole hour. Second opinions are exercised only through pauses and kills. The largest shard in a fault run has about 4,800 sensors.
+
+### Tests changed since 0.1.0
+
+Every changed test was read against its old form, up to 8fd146a. No checker, gate, scorer or baseline was weakened.
+
+| Change | Verdict |
+|---|---|
+| `JsonTextTest` drew numbers of at most ten significant digits, fewer than a longitude has | Weaker. The whole range is back, and passes. |
+| `PlannerTest` allowed 800 contacts on a day without queries, and now 1,600 patrol reads besides | Looser, by the patrol's stated cost. Other reads keep the old bound. |
+| `LearningTest` lost its test of `crossing` | The method is gone too. The rush-hour tests keep their factors. |
+| `LearningTest` allows 0.02 sure and wrong, where 0.015 was first tried | Sound. The worst case is 0.0144. It is tight only for bays: docks and air are at about 0.005 or less. |
+| 64cbb55 measures the error over seven edges, not one | It hides nothing. One edge also passes, with stated over real error from 0.84 to 1.13. |
 
 ## Were the fault tests weakened?
 
