@@ -30,4 +30,7 @@ All on the 330,000-sensor city.
 At 6,000 a second (commit c28f02f) Lucene did 4,444 queries a core-second. Harbinger did 1,940, in a run that failed
 0.9% of its queries. Harbinger took 3.1 cores there and about 2.5 at half the rate, so most of its cost at the city's
 load does not grow with queries: replication, contacts, planning and forecasts. The ratio should narrow at higher rates.
-That needs a quiet machine, and has not been measured.
+At full size and 20,000 a second it did narrow, to a little over half: docs/peers.md has the runs.
+
+The load process is still the weak part. Decoding JSON is 59% of its CPU, and against one peer at 20,000 a second it fell behind
+for good. We guessed that a cold start was the cause, but 15 s at a quarter of the rate did not cure it, on a host that was busier.

@@ -41,11 +41,11 @@ One million sensors at 18,000 queries a second for 15 s, pinned, on a quiet mach
 | Pauses, ms | Mostly 15 to 34, three to nine a server | Up to 6 |
 
 In the first pair both fell a second behind. The machine's host was busiest during G1's, but we did not find the cause. Neither
-collector wins clearly, so G1 stays: every JDK has it. ZGC's heap is shared memory, which got no huge pages on this kernel, and it has no compressed
+collector won clearly, so G1 stayed for a while. ZGC's heap is shared memory, which got no huge pages on this kernel, and it has no compressed
 pointers; it ran only on the busy machine. Huge pages and compact headers were not measured apart.
 
 G1's pauses are the first suspect for the p99 that ends the rising rate: every step's slowest no-wait query took 24 to 68 ms,
-whatever the rate. Shenandoah deserves a run of the whole rising rate.
+whatever the rate. [Shenandoah replaced it](#the-collector-again).
 
 ## Memory
 
@@ -67,15 +67,81 @@ What is left to take is the log's tail, at the price of more snapshots, and each
 - **A count** no longer makes a row for a sensor that cannot be verified.
 - **The client** opened a connection for every waiting request. Against cold servers at 9,000 a second it ran out of sockets and then of heap. It now stops at 4,096 a server.
 
+## Where a query's time goes
+
+A second study used one million sensors on three servers of two cores. Their cores were their own, but the machine was busy.
+This is one server at 15,000 queries a second in all, in the binary form, before any change below but the JSON writer.
+
+| Share of CPU | Work |
+|---|---|
+| 20% | Finding, forecasting, planning and labelling |
+| 5% | Encoding (13% in JSON, in another run, with the old writer) |
+| 13% | The socket, HTTP and the query loops' polling |
+| 14% | The rest of the query loops: asking leaders, futures and timers |
+| 20% | The groups' loops: applying readings, planning, hearing queries |
+| 15% | The network loop |
+| 9% | Snapshots, large pages, the log and fsync |
+| 4% | The collector and the compiler |
+
+The profile was flat, but counting was not. In 15 s one server took 75,000 queries, searched a shard 212,000 times and asked a leader
+126,000 times. 93,000 rounds were repeats after `gateway-busy`.
+
+## What was changed
+
+| Change | Measured |
+|---|---|
+| The leader holds a request while its gateway is busy (`Petition`) | Nearest-k searches fell from 5.4% to 3.3% of the CPU, and planning from 4.5% to 2.7%, with the next change. In replays of two seeds, contacts went from 88,216 and 88,814 to 87,623 and 88,610. Bays' misses went from 1.86% and 2.37% to 1.82% and 2.29%; rivers' false matches rose, from 1.06% and 1.22% to 1.23% and 1.33%. |
+| Boxes outside a circle are skipped, and its edge has no branch | Listings' scans, 4.0% to 3.5% |
+| JSON is written with the position in a register | 104 to 56 ns a row, for the same bytes |
+| Gateways get a loop that rests, frames ride with confirmations, and rounds are up to 2 ms apart | At full size the network loop went from 0.58 cores at 10,000 a second to 0.28, plus 0.16 for gateways, at 20,000 |
+| An answer's memory is used again (`SpareRows`) | Rows were 37% of all allocation. Not timed alone. |
+| A shard's cells are kept while it is listed in pages | Working them out was about 1% of the CPU. Not timed alone. |
+
+## The collector, again
+
+| 9,000 a second, one run each | G1 | Shenandoah | Generational Shenandoah | ZGC |
+|---|---|---|---|---|
+| Cores in all | 4.40 | 4.51 | 4.74 | 4.94 |
+| Nine pauses in ten are under, ms | | 0.22 | 0.25 | 0.03 |
+| Bytes a replica | 427 | 433 | 428 | 460 |
+
+G1 paused for 18 to 70 ms every few seconds, copying 20 to 40 MB that had survived. Promoting at once did not help. A 5 ms pause
+goal gave pauses of 11 to 29 ms four times a second, for 11% of the CPU. Packed ids leave few objects to mark, so one generation is
+enough. Shenandoah starts at a fifth of the heap free, because at a tenth it made threads wait to allocate.
+
+The wrong guess was that pauses were what ended the rising rate. All four had a p99 of 84 to 104 ms in those runs, and at full size generational
+Shenandoah was worse than G1 at 10,000 a second (25 against 15 ms, one run each, before the changes to the loops). Slow searches used
+45 to 270 µs of CPU on average and 3 to 5 ms of wall time: the tail is waiting for a core. The first minute is also far worse than the second.
+
+## Who gets a core
+
+With the collector, the compiler and background work at a lower priority, a server's own p99 over 5 s was typically about 12 ms, against 19.
+Then one full-size cluster at 18,000 a second was switched between settings, twice round, 8 s each:
+
+| | No-wait p99, ms | Queries a core-second |
+|---|---|---|
+| As it was | 17.7, 10.9 | 2,178, 2,237 |
+| Query loops do not rest | 15.6, 12.0 | 2,155, 2,239 |
+| That, and rounds 1 ms apart | 16.9, 10.1 | 2,149, 2,235 |
+| **Groups' and gateways' loops at a lower priority, and background work lower still** | 10.4, 9.4 | 2,269, 2,409 |
+| Short scheduler slices for query and network loops | 13.1, 10.8 | 2,253, 2,294 |
+| Lower priority and short slices | 11.9, 9.3 | 2,206, 2,417 |
+| Those, with no rest and rounds 1 ms apart | 14.4, 9.4 | 2,065, 2,319 |
+
+Priorities won, and need only JVM flags. Slices add nothing to them and would need a native call. The rest and the longer gap
+save about 5% in the last pair of rows and nothing in the first, so the case for them is weak. Whether the priorities slow a bulk load under queries was not measured.
+
 ## The physical limit
 
 An answer of this mix averages 12.2 kB. A bare socket reads a request and writes that much in 7.3 µs of CPU (9.4 µs for JSON's 40 kB).
 We estimate 280 rows an answer, 3 µs to read their 100 bytes each from memory, and 3 to 8 µs to encode them. So the floor is
 about 15 to 20 µs. One more query costs us 280 µs, about fifteen times that. A quarter to a half of the queries wait for a sensor
-and so search more than once, and the rest is cache misses, wake-ups and HTTP.
+and so search more than once, and the rest is cache misses, wake-ups and HTTP. After the second study it costs 220 µs, on a slower
+machine and with answers of 19 kB. No part of a query but the socket is now over 5% of a server.
 
 ## Not built
 
 - Rows encoded once and kept: encoding is 3% of the CPU in the binary form, and the cache would cost more than the memory goal allows.
 - Sharing work at a hot place: centres differ by up to 100 m, so only the scan could be shared, which is under a tenth.
+- One pass from columns to bytes: finding, labelling and encoding are about 11% together, so it might save 5%.
 - A split's `Drop` and `Adopt` still rebuild a shard on its group's loop. That is the likely cause of the p99 during a bulk load.
