@@ -144,4 +144,3 @@ machine and with answers of 19 kB. No part of a query but the socket is now over
 - Rows encoded once and kept: encoding is 3% of the CPU in the binary form, and the cache would cost more than the memory goal allows.
 - Sharing work at a hot place: centres differ by up to 100 m, so only the scan could be shared, which is under a tenth.
 - One pass from columns to bytes: finding, labelling and encoding are about 11% together, so it might save 5%.
-- A split's `Drop` and `Adopt` still rebuild a shard on its group's loop. That is the likely cause of the p99 during a bulk load.
