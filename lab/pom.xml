@@ -44,4 +44,19 @@
       <version>2.53.0</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../bin</directory>
+        <includes>
+          <include>jvm-flags</include>
+        </includes>
+        <targetPath>org/harbinger/lab/trial</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -17,6 +17,7 @@
       <includes>
         <include>bin/harbinger</include>
         <include>bin/find-jdk</include>
+        <include>bin/jvm-flags</include>
       </includes>
       <fileMode>0755</fileMode>
     </fileSet>

@@ -60,7 +60,7 @@ public final class RealHost implements Host, Network, Closeable {
     private static final long QUERY_REST_NANOS = 1_000_000;
     /** A sensor takes over a hundred milliseconds to answer. */
     private static final long GATEWAY_REST_NANOS = 5_000_000;
-    /** Contacts come in bursts that would take every core. Priorities count only with the flags of bin/harbinger. */
+    /** Contacts come in bursts that would take every core. Priorities count only with the flags of bin/jvm-flags. */
     private static final int BEHIND_QUERIES = Thread.MIN_PRIORITY + 1;
 
     private record Loops(EventLoopGroup group, List<Loop> loops) {}

@@ -17,7 +17,8 @@ final class FieldChild {
     FieldChild(Layout layout, int sensors, int basePort, long originUnixMillis) throws IOException {
         this.basePort = basePort;
         List<String> jvmOptions = sensors <= SMALL_CITY_SENSORS ? Layout.QUICK_START : List.of();
-        List<String> command = layout.harbinger(BASE_MEGABYTES + sensors * BYTES_PER_SENSOR / 1_000_000, jvmOptions);
+        List<String> command =
+                layout.harbinger("field", BASE_MEGABYTES + sensors * BYTES_PER_SENSOR / 1_000_000, jvmOptions);
         command.add("field");
         command.addAll(layout.worldArguments());
         command.addAll(List.of(

@@ -3,7 +3,6 @@ package org.harbinger.lab.trial;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 
 /**
@@ -28,15 +27,7 @@ public record Layout(
     /** JVM flags that halve the CPU time of a start, and give up peak speed for it. */
     public static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
 
-    /** What {@code bin/harbinger} gives an index server whose operator names no collector. */
-    private static final String SERVER_FLAGS =
-            (System.getProperty("java.vendor").startsWith("Oracle")
-                            ? "-XX:+UseZGC"
-                            : "-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:ShenandoahMinFreeThreshold=20"
-                                    + " -XX:ShenandoahControlIntervalMin=10")
-                    + " -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -XX:InitialRAMPercentage=100"
-                    + " -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=6 -XX:JavaPriority9_To_OSPriority=4"
-                    + " -XX:JavaPriority1_To_OSPriority=7 -XX:-PrintWarnings";
+    private static final Path JAVA_HOME = Path.of(System.getProperty("java.home"));
 
     public Layout {
         Refusal.require(servers >= 1 && servers <= 1000, "--servers", "must be from 1 to 1000");
@@ -48,32 +39,20 @@ public record Layout(
         return folder.resolve("credentials");
     }
 
-    List<String> serverFlags() {
-        boolean namesCollector = serverJvmOptions.stream().anyMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"));
-        return namesCollector
-                ? serverJvmOptions
-                : Stream.concat(Stream.of(SERVER_FLAGS.split(" ")), serverJvmOptions.stream())
-                        .toList();
-    }
-
     Path log(String name) {
         return folder.resolve("logs").resolve(name + ".log");
     }
 
-    /** The start of a command line that runs {@code harbinger} in a JVM like this one. */
-    List<String> harbinger(long heapMegabytes, List<String> jvmOptions) {
-        List<String> command = new ArrayList<>(List.of(
-                jdkTool("java"),
-                "--sun-misc-unsafe-memory-access=allow",
-                "--enable-native-access=ALL-UNNAMED",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-Xmx" + heapMegabytes + "m"));
-        command.addAll(jvmOptions);
+    /** The start of a command line that runs {@code harbinger} on this JDK, with the flags for {@code subcommand}. */
+    List<String> harbinger(String subcommand, long heapMegabytes, List<String> jvmOptions) {
+        List<String> command = new ArrayList<>(
+                List.of(jdkTool("java"), "--enable-native-access=ALL-UNNAMED", "-Xmx" + heapMegabytes + "m"));
+        command.addAll(JvmFlags.of(subcommand, JAVA_HOME, jvmOptions));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
         return command;
     }
 
     static String jdkTool(String name) {
-        return Path.of(System.getProperty("java.home"), "bin", name).toString();
+        return JAVA_HOME.resolve("bin").resolve(name).toString();
     }
 }

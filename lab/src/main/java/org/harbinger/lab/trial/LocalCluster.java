@@ -159,8 +159,9 @@ public final class LocalCluster implements AutoCloseable {
             int share = Math.clamp(Runtime.getRuntime().availableProcessors() / count, 2, 4);
             jvmOptions.add("-XX:ActiveProcessorCount=" + share);
         }
-        jvmOptions.addAll(layout.serverFlags());
-        command.addAll(layout.harbinger(BASE_MEGABYTES + replicas * HEAP_BYTES_PER_REPLICA / 1_000_000, jvmOptions));
+        jvmOptions.addAll(layout.serverJvmOptions());
+        command.addAll(
+                layout.harbinger("index", BASE_MEGABYTES + replicas * HEAP_BYTES_PER_REPLICA / 1_000_000, jvmOptions));
         String seeds = IntStream.range(0, count)
                 .mapToObj(seed -> nameOf(seed) + "=" + Ports.HOST + ":" + (firstPort + seed))
                 .collect(Collectors.joining(","));

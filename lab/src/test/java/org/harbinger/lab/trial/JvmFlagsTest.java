@@ -1,0 +1,35 @@
+package org.harbinger.lab.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JvmFlagsTest {
+    @TempDir
+    Path javaHome;
+
+    @ParameterizedTest
+    @CsvSource({"Eclipse Adoptium, -XX:+UseShenandoahGC", "Oracle Corporation, -XX:+UseZGC"})
+    void aServerGetsOneCollectorThatItsJdkHas(String vendor, String collector) throws IOException {
+        Files.writeString(javaHome.resolve("release"), "IMPLEMENTOR=\"" + vendor + "\"\n");
+
+        List<String> flags = JvmFlags.of("index", javaHome, List.of("-Xmx1g"));
+
+        assertThat(flags).contains("-XX:+ExitOnOutOfMemoryError").endsWith("-Xmx1g");
+        assertThat(flags).filteredOn(flag -> flag.endsWith("GC")).containsExactly(collector);
+    }
+
+    @Test
+    void namingACollectorTurnsTheTuningOff() {
+        assertThat(JvmFlags.of("index", javaHome, List.of("-XX:+UseG1GC")))
+                .filteredOn(flag -> flag.startsWith("-XX"))
+                .containsExactly("-XX:+ExitOnOutOfMemoryError", "-XX:+UseG1GC");
+    }
+}
