@@ -40,9 +40,11 @@ public final class NetworkRpc implements Rpc {
 
     private static final int ECHO_SERVICE = 0;
     private static final Duration ECHO_TIMEOUT = Duration.ofSeconds(5);
+    /** Echoes go out no more often than this, so the frames in between need not be noted. */
+    private static final long CALLER_GAP_NANOS = 10_000_000;
 
-    /** A server, and a connection that it used. */
-    private record Caller(String server, Peer peer) {}
+    /** A server, a connection that it used, and when. */
+    private record Caller(String server, Peer peer, long heardNanos) {}
 
     private record Call(String server, CompletableFuture<ByteString> reply) {}
 
@@ -168,7 +170,7 @@ public final class NetworkRpc implements Rpc {
         return window;
     }
 
-    /** Asks whoever was heard last, who is alive and connected already. Any reply will do, even a refusal. */
+    /** Asks a server that was among the last heard, so is alive and connected already. */
     private CompletableFuture<Boolean> echo() {
         Caller caller = lastHeard;
         if (caller == null) {
@@ -176,9 +178,7 @@ public final class NetworkRpc implements Rpc {
         }
         CompletableFuture<ByteString> reply = new CompletableFuture<>();
         caller.peer.send(open(caller.server, ECHO_SERVICE, ByteString.EMPTY, reply));
-        return limit(reply, caller.server, ECHO_TIMEOUT)
-                .handle((_, failure) ->
-                        failure == null || ClusterException.of(failure).reason() != Reason.TIMEOUT);
+        return limit(reply, caller.server, ECHO_TIMEOUT).handle((_, failure) -> failure == null);
     }
 
     @Override
@@ -281,8 +281,7 @@ public final class NetworkRpc implements Rpc {
             if (!identity.addresses().containsKey(frame.getFrom())) {
                 identity.learn(Map.of(frame.getFrom(), frame.getFromAddress()));
             }
-            lastHeard = new Caller(frame.getFrom(), peer);
-            window.heard();
+            noteCaller(frame.getFrom(), peer);
             switch (frame.getKind()) {
                 case MESSAGE -> handle(frame.getFrom(), frame.getService(), frame.getPayload());
                 case REQUEST ->
@@ -290,6 +289,15 @@ public final class NetworkRpc implements Rpc {
                             .whenComplete((result, failure) -> reply(peer, frame, result, failure));
                 case REPLY, FAILURE -> complete(frame);
                 case UNRECOGNIZED -> LOG.warn("Server {} sent a frame of an unknown kind", frame.getFrom());
+            }
+        }
+
+        private void noteCaller(String server, Peer peer) {
+            Caller last = lastHeard;
+            long nowNanos = host.clock().monotonicNanos();
+            if (last == null || nowNanos - last.heardNanos >= CALLER_GAP_NANOS) {
+                lastHeard = new Caller(server, peer, nowNanos);
+                window.heard();
             }
         }
 
