@@ -22,7 +22,7 @@ servers with shards of 2,500, said otherwise:
 - The busiest replicas had sent 110 to 280 MB in six bursts, but had handled some 400,000 packets each.
 - The JIT compiler had taken 40% to 46% of each server's CPU. The same herds left 256 of 57,250 queries short of whole on
   cold servers, and 62 on warm ones.
-- A replica that was 40 ms late was hedged, so under a herd a part could be asked of all three. `Paces` now excuses a server that is
+- A replica that was 40 ms late was hedged, so under a herd a part could be asked of all three. `ServerHealth` now excuses a server that is
   slow but answering.
 - The client sent a herd to the three holders, who then had to send every answer as well as make its parts. It now overflows to
   the servers that follow them in its list.

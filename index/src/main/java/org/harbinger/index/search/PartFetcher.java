@@ -4,10 +4,8 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,27 +40,20 @@ final class PartFetcher {
     /** Even a server that answers others may have lost this request. */
     private static final long LATEST_HEDGE_NANOS = 2_000_000_000;
 
-    private static final long SUSPICION_NANOS = 2_000_000_000;
     private static final long REPLY_MILLIS = 4_000;
 
     private final Rpc rpc;
     private final LocalParts local;
     private final Supplier<Topology> topology;
     private final Clock clock;
-    private final Paces paces;
     private final AtomicInteger turn = new AtomicInteger();
-    /** Servers that lately lost a race, with the time. They are asked last. */
-    private final Map<String, Long> suspects = new ConcurrentHashMap<>();
-
-    /** Servers that have answered nothing since a race outlasted them. They are still asked, but not waited for. */
-    private final Set<String> silent = ConcurrentHashMap.newKeySet();
+    private final Map<String, ServerHealth> healths = new ConcurrentHashMap<>();
 
     PartFetcher(Rpc rpc, LocalParts local, Supplier<Topology> topology, Clock clock) {
         this.rpc = rpc;
         this.local = local;
         this.topology = topology;
         this.clock = clock;
-        this.paces = new Paces(clock, HEDGE_NANOS);
     }
 
     /** The parts, in order of cell, tile the request's range exactly. Call it on {@code loop}, where it completes. */
@@ -124,6 +115,11 @@ final class PartFetcher {
         return pieces.size() == 1 ? pieces.getFirst() : Futures.gather(pieces, Function.identity());
     }
 
+    private ServerHealth health(String server) {
+        ServerHealth known = healths.get(server);
+        return known != null ? known : healths.computeIfAbsent(server, _ -> new ServerHealth(clock, HEDGE_NANOS));
+    }
+
     /** Asks other servers one after another, without waiting long for any. Confined to its loop. */
     private final class Race {
         private final PartRequest request;
@@ -148,11 +144,16 @@ final class PartFetcher {
             this.ask = PartCodec.encode(request);
             members.stream().filter(server -> !server.equals(rpc.self())).forEach(servers::add);
             Collections.rotate(servers, turn.getAndIncrement());
-            if (!suspects.isEmpty()) {
-                long nowNanos = clock.monotonicNanos();
-                suspects.values().removeIf(sinceNanos -> nowNanos - sinceNanos > SUSPICION_NANOS);
-                Set<String> last = Set.copyOf(suspects.keySet());
-                servers.sort(Comparator.comparing(last::contains));
+            askSuspectsLast();
+        }
+
+        private void askSuspectsLast() {
+            for (int next = 0, left = servers.size(); left > 0; left--) {
+                if (health(servers.get(next)).isSuspect()) {
+                    servers.add(servers.remove(next));
+                } else {
+                    next++;
+                }
             }
         }
 
@@ -166,7 +167,7 @@ final class PartFetcher {
             unconfirmed = part;
             timer.cancel();
             timer = loop.schedule(hedgeNanos(), () -> {
-                silent.addAll(pending);
+                pending.forEach(server -> health(server).outlasted());
                 finish(part);
             });
             while (asked < servers.size()) {
@@ -179,7 +180,7 @@ final class PartFetcher {
         private void askNext() {
             timer.cancel();
             while (asked < servers.size()) {
-                if (!silent.contains(ask(!silent.containsAll(pending)))) {
+                if (!ask(awaitsAny()).isSilent()) {
                     hedgeLater(clock.monotonicNanos());
                     return;
                 }
@@ -189,7 +190,7 @@ final class PartFetcher {
 
         private void hedgeLater(long askedAtNanos) {
             timer = loop.schedule(hedgeNanos(), () -> {
-                if (pending.stream().anyMatch(paces::isPlodding)
+                if (pending.stream().anyMatch(server -> health(server).isPlodding())
                         && clock.monotonicNanos() - askedAtNanos < LATEST_HEDGE_NANOS) {
                     hedgeLater(askedAtNanos);
                 } else {
@@ -198,9 +199,10 @@ final class PartFetcher {
             });
         }
 
-        /** Asks the next server, and names it. */
-        private String ask(boolean hedge) {
+        /** Asks the next server, and gives what is known of it. */
+        private ServerHealth ask(boolean hedge) {
             String server = servers.get(asked++);
+            ServerHealth health = health(server);
             pending.add(server);
             ByteString message = ask.toBuilder()
                     .setHedge(hedge)
@@ -216,10 +218,10 @@ final class PartFetcher {
                 busy |= refused;
                 pending.remove(server);
                 if (failure == null || refused) {
-                    silent.remove(server);
+                    health.heard();
                 }
                 if (failure == null && request.query().area() instanceof Area.Circle) {
-                    paces.answered(server, askedAtNanos);
+                    health.answered(askedAtNanos);
                 }
                 if (!result.isDone()) {
                     hear(
@@ -229,7 +231,17 @@ final class PartFetcher {
                             server);
                 }
             });
-            return server;
+            return health;
+        }
+
+        /** Whether some server that has yet to answer is worth waiting for. */
+        private boolean awaitsAny() {
+            for (String server : pending) {
+                if (!health(server).isSilent()) {
+                    return true;
+                }
+            }
+            return false;
         }
 
         /** On the network's thread, so that replies cannot pile up before a busy loop. Decoding doubles their size. */
@@ -245,9 +257,10 @@ final class PartFetcher {
                     && part.standing() != Part.Standing.MISSING
                     && part.standing() != Part.Standing.UNCONFIRMED) {
                 for (String earlier : servers.subList(0, servers.indexOf(server))) {
-                    suspects.put(earlier, clock.monotonicNanos());
-                    if (pending.contains(earlier) && !paces.isPlodding(earlier)) {
-                        silent.add(earlier);
+                    ServerHealth loser = health(earlier);
+                    loser.lostRace();
+                    if (pending.contains(earlier) && !loser.isPlodding()) {
+                        loser.outlasted();
                     }
                 }
                 finish(part);
@@ -262,7 +275,7 @@ final class PartFetcher {
 
         /** Call it once every server has been asked. */
         private void finishIfHopeless() {
-            if (unconfirmed != null && silent.containsAll(pending)) {
+            if (unconfirmed != null && !awaitsAny()) {
                 finish(unconfirmed);
             } else if (pending.isEmpty() && busy) {
                 result.completeExceptionally(overloaded());
