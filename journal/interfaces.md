@@ -65,6 +65,10 @@ The rest is the price of a poller's answers everywhere. A cap would give every a
 charges are numbered one by one, so an unbroken run from the sensor's last number back to its first, or to one older than
 the hour, proves the list whole whatever the servers have been through. Charges that were never sent are now recorded too, to fill their gaps.
 
+Only closed charges have records, so a list once said `complete` without a probe that was still out. The open charge now comes from
+the sensor's shard, or from its tombstone, and is listed as `unknown`. A new result such as `pending` would have broken clients that
+switch on the four documented ones, and `complete: false` would have hidden a contact that we know of.
+
 ## Memory
 
 A class histogram shows only that half of the heap is `byte[]`. Charging each object of a heap dump to the field that

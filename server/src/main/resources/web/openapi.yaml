@@ -527,7 +527,7 @@ components:
       required: [contacts, complete]
       properties:
         contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: "Oldest first"}
-        complete: {type: boolean, description: "False if some may be missing: the records found have a gap, and a server did not answer or three (or all) started within the hour"}
+        complete: {type: boolean, description: "False if some may be missing: records may have been lost, or the sensor's shard did not answer"}
     Contact:
       type: object
       required: [seq, at, gateway, purpose, app, result, value]
@@ -537,7 +537,7 @@ components:
         gateway: {type: string}
         purpose: {enum: [query, verify, ahead, audit, learn, sentinel, retry]}
         app: {type: [string, "null"], description: "The key whose query first asked for it, or (anonymous) or (operator). Null if no query waited."}
-        result: {enum: [reading, stale-reading, no-reply, unknown]}
+        result: {enum: [reading, stale-reading, no-reply, unknown], description: "unknown if the probe is still out, or its outcome was lost"}
         value: {type: [number, "null"]}
     Ids:
       type: object

@@ -69,7 +69,7 @@ final class SensorsCommand {
                 .print();
         if (!pastHour.path("complete").asBoolean()) {
             System.err.println(
-                    "Some contacts may be missing: their numbers have a gap, and servers are silent or were restarted.");
+                    "Some contacts may be missing: servers are silent, or may have lost records within the hour.");
         }
     }
 

@@ -2,12 +2,13 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.audit.Contact;
+import org.harbinger.index.directory.Registry.Charges;
 import org.harbinger.index.map.ApiKey;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,16 +45,64 @@ class AuditTest {
     void shouldNotCallItselfCompleteWithANumberUnaccountedFor() {
         long lastSeq = pastHour().contacts().getLast().seq();
 
-        assertThat(pastHour(OptionalLong.of(lastSeq + 1)).complete()).isFalse();
-        assertThat(pastHour(OptionalLong.empty()).complete()).isFalse();
+        assertThat(pastHour(new Charges(lastSeq + 1, null)).complete()).isFalse();
+        assertThat(pastHour(null).complete()).isFalse();
+    }
+
+    @Test
+    void shouldListAProbeThatIsStillOutThroughARemovalAndARegistration() {
+        cluster.runSeconds(140);
+        cluster.replyDelay = Duration.ofSeconds(60);
+        cluster.demand(dock);
+        assertListsEveryTransmission();
+        assertThat(pastHour().contacts().getLast().result()).isEqualTo(Contact.Result.UNKNOWN);
+
+        cluster.await(cluster.registry().delete(dock.id()));
+        assertListsEveryTransmission();
+
+        cluster.await(cluster.registry().put(dock));
+        assertListsEveryTransmission();
+        cluster.runSeconds(90);
+        assertListsEveryTransmission();
+    }
+
+    @Test
+    void shouldTrustServersOfAnHoursStandingOnlyWhileTheNumbersHaveNoGap() {
+        cluster.runSeconds(3_700);
+        cluster.demand(dock);
+        long lastSeq = pastHour().contacts().getLast().seq();
+
+        assertThat(pastHour().complete()).isTrue();
+        assertThat(pastHour(new Charges(lastSeq + 1, null)).complete()).isFalse();
+        assertThat(pastHour(null).complete()).isFalse();
+    }
+
+    @Test
+    void shouldNotTrustServersWhoseDisksRefusedTheirRecords() {
+        cluster.runSeconds(3_700);
+        cluster.demand(dock);
+        cluster.running().forEach(server -> cluster.machine(server).disk().setFull(true));
+        cluster.runSeconds(6);
+        cluster.running().forEach(server -> cluster.machine(server).disk().setFull(false));
+        cluster.settle();
+
+        assertThat(pastHour().complete()).isFalse();
+    }
+
+    private void assertListsEveryTransmission() {
+        Contact.History history = pastHour();
+        assertThat(history.complete()).isTrue();
+        assertThat(history.contacts().stream().map(Contact::seq))
+                .isEqualTo(cluster.transmissions.get(dock.id()).stream()
+                        .map(Transmission::seq)
+                        .toList());
     }
 
     private Contact.History pastHour() {
-        return pastHour(
-                OptionalLong.of(cluster.await(cluster.registry().get(dock.id())).settledSeq()));
+        return pastHour(cluster.await(cluster.registry().charges(dock.id())));
     }
 
-    private Contact.History pastHour(OptionalLong settledSeq) {
-        return cluster.await(cluster.node().audit().pastHour(dock.id(), settledSeq));
+    private Contact.History pastHour(Charges charges) {
+        return cluster.await(cluster.node().audit().pastHour(dock.id(), charges));
     }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.directory.Registry.Charges;
 import org.junit.jupiter.api.Test;
 
 /** How soon a gateway's report reaches the log. Each case is tried at several points of the planning period. */
@@ -38,8 +39,7 @@ class OutcomesTest {
 
             cluster.sim.runFor(cluster.replyDelay.plusMillis(230).plusNanos(probe.nanos() - cluster.sim.nowNanos()));
 
-            assertThat(cluster.await(cluster.registry().get(dock.id())).settledSeq())
-                    .isEqualTo(probe.seq());
+            assertThat(cluster.await(cluster.registry().charges(dock.id()))).isEqualTo(new Charges(probe.seq(), null));
         }
     }
 }

@@ -17,7 +17,7 @@ public record Contact(
         /** The gateway had only an older value. */
         STALE_READING,
         NO_REPLY,
-        /** Its outcome was lost, so it may not have been transmitted. It is paid for all the same. */
+        /** Its outcome is not in yet, or was lost, so it may not have been transmitted. It is paid for all the same. */
         UNKNOWN
     }
 

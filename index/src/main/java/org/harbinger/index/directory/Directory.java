@@ -101,6 +101,15 @@ public final class Directory implements Registry {
     }
 
     @Override
+    public CompletableFuture<Charges> charges(String id) {
+        return map.serve(patience -> {
+            Names.requireId("id", id);
+            return resolver.resolve(List.of(id), false, patience)
+                    .thenApply(found -> Registrations.charges(found.getFirst().carried()));
+        });
+    }
+
+    @Override
     public CompletableFuture<Boolean> delete(String id) {
         return map.serve(patience -> {
             Names.requireId("id", id);

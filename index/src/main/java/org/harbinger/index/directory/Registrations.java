@@ -3,6 +3,7 @@ package org.harbinger.index.directory;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.index.directory.Registry.Charges;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
@@ -33,6 +34,10 @@ final class Registrations {
                 .build();
     }
 
+    static Charges charges(Carried state) {
+        return new Charges(state.getLastSeq(), state.hasOpenCharge() ? state.getOpenCharge() : null);
+    }
+
     static Registered registered(String kind, SensorDetail detail) {
         Registration held = detail.getRegistration();
         Carried state = held.getCarried();
@@ -51,7 +56,6 @@ final class Registrations {
                 held.getVersion(),
                 state.hasReading() ? new Reading(last.getValue(), last.getSeq(), last.getTakenAtMs()) : null,
                 detail.getReadsAvailable(),
-                state.getLastSeq() - (state.hasOpenCharge() ? 1 : 0),
                 state.getMisses(),
                 state.getModelVersion(),
                 state.getModel());

@@ -9,6 +9,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.index.calls.Patience;
+import org.harbinger.index.shard.wire.OpenCharge;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,6 @@ public interface Registry {
      * A sensor as the index holds it.
      *
      * @param readsLeft how many contacts its budget allows right now
-     * @param settledSeq the number of its last charge that is no longer open, or 0
      * @param misses how many contacts in a row it has left unanswered
      * @param model empty unless it was asked for
      */
@@ -54,10 +54,17 @@ public interface Registry {
             long version,
             @Nullable Reading reading,
             int readsLeft,
-            long settledSeq,
             int misses,
             long modelVersion,
             ByteString model) {}
+
+    /**
+     * How far the charges against an id's budget have got.
+     *
+     * @param lastSeq the number of the last one, or 0
+     * @param open that charge, if its outcome is not in
+     */
+    record Charges(long lastSeq, @Nullable OpenCharge open) {}
 
     /** One sensor's model, in the forecaster's format. */
     record ModelUpload(String id, ByteString model) {}
@@ -85,6 +92,9 @@ public interface Registry {
 
     /** Those of {@code ids} that are registered, in the same order. */
     CompletableFuture<List<Registered>> getAll(List<String> ids, boolean withModels);
+
+    /** An id's charges, which outlast its removal. */
+    CompletableFuture<Charges> charges(String id);
 
     /** Removes a sensor, and says whether there was one. */
     CompletableFuture<Boolean> delete(String id);

@@ -11,6 +11,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.SensorDetail;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,8 @@ final class Resolver {
     private final ShardCalls shards;
     private final Handover handover;
 
-    /** A row without an intent, and its sensor if it is registered. */
-    record Found(Row row, @Nullable Registered sensor) {}
+    /** A row without an intent, its sensor if it is registered, and the ledger of that or of its tombstone. */
+    record Found(Row row, @Nullable Registered sensor, Carried carried) {}
 
     Resolver(DirectoryCalls directory, ShardCalls shards, Handover handover) {
         this.directory = directory;
@@ -58,7 +59,7 @@ final class Resolver {
         List<Optional<Found>> results = new ArrayList<>(rows.size());
         for (Row row : rows) {
             if (!isAtHome(row)) {
-                results.add(row.hasIntent() ? Optional.empty() : Optional.of(new Found(row, null)));
+                results.add(row.hasIntent() ? Optional.empty() : Optional.of(new Found(row, null, row.getTombstone())));
                 continue;
             }
             SensorDetail detail = details.next();
@@ -66,7 +67,8 @@ final class Resolver {
                     row,
                     detail.hasRegistration()
                             ? Registrations.registered(row.getHome().getKind(), detail)
-                            : null);
+                            : null,
+                    detail.getRegistration().getCarried());
             long version = detail.getRegistration().getVersion();
             if (version == row.getEpoch()) {
                 results.add(Optional.of(found));

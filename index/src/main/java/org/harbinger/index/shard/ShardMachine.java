@@ -284,6 +284,7 @@ public final class ShardMachine implements StateMachine {
     public void restore(InputStream in) throws IOException {
         ShardImage image = ShardImage.read(in);
         if (image != null) {
+            shards.audit().skippedEntries();
             become(image);
         }
     }

@@ -6,8 +6,6 @@ import static org.harbinger.server.http.Route.Access.OPERATOR;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Names;
@@ -131,14 +129,13 @@ public final class SensorRoutes {
 
     /** A sensor that was removed within the hour still has its contacts. */
     private PastHour contacts(Request request) {
-        CompletableFuture<Registry.Registered> sensor = registry.get(idIn(request));
-        OptionalLong settledSeq = sensor.handle(
-                        (found, _) -> found == null ? OptionalLong.empty() : OptionalLong.of(found.settledSeq()))
-                .completeOnTimeout(OptionalLong.empty(), 1, TimeUnit.SECONDS)
+        Registry.Charges charges = registry.charges(idIn(request))
+                .exceptionally(_ -> null)
+                .completeOnTimeout(null, 1, TimeUnit.SECONDS)
                 .join();
-        Contact.History history = audit.pastHour(idIn(request), settledSeq).join();
+        Contact.History history = audit.pastHour(idIn(request), charges).join();
         if (history.contacts().isEmpty()) {
-            sensor.join(); // A mistyped id must not look like a sensor left in peace.
+            registered(request); // A mistyped id must not look like a sensor left in peace.
         }
         List<ContactView> contacts = history.contacts().stream()
                 .map(contact -> new ContactView(

@@ -1,0 +1,170 @@
+package org.harbinger.index.audit;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.harbinger.index.audit.wire.AuditBlock;
+import org.harbinger.index.audit.wire.AuditRecord;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.runtime.AppendFile;
+import org.harbinger.runtime.Checksum;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Host;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One server's records of the past hour, on its disk. Nothing waits for them or syncs them, so a crash or a full disk
+ * may drop some, and each look-up says whether that can have happened. Files are split by time and by a hash of the id,
+ * so a look-up reads an eighth of them. Thread-safe.
+ */
+final class AuditFiles {
+    static final long HOUR_MILLIS = 3_600_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(AuditFiles.class);
+    private static final int FORMAT = 1;
+    private static final int BUCKETS = 8;
+    private static final int MOST_BLOCK_BYTES = 16 << 20;
+    private static final int MOST_BUFFERED = 100_000;
+    private static final long FILE_MILLIS = 900_000;
+    private static final String PREFIX = "audit-";
+
+    private final Host host;
+    private final Clock clock;
+    /** In each file's name, so that nothing is appended after the torn end of an earlier run. */
+    private final String run;
+
+    private final Object files = new Object();
+    private List<AuditRecord> buffer = new ArrayList<>();
+    private long prunedPeriod;
+    private volatile long lastLossMillis;
+
+    AuditFiles(Host host, Clock clock) {
+        this.host = host;
+        this.clock = clock;
+        this.run = Long.toHexString(host.newRandom().nextLong());
+        noteLoss();
+    }
+
+    synchronized void add(AuditRecord record) {
+        if (buffer.size() < MOST_BUFFERED) {
+            buffer.add(record);
+        } else {
+            noteLoss();
+        }
+    }
+
+    /** Some records up to now may be missing. */
+    void noteLoss() {
+        lastLossMillis = clock.wallMillis();
+    }
+
+    /** The records of one sensor. It reads the disk. */
+    AuditBlock find(String id) {
+        flush();
+        AuditBlock.Builder found = AuditBlock.newBuilder().setFormat(FORMAT);
+        boolean whole = true;
+        try {
+            for (String name : host.disk().list()) {
+                if (name.startsWith(PREFIX) && name.endsWith("-" + bucketOf(id))) {
+                    whole &= read(name, id, found);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return found.setInDoubt(!whole || lastLossMillis > clock.wallMillis() - HOUR_MILLIS)
+                .build();
+    }
+
+    /** Parses only the blocks whose bytes hold the id. Returns false at the first block that is torn or damaged. */
+    private boolean read(String name, String id, AuditBlock.Builder found) throws IOException {
+        String idField = Close.newBuilder().setId(id).build().toByteString().toString(StandardCharsets.ISO_8859_1);
+        try (InputStream in = host.disk().read(name)) {
+            for (byte[] head = in.readNBytes(8); head.length == 8; head = in.readNBytes(8)) {
+                ByteBuffer fields = ByteBuffer.wrap(head);
+                byte[] block = in.readNBytes(Math.clamp(fields.getInt(), 0, MOST_BLOCK_BYTES));
+                if (Checksum.crc32c(block) != fields.getInt()) {
+                    return false;
+                }
+                if (new String(block, StandardCharsets.ISO_8859_1).contains(idField)) {
+                    AuditBlock.parseFrom(block).getRecordsList().stream()
+                            .filter(record -> record.getClose().getId().equals(id))
+                            .forEach(found::addRecords);
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Returns once all that was added before is in the files, even if another thread is writing it. */
+    void flush() {
+        synchronized (files) {
+            List<AuditRecord> records = takeBuffer();
+            Map<Integer, List<AuditRecord>> byBucket = records.stream()
+                    .collect(Collectors.groupingBy(
+                            record -> bucketOf(record.getClose().getId())));
+            long period = clock.wallMillis() / FILE_MILLIS;
+            try {
+                prune(period);
+                for (Map.Entry<Integer, List<AuditRecord>> bucket : byBucket.entrySet()) {
+                    append(PREFIX + period + "-" + run + "-" + bucket.getKey(), bucket.getValue());
+                }
+            } catch (IOException e) {
+                noteLoss();
+                LOG.warn("Left {} contacts out of this server's audit: {}", records.size(), e.getMessage());
+            }
+        }
+    }
+
+    private synchronized List<AuditRecord> takeBuffer() {
+        List<AuditRecord> taken = buffer;
+        buffer = new ArrayList<>();
+        return taken;
+    }
+
+    private void append(String name, List<AuditRecord> records) throws IOException {
+        byte[] block = AuditBlock.newBuilder()
+                .setFormat(FORMAT)
+                .addAllRecords(records)
+                .build()
+                .toByteArray();
+        try (AppendFile file = host.disk().append(name)) {
+            long sizeBytes = file.size();
+            try {
+                file.write(ByteBuffer.allocate(8 + block.length)
+                        .putInt(block.length)
+                        .putInt(Checksum.crc32c(block))
+                        .put(block)
+                        .array());
+            } catch (IOException e) {
+                file.truncate(sizeBytes);
+                throw e;
+            }
+        }
+    }
+
+    private void prune(long period) throws IOException {
+        if (period == prunedPeriod) {
+            return;
+        }
+        prunedPeriod = period;
+        for (String name : host.disk().list()) {
+            if (name.startsWith(PREFIX)
+                    && Long.parseLong(name, PREFIX.length(), name.indexOf('-', PREFIX.length()), 10)
+                            < period - HOUR_MILLIS / FILE_MILLIS) {
+                host.disk().delete(name);
+            }
+        }
+    }
+
+    private static int bucketOf(String id) {
+        return Math.floorMod(id.hashCode(), BUCKETS);
+    }
+}
