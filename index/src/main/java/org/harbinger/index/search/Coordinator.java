@@ -29,7 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers any query on any server, and serves other coordinators from this server's replicas. Thread-safe. */
 public final class Coordinator {
-    private static final long COUNT_LIFE_NANOS = 450_000_000;
+    /** With the life of the shards' own totals, this stays under the second that a count may be old. */
+    private static final long COUNT_LIFE_NANOS = 850_000_000;
+
+    /** In a storm a count takes 100 ms or more, since every forecast under it must be made again. */
+    private static final long COUNT_RENEWAL_NANOS = 400_000_000;
+
     private static final int MOST_SHARED_COUNTS = 1_024;
 
     private final Host host;
@@ -51,7 +56,7 @@ public final class Coordinator {
         this.topology = topology;
         this.local = new LocalParts(replicas, clock, host.background());
         this.fetcher = new PartFetcher(rpc, local, topology, clock);
-        this.counts = new Shared<>(clock, COUNT_LIFE_NANOS, MOST_SHARED_COUNTS);
+        this.counts = new Shared<>(clock, COUNT_RENEWAL_NANOS, COUNT_LIFE_NANOS, MOST_SHARED_COUNTS);
         this.room = new Room(host.heapBytes() / 4);
         this.backlogs = host.queryLoops().stream()
                 .map(loop -> new Backlog(loop, clock, rpc.uplink()))

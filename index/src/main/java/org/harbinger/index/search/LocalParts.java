@@ -31,7 +31,7 @@ final class LocalParts {
     private static final long LEAST_PATIENCE_NANOS = 10_000_000;
 
     private static final long RETRY_NANOS = 20_000_000;
-    static final long TOTALS_LIFE_NANOS = 500_000_000;
+    static final long TOTALS_LIFE_NANOS = 100_000_000;
     private static final int MOST_SHARED_TOTALS = 4_096;
     /** Work on more sensors than this leaves the event loops, so that a huge answer never delays a small one. */
     private static final int LARGE_SCOPE = 8_000;
@@ -49,7 +49,7 @@ final class LocalParts {
         this.replicas = replicas;
         this.clock = clock;
         this.background = background;
-        this.totals = new Shared<>(clock, TOTALS_LIFE_NANOS, MOST_SHARED_TOTALS);
+        this.totals = new Shared<>(clock, TOTALS_LIFE_NANOS, TOTALS_LIFE_NANOS, MOST_SHARED_TOTALS);
     }
 
     /** Whether this server has a sound replica of the group. */

@@ -3,35 +3,50 @@ package org.harbinger.index.search;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
-/** Lets callers with the same key share one piece of work for a short while after it starts. Thread-safe. */
+/**
+ * Lets callers with the same key share one piece of work for a short while after it starts. Thread-safe.
+ *
+ * <p>Work is renewed before its life is over. Until the new result is ready callers get the old one, so steady callers
+ * never wait for the work, unless it takes longer than the time between renewal and the end of life.
+ */
 final class Shared<K, V> {
     private record Work<V>(long startedNanos, CompletableFuture<V> result) {}
 
+    private record Entry<V>(Work<V> newest, @Nullable Work<V> before) {}
+
     private final Clock clock;
+    private final long renewalNanos;
     private final long lifeNanos;
     private final int mostKeys;
-    private final Map<K, Work<V>> recent = new ConcurrentHashMap<>();
+    private final Map<K, Entry<V>> recent = new ConcurrentHashMap<>();
 
-    Shared(Clock clock, long lifeNanos, int mostKeys) {
+    /** Both times count from the start of a piece of work. No caller gets work that was older than its life. */
+    Shared(Clock clock, long renewalNanos, long lifeNanos, int mostKeys) {
         this.clock = clock;
+        this.renewalNanos = renewalNanos;
         this.lifeNanos = lifeNanos;
         this.mostKeys = mostKeys;
     }
 
-    /** Completes on {@code loop}. */
+    /** Completes on {@code loop}, which may be before the work that this call started has ended. */
     CompletableFuture<V> get(K key, Loop loop, Supplier<CompletableFuture<V>> start) {
         long nowNanos = clock.monotonicNanos();
         if (recent.size() >= mostKeys) {
             recent.clear();
         }
         Work<V> fresh = new Work<>(nowNanos, new CompletableFuture<>());
-        Work<V> work = recent.merge(key, fresh, (old, _) -> nowNanos - old.startedNanos < lifeNanos ? old : fresh);
-        if (work.equals(fresh)) {
+        Entry<V> entry = recent.merge(
+                key,
+                new Entry<>(fresh, null),
+                (old, _) -> nowNanos - old.newest.startedNanos < renewalNanos ? old : new Entry<>(fresh, old.newest));
+        if (entry.newest.equals(fresh)) {
             var _ = Futures.attempt(start).whenComplete((value, failure) -> {
                 if (failure == null) {
                     fresh.result.complete(value);
@@ -40,6 +55,14 @@ final class Shared<K, V> {
                 }
             });
         }
-        return work.result.whenCompleteAsync((_, _) -> {}, loop);
+        return soonest(entry, nowNanos).result.whenCompleteAsync((_, _) -> {}, loop);
+    }
+
+    private Work<V> soonest(Entry<V> entry, long nowNanos) {
+        Work<V> before = entry.before;
+        if (before == null || entry.newest.result.isDone() || nowNanos - before.startedNanos >= lifeNanos) {
+            return entry.newest;
+        }
+        return before.result.state() == Future.State.SUCCESS ? before : entry.newest;
     }
 }

@@ -39,7 +39,7 @@ class FailedStepTest {
 
     @Test
     void sharedWorkFailsEveryoneWhoSharesIt() {
-        Shared<String, String> shared = new Shared<>(RealHost.CLOCK, Long.MAX_VALUE, 10);
+        Shared<String, String> shared = new Shared<>(RealHost.CLOCK, Long.MAX_VALUE, Long.MAX_VALUE, 10);
         assertThat(shared.get("key", inline, FailedStepTest::broken)).isCompletedExceptionally();
         assertThat(shared.get("key", inline, CompletableFuture::new)).isCompletedExceptionally();
     }
