@@ -1,7 +1,5 @@
 package org.harbinger.core.table;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -24,7 +22,7 @@ import org.harbinger.core.geo.Shape;
  * visible to searches together, at {@link #publish}, which numbers them as one <em>change</em>. A search can be made
  * as of an earlier change, which is how the pages of a listing agree.
  *
- * <p>What a query needs of a sensor is one cache line, guarded by a sequence lock.
+ * <p>{@link Columns} lays the sensors out in memory, and a {@link View} searches them.
  */
 public final class SensorTable {
     public static final int NO_SLOT = IdIndex.NONE;
@@ -36,57 +34,10 @@ public final class SensorTable {
     /** A charge is open. */
     public static final int CHARGED = 1 << 10;
 
-    private static final int REMOVED = 1 << 11;
+    static final int REMOVED = 1 << 11;
+
     private static final int MISSES_MASK = 0xFF;
     private static final int BUDGET_SHIFT = 16;
-    private static final long LOCK_UNIT = 1L << 32;
-    private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(long[].class);
-
-    /** The lock's count in the high half; misses, flags and budget in the low. */
-    private static final int STATE = 0;
-
-    private static final int LAT = 1;
-    private static final int LON = 2;
-    private static final int VALUE = 3;
-    private static final int SEQ = 4;
-    private static final int TAKEN_AT = 5;
-    private static final int SENT_TICK = 6;
-    private static final int FULL_AT = 7;
-    private static final int STRIDE = 8;
-
-    /** Searches scan new slots one by one until there are this many, and a sixteenth of all, to merge in at once. */
-    private static final int MOST_UNINDEXED = 64;
-
-    private record Columns(
-            long[] hot,
-            NarrowColumn version,
-            NarrowColumn lastSeq,
-            NarrowColumn placedChange,
-            NarrowColumn capacity,
-            NarrowColumn gateway) {
-        Columns(int slots) {
-            this(
-                    new long[slots * STRIDE],
-                    new NarrowColumn(slots),
-                    new NarrowColumn(slots),
-                    new NarrowColumn(slots),
-                    new NarrowColumn(slots),
-                    new NarrowColumn(slots));
-        }
-
-        /** A copy with room for this many slots. */
-        Columns resized(int slots) {
-            return new Columns(
-                    Arrays.copyOf(hot, slots * STRIDE),
-                    version.copy(),
-                    lastSeq.copy(),
-                    placedChange.copy(),
-                    capacity.copy(),
-                    gateway.copy());
-        }
-    }
-
-    private record View(int slots, int change, CellIndex index) {}
 
     /** Receives the sensors that a search finds. */
     public interface Finds {
@@ -107,7 +58,7 @@ public final class SensorTable {
     private final Map<String, Integer> gatewayNumbers = new HashMap<>();
     private final List<String> gatewayIds = new ArrayList<>();
     private volatile Columns columns;
-    private volatile View view = new View(0, 0, CellIndex.EMPTY);
+    private volatile View view = View.EMPTY;
     private volatile WeakReference<long[]> recentCells = new WeakReference<>(null);
     private int slots;
 
@@ -134,10 +85,7 @@ public final class SensorTable {
 
     /** Merges in the slots that searches would scan one by one. */
     public void indexAll() {
-        View current = view;
-        if (current.slots - current.index.size() > MOST_UNINDEXED) {
-            view = new View(current.slots, current.change, current.index.extendedTo(current.slots, this));
-        }
+        view = view.indexed(this);
     }
 
     /** Gives a sensor a new slot as part of the next change. A slot that its id had before must be removed first. */
@@ -147,17 +95,12 @@ public final class SensorTable {
 
     /** Adds a sensor that was placed by an earlier change, in a table being restored. */
     public int add(Sensor sensor, long version, int placedChange) {
-        if (slots * STRIDE == columns.hot.length) {
+        if (slots == columns.room()) {
             columns = columns.resized(slots + Math.max(64, slots / 8));
         }
         int slot = slots++;
-        Columns c = columns;
         ids.add(sensor.id().getBytes(StandardCharsets.UTF_8));
-        c.placedChange.set(slot, placedChange);
-        c.lastSeq.set(slot, 0);
-        c.hot[slot * STRIDE + LAT] = Double.doubleToRawLongBits(sensor.lat());
-        c.hot[slot * STRIDE + LON] = Double.doubleToRawLongBits(sensor.lon());
-        c.hot[slot * STRIDE + VALUE] = Double.doubleToRawLongBits(Double.NaN);
+        columns.place(slot, sensor.lat(), sensor.lon(), placedChange);
         update(slot, sensor, version);
         slotById.put(slot);
         return slot;
@@ -166,16 +109,16 @@ public final class SensorTable {
     /** Changes everything that was registered but the id and the place. */
     public void update(int slot, Sensor sensor, long version) {
         Columns c = columns;
-        c.version.set(slot, version);
-        c.capacity.set(slot, sensor.capacity());
-        c.gateway.set(slot, gatewayNumbers.computeIfAbsent(sensor.gateway(), id -> {
+        c.version().set(slot, version);
+        c.capacity().set(slot, sensor.capacity());
+        c.gateway().set(slot, gatewayNumbers.computeIfAbsent(sensor.gateway(), id -> {
             gatewayIds.add(id);
             return gatewayIds.size() - 1;
         }));
         if (!sensor.name().isEmpty() || !names.isEmpty()) {
             names.compute(slot, (_, _) -> sensor.name().isEmpty() ? null : sensor.name());
         }
-        setBits(
+        columns.setBits(
                 slot,
                 PAUSED | 0xFF << BUDGET_SHIFT,
                 (sensor.paused() ? PAUSED : 0) | sensor.readsPerHour() << BUDGET_SHIFT);
@@ -184,7 +127,7 @@ public final class SensorTable {
     /** Hides a slot from searches as of {@code change} and later. */
     public void remove(int slot, int change) {
         removedChange.put(slot, change);
-        setBits(slot, REMOVED, REMOVED);
+        columns.setBits(slot, REMOVED, REMOVED);
         slotById.remove(slot);
     }
 
@@ -194,11 +137,7 @@ public final class SensorTable {
     }
 
     public void publish(int change) {
-        CellIndex index = view.index;
-        if (slots - index.size() > Math.max(MOST_UNINDEXED, slots / 16)) {
-            index = index.extendedTo(slots, this);
-        }
-        view = new View(slots, change, index);
+        view = view.next(this, change);
     }
 
     /**
@@ -208,84 +147,34 @@ public final class SensorTable {
      * @param sentTickMillis shard time no later than when its probe was sent, or 0 if nobody can vouch for that
      */
     public void setReading(int slot, double value, long seq, long takenAtMillis, long sentTickMillis) {
-        long[] hot = columns.hot;
-        int at = slot * STRIDE;
-        long state = hot[at + STATE];
-        CELL.setOpaque(hot, at + STATE, state + LOCK_UNIT);
-        VarHandle.storeStoreFence();
-        hot[at + VALUE] = Double.doubleToRawLongBits(value);
-        hot[at + SEQ] = seq;
-        hot[at + TAKEN_AT] = takenAtMillis;
-        hot[at + SENT_TICK] = sentTickMillis;
-        CELL.setRelease(hot, at + STATE, state + 2 * LOCK_UNIT);
+        columns.setReading(slot, value, seq, takenAtMillis, sentTickMillis);
     }
 
     /** Sets or clears {@link #FROZEN} or {@link #CHARGED}. */
     public void setFlag(int slot, int flag, boolean on) {
-        setBits(slot, flag, on ? flag : 0);
+        columns.setBits(slot, flag, on ? flag : 0);
     }
 
     public void setMisses(int slot, int misses) {
-        setBits(slot, MISSES_MASK, Math.min(misses, MISSES_MASK));
+        columns.setBits(slot, MISSES_MASK, Math.min(misses, MISSES_MASK));
     }
 
     public void setFullAtMillis(int slot, long tickMillis) {
-        CELL.setOpaque(columns.hot, slot * STRIDE + FULL_AT, tickMillis);
+        columns.setFullAtMillis(slot, tickMillis);
     }
 
     public void setLastSeq(int slot, long seq) {
-        columns.lastSeq.set(slot, seq);
-    }
-
-    private void setBits(int slot, int mask, int bits) {
-        long[] hot = columns.hot;
-        CELL.setRelease(hot, slot * STRIDE + STATE, (hot[slot * STRIDE + STATE] & ~(long) mask) | bits);
+        columns.lastSeq().set(slot, seq);
     }
 
     /** Passes on each sensor inside {@code shape} as of {@code change}, which {@link #change} must have reached. */
     public void find(Shape shape, int change, Finds finds) {
-        find(shape, change, shape.hasCentre(), finds);
+        view.find(columns, removedChange, shape, change, shape.hasCentre(), finds);
     }
 
     /** As {@link #find}, but quicker, since any distance may be NaN. */
     public void findUnmeasured(Shape shape, int change, Finds finds) {
-        find(shape, change, false, finds);
-    }
-
-    private void find(Shape shape, int change, boolean measured, Finds finds) {
-        View current = view;
-        Columns c = columns;
-        // A removal that is part of the change was noted before the change was published.
-        boolean past = change != current.change;
-        boolean allPresent = !past && removedChange.isEmpty();
-        current.index.visit(shape, (slots, from, to, covered) -> {
-            for (int i = from; i < to; i++) {
-                int slot = slots[i];
-                if (allPresent || isPresent(c, slot, change, past)) {
-                    finds.addIfInside(
-                            slot, covered && !measured ? Double.NaN : shape.measureNearby(lat(c, slot), lon(c, slot)));
-                }
-            }
-        });
-        for (int slot = current.index.size(); slot < current.slots; slot++) {
-            double meters = shape.measure(lat(c, slot), lon(c, slot));
-            if (!(meters < 0) && isPresent(c, slot, change, past)) {
-                finds.add(slot, meters);
-            }
-        }
-    }
-
-    private boolean isPresent(Columns c, int slot, int change, boolean past) {
-        boolean removed = ((long) CELL.getAcquire(c.hot, slot * STRIDE + STATE) & REMOVED) != 0;
-        return (!past || c.placedChange.get(slot) <= change) && (!removed || removedChange(slot) > change);
-    }
-
-    private static double lat(Columns c, int slot) {
-        return Double.longBitsToDouble(c.hot[slot * STRIDE + LAT]);
-    }
-
-    private static double lon(Columns c, int slot) {
-        return Double.longBitsToDouble(c.hot[slot * STRIDE + LON]);
+        view.find(columns, removedChange, shape, change, false, finds);
     }
 
     /**
@@ -294,37 +183,18 @@ public final class SensorTable {
      * @return the sent tick of the reading copied, or 0
      */
     public long copyTo(int slot, double distanceMeters, Rows rows, int row) {
-        long[] hot = columns.hot;
-        int at = slot * STRIDE;
-        rows.setPlace(
-                row, Double.longBitsToDouble(hot[at + LAT]), Double.longBitsToDouble(hot[at + LON]), distanceMeters);
-        while (true) {
-            long state = (long) CELL.getAcquire(hot, at + STATE);
-            long value = hot[at + VALUE];
-            long seq = hot[at + SEQ];
-            long takenAtMillis = hot[at + TAKEN_AT];
-            long sentTickMillis = hot[at + SENT_TICK];
-            VarHandle.loadLoadFence();
-            if ((state & LOCK_UNIT) == 0 && state == (long) CELL.getOpaque(hot, at + STATE)) {
-                if ((state & (FROZEN | REMOVED)) != 0) {
-                    return 0;
-                }
-                rows.setReading(row, Double.longBitsToDouble(value), seq, takenAtMillis);
-                return sentTickMillis;
-            }
-            Thread.onSpinWait();
-        }
+        return columns.copyTo(slot, distanceMeters, rows, row);
     }
 
     /** Every slot, dead ones too. Writer thread only. */
     public int[] slotsInCellOrder() {
-        CellIndex index = view.index;
+        CellIndex index = view.index();
         return (index.size() == slots ? index : index.extendedTo(slots, this)).slots();
     }
 
     /** The newest published change. */
     public int change() {
-        return view.change;
+        return view.change();
     }
 
     /** One past the highest slot. Other threads than the writer may see a smaller number. */
@@ -354,7 +224,7 @@ public final class SensorTable {
 
     /** A small number for the slot's gateway, dense from 0 within this table. */
     public int gateway(int slot) {
-        return (int) columns.gateway.get(slot);
+        return (int) columns.gateway().get(slot);
     }
 
     public boolean isLive(int slot) {
@@ -363,7 +233,7 @@ public final class SensorTable {
 
     /** Whether any of {@code flags} is set. */
     public boolean has(int slot, int flags) {
-        return (hot(slot, STATE) & flags) != 0;
+        return (columns.word(slot, Columns.STATE) & flags) != 0;
     }
 
     public String id(int slot) {
@@ -381,11 +251,11 @@ public final class SensorTable {
     }
 
     public double lat(int slot) {
-        return lat(columns, slot);
+        return columns.lat(slot);
     }
 
     public double lon(int slot) {
-        return lon(columns, slot);
+        return columns.lon(slot);
     }
 
     /** Computed on each call, in about 100 ns. */
@@ -395,7 +265,7 @@ public final class SensorTable {
 
     /** The cell of each published slot. It is kept until the next collection, which serves the pages of a listing. */
     public long[] cells() {
-        int published = view.slots;
+        int published = view.slots();
         long[] cells = recentCells.get();
         if (cells == null || cells.length < published) {
             cells = new long[published];
@@ -407,19 +277,19 @@ public final class SensorTable {
 
     /** 0 if unknown. */
     public int capacity(int slot) {
-        return (int) columns.capacity.get(slot);
+        return (int) columns.capacity().get(slot);
     }
 
     public int readsPerHour(int slot) {
-        return (int) hot(slot, STATE) >> BUDGET_SHIFT & 0xFF;
+        return (int) columns.word(slot, Columns.STATE) >> BUDGET_SHIFT & 0xFF;
     }
 
     public long version(int slot) {
-        return columns.version.get(slot);
+        return columns.version().get(slot);
     }
 
     public int placedChange(int slot) {
-        return (int) columns.placedChange.get(slot);
+        return (int) columns.placedChange().get(slot);
     }
 
     /** 0 for a live slot. */
@@ -429,38 +299,34 @@ public final class SensorTable {
 
     /** The last reading's value, or NaN. */
     public double value(int slot) {
-        return Double.longBitsToDouble(hot(slot, VALUE));
+        return Double.longBitsToDouble(columns.word(slot, Columns.VALUE));
     }
 
     /** The last reading's number, or 0 if there is none. */
     public long seq(int slot) {
-        return hot(slot, SEQ);
+        return columns.word(slot, Columns.SEQ);
     }
 
     public long takenAtMillis(int slot) {
-        return hot(slot, TAKEN_AT);
+        return columns.word(slot, Columns.TAKEN_AT);
     }
 
     public long sentTickMillis(int slot) {
-        return hot(slot, SENT_TICK);
+        return columns.word(slot, Columns.SENT_TICK);
     }
 
     /** The number of the last charge. */
     public long lastSeq(int slot) {
-        return columns.lastSeq.get(slot);
+        return columns.lastSeq().get(slot);
     }
 
     /** Its ledger: the shard time at which its bucket is full again. */
     public long fullAtMillis(int slot) {
-        return hot(slot, FULL_AT);
+        return columns.word(slot, Columns.FULL_AT);
     }
 
     /** Contacts in a row that went unanswered, up to 255. */
     public int misses(int slot) {
-        return (int) hot(slot, STATE) & MISSES_MASK;
-    }
-
-    private long hot(int slot, int field) {
-        return columns.hot[slot * STRIDE + field];
+        return (int) columns.word(slot, Columns.STATE) & MISSES_MASK;
     }
 }
