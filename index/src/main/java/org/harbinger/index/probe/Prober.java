@@ -1,7 +1,6 @@
 package org.harbinger.index.probe;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,14 +24,10 @@ import org.harbinger.index.search.wire.ReadsReply;
 import org.harbinger.index.search.wire.WantedRead;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Charge;
-import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Contacts;
-import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;
-import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
-import org.harbinger.protocol.wire.Result;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
@@ -40,10 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's leader at work. It runs the planner, and takes each read through its steps: commit a charge, send the
- * probe once, commit the outcome. Only the group's loop may use it.
- *
- * <p>A charge whose outcome never comes, or that another leader made, is closed once its gateway shows that the probe
- * can no longer be transmitted. Until then the sensor is not read.
+ * probe once, commit the outcome that {@link Settlement} finds. Only the group's loop may use it.
  *
  * <p>A report that no query awaits wakes nobody. It is heard at the next task, and its outcomes share the next entry,
  * which is at most one planning period away.
@@ -54,17 +46,10 @@ public final class Prober implements Reads {
 
     private static final long PLAN_PERIOD_NANOS = 200_000_000;
     private static final long SETTLE_PERIOD_MILLIS = 1_000;
-    /** How long our own probe may take to be answered. */
-    private static final long OUTCOME_PATIENCE_MILLIS = 10_000;
-    /** By then a map that lacks a gateway is not merely stale: the operator has declared the gateway gone. */
-    private static final long GATEWAY_GONE_MILLIS = 300_000;
     /** Bounds the charges that wait for the log, as when this leader has been cut off. */
     private static final int MOST_UNCOMMITTED = 2_000;
 
     private static final Purpose[] PURPOSES = Purpose.values();
-
-    /** An open charge being watched since a moment and a request. {@code sent} if its probe is this prober's. */
-    private record Watched(long seq, long sinceMillis, long nonce, boolean sent) {}
 
     private record Arrival(Report report, long atMillis) {}
 
@@ -77,14 +62,12 @@ public final class Prober implements Reads {
     private final Reign reign;
     private final Waiters waiters;
     private final Cancellable planning;
-    private final Map<String, GatewayLink> links = new LinkedHashMap<>();
-    private final List<@Nullable GatewayLink> linksByNumber = new ArrayList<>();
+    private final GatewayLinks links;
+    private final Settlement settlement;
     private final Set<String> uncommitted = new HashSet<>();
-    private final Map<String, Watched> watched = new HashMap<>();
     private Contacts.Builder nextEntry = Contacts.newBuilder();
     private ShardState state;
     private SensorTable table;
-    private long mapVersion = -1;
     private long settledMillis;
     /** Read once for each task: the planner asks about thousands of sensors in one. */
     private long nowMillis;
@@ -109,6 +92,8 @@ public final class Prober implements Reads {
         this.clock = clock;
         this.port = port;
         this.topology = topology;
+        this.links = new GatewayLinks(reignId, port, topology);
+        this.settlement = new Settlement(links, close -> nextEntry.addCloses(close));
         this.reign = new Reign(reignId, group, clock);
         this.waiters = new Waiters(group.loop(), this::queueFlush);
         this.planning = group.loop().repeat(PLAN_PERIOD_NANOS, this::plan);
@@ -122,7 +107,7 @@ public final class Prober implements Reads {
     public void adopt(ShardState rebuilt) {
         state = rebuilt;
         table = rebuilt.contents().table();
-        linksByNumber.clear();
+        links.forgetNumbers();
         rebuilt.contents().planner().lead(clock.wallMillis());
     }
 
@@ -149,7 +134,7 @@ public final class Prober implements Reads {
 
     /** The log has closed this sensor's charge. */
     public void closed(String id) {
-        watched.remove(id);
+        settlement.closed(id);
         waiters.release(id);
     }
 
@@ -174,8 +159,7 @@ public final class Prober implements Reads {
             return null;
         }
         if (table.has(slot, SensorTable.CHARGED)) {
-            Watched open = watched.get(id);
-            return open != null && open.sent ? null : Reason.NO_REPLY;
+            return settlement.expectsOutcome(id) ? null : Reason.NO_REPLY;
         }
         if (isResting(slot)) {
             return Reason.BUDGET;
@@ -266,13 +250,11 @@ public final class Prober implements Reads {
         }
         nowMillis = monotonicMillis();
         tickMillis = reign.tickMillis();
-        Topology map = topology.get();
-        if (map.version() != mapVersion) {
-            mapVersion = map.version();
-            links.values().forEach(link -> link.configure(map.gateway(link.id()), nowMillis));
-        }
+        links.followMap(nowMillis);
         for (Arrival arrival = inbox.poll(); arrival != null; arrival = inbox.poll()) {
-            hear(arrival.report, Math.min(arrival.atMillis, nowMillis));
+            if (links.hear(arrival.report, Math.min(arrival.atMillis, nowMillis))) {
+                settlement.closeReported(state, arrival.report);
+            }
         }
         return true;
     }
@@ -283,8 +265,8 @@ public final class Prober implements Reads {
         }
         if (nowMillis - settledMillis >= SETTLE_PERIOD_MILLIS) {
             settledMillis = nowMillis;
-            settle();
-            links.values().forEach(link -> link.keepInTouch(nowMillis));
+            settlement.closeOverdue(state, uncommitted, nowMillis);
+            links.keepInTouch(nowMillis);
         }
         state.contents()
                 .planner()
@@ -295,69 +277,12 @@ public final class Prober implements Reads {
         }
     }
 
-    private void settle() {
-        watched.keySet().retainAll(state.openCharges().keySet());
-        state.openCharges().forEach((id, charge) -> {
-            int slot = table.slotOf(id);
-            if (!state.owns(slot) || uncommitted.contains(id)) {
-                return;
-            }
-            GatewayLink link = link(charge.getGateway());
-            Watched open = watched.get(id);
-            if (open == null || open.seq != table.lastSeq(slot)) {
-                open = new Watched(table.lastSeq(slot), nowMillis, link.lastNonce(), false);
-                watched.put(id, open);
-            }
-            // Waiting out the deadline also covers an old process that lives on at the gateway's former address.
-            if (nowMillis - open.sinceMillis < (open.sent ? OUTCOME_PATIENCE_MILLIS : GatewayLink.PROBE_LIFE_MILLIS)) {
-                return;
-            }
-            if (link.hasSettled(charge, open.nonce) || link.unregisteredMillis(nowMillis) > GATEWAY_GONE_MILLIS) {
-                nextEntry.addCloses(
-                        Close.newBuilder().setId(id).setSeq(open.seq).setEnding(Ending.ENDING_UNKNOWN));
-            } else {
-                link.ask(nowMillis);
-            }
-        });
-    }
-
     /** On the connection's thread. */
     private void receive(Report report) {
         inbox.add(new Arrival(report, monotonicMillis()));
         if (report.getOutcomesList().stream().anyMatch(outcome -> waiters.isAwaited(outcome.getSensor()))) {
             beat.execute(this::queueFlush);
         }
-    }
-
-    private void hear(Report report, long arrivedMillis) {
-        GatewayLink link = links.get(report.getGateway());
-        if (link == null) {
-            return;
-        }
-        link.hear(report, arrivedMillis);
-        for (Outcome outcome : report.getOutcomesList()) {
-            OpenCharge charge = state.openCharges().get(outcome.getSensor());
-            // Another boot cannot know what this one did with a repeated frame.
-            if (charge != null && charge.getBootId() == report.getBootId()) {
-                Close.Builder close = Close.newBuilder()
-                        .setId(outcome.getSensor())
-                        .setSeq(outcome.getSeq())
-                        .setEnding(endingOf(outcome.getResult()))
-                        .setValue(outcome.getValue());
-                nextEntry.addCloses(outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close);
-            }
-        }
-    }
-
-    /** An expired probe is still paid for: it may be the late copy of one that was transmitted. */
-    private static Ending endingOf(Result result) {
-        return switch (result) {
-            case RESULT_READING -> Ending.ENDING_READING;
-            case RESULT_STALE_READING -> Ending.ENDING_STALE_READING;
-            case RESULT_NO_REPLY, RESULT_UNKNOWN_SENSOR -> Ending.ENDING_NO_REPLY;
-            case RESULT_BUSY -> Ending.ENDING_NOT_SENT;
-            case RESULT_EXPIRED, RESULT_UNSPECIFIED, UNRECOGNIZED -> Ending.ENDING_UNKNOWN;
-        };
     }
 
     private boolean hasNews() {
@@ -402,8 +327,7 @@ public final class Prober implements Reads {
                 waiters.release(id);
                 continue;
             }
-            watched.put(
-                    id, new Watched(seq, nowMillis, link(charge.getGateway()).lastNonce(), true));
+            settlement.sending(id, seq, charge.getGateway(), nowMillis);
             byGateway
                     .computeIfAbsent(charge.getGateway(), _ -> new ArrayList<>())
                     .add(Probe.newBuilder()
@@ -413,28 +337,11 @@ public final class Prober implements Reads {
                             .setDeadlineMs(charge.getDeadlineMs())
                             .build());
         }
-        byGateway.forEach((gateway, probes) -> link(gateway).send(probes, nowMillis));
+        byGateway.forEach((gateway, probes) -> links.to(gateway, nowMillis).send(probes, nowMillis));
     }
 
     private GatewayLink linkOf(int slot) {
-        int number = table.gateway(slot);
-        while (linksByNumber.size() <= number) {
-            linksByNumber.add(null);
-        }
-        GatewayLink link = linksByNumber.get(number);
-        if (link == null) {
-            link = link(table.gatewayId(slot));
-            linksByNumber.set(number, link);
-        }
-        return link;
-    }
-
-    private GatewayLink link(String gateway) {
-        return links.computeIfAbsent(gateway, id -> {
-            GatewayLink link = new GatewayLink(id, reign.id(), port, nowMillis);
-            link.configure(topology.get().gateway(id), nowMillis);
-            return link;
-        });
+        return links.toSensor(table, slot, nowMillis);
     }
 
     long monotonicMillis() {

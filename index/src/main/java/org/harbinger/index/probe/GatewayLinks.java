@@ -1,0 +1,76 @@
+package org.harbinger.index.probe;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.map.Topology;
+import org.harbinger.protocol.wire.Report;
+import org.jspecify.annotations.Nullable;
+
+/** One leader's links to gateways, made on first use and kept in step with the map. Only the group's loop may use it. */
+final class GatewayLinks {
+    private final long sender;
+    private final GatewayPort port;
+    private final Supplier<Topology> topology;
+    private final Map<String, GatewayLink> byId = new LinkedHashMap<>();
+    /** By the table's number for each gateway, since the planner asks about thousands of sensors at a time. */
+    private final List<@Nullable GatewayLink> byNumber = new ArrayList<>();
+
+    private long mapVersion = -1;
+
+    GatewayLinks(long sender, GatewayPort port, Supplier<Topology> topology) {
+        this.sender = sender;
+        this.port = port;
+        this.topology = topology;
+    }
+
+    void followMap(long nowMillis) {
+        Topology map = topology.get();
+        if (map.version() != mapVersion) {
+            mapVersion = map.version();
+            byId.values().forEach(link -> link.configure(map.gateway(link.id()), nowMillis));
+        }
+    }
+
+    void keepInTouch(long nowMillis) {
+        byId.values().forEach(link -> link.keepInTouch(nowMillis));
+    }
+
+    /** Passes a report to its link. False if this leader has never dealt with that gateway. */
+    boolean hear(Report report, long arrivedMillis) {
+        GatewayLink link = byId.get(report.getGateway());
+        if (link != null) {
+            link.hear(report, arrivedMillis);
+        }
+        return link != null;
+    }
+
+    GatewayLink to(String gateway, long nowMillis) {
+        return byId.computeIfAbsent(gateway, id -> {
+            GatewayLink link = new GatewayLink(id, sender, port, nowMillis);
+            link.configure(topology.get().gateway(id), nowMillis);
+            return link;
+        });
+    }
+
+    /** The link to a sensor's gateway. Call {@link #forgetNumbers} before passing another table. */
+    GatewayLink toSensor(SensorTable table, int slot, long nowMillis) {
+        int number = table.gateway(slot);
+        while (byNumber.size() <= number) {
+            byNumber.add(null);
+        }
+        GatewayLink link = byNumber.get(number);
+        if (link == null) {
+            link = to(table.gatewayId(slot), nowMillis);
+            byNumber.set(number, link);
+        }
+        return link;
+    }
+
+    void forgetNumbers() {
+        byNumber.clear();
+    }
+}

@@ -1,0 +1,112 @@
+package org.harbinger.index.probe;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Ending;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.protocol.wire.Outcome;
+import org.harbinger.protocol.wire.Report;
+import org.harbinger.protocol.wire.Result;
+
+/**
+ * Decides how each open charge ends. Only the group's loop may use it.
+ *
+ * <p>Usually the gateway reports the outcome. A charge whose outcome never comes, or that another leader made, is closed
+ * once its gateway shows that the probe can no longer be transmitted. Until then the sensor is not read.
+ */
+final class Settlement {
+    /** How long our own probe may take to be answered. */
+    private static final long OUTCOME_PATIENCE_MILLIS = 10_000;
+    /** By then a map that lacks a gateway is not merely stale: the operator has declared the gateway gone. */
+    private static final long GATEWAY_GONE_MILLIS = 300_000;
+
+    /** An open charge being watched since a moment and a request. {@code sent} if its probe is this leader's. */
+    private record Watched(long seq, long sinceMillis, long nonce, boolean sent) {}
+
+    private final GatewayLinks links;
+    private final Consumer<Close.Builder> closes;
+    private final Map<String, Watched> watched = new HashMap<>();
+
+    /** {@code closes} takes each ending to the log. */
+    Settlement(GatewayLinks links, Consumer<Close.Builder> closes) {
+        this.links = links;
+        this.closes = closes;
+    }
+
+    /** This leader is about to send a charge's probe. */
+    void sending(String id, long seq, String gateway, long nowMillis) {
+        watched.put(id, new Watched(seq, nowMillis, links.to(gateway, nowMillis).lastNonce(), true));
+    }
+
+    /** Whether the sensor's open charge is one whose probe this leader sent, so that its outcome should come. */
+    boolean expectsOutcome(String id) {
+        Watched open = watched.get(id);
+        return open != null && open.sent;
+    }
+
+    /** The log has closed this sensor's charge. */
+    void closed(String id) {
+        watched.remove(id);
+    }
+
+    void closeReported(ShardState state, Report report) {
+        for (Outcome outcome : report.getOutcomesList()) {
+            OpenCharge charge = state.openCharges().get(outcome.getSensor());
+            // Another boot cannot know what this one did with a repeated frame.
+            if (charge != null && charge.getBootId() == report.getBootId()) {
+                Close.Builder close = Close.newBuilder()
+                        .setId(outcome.getSensor())
+                        .setSeq(outcome.getSeq())
+                        .setEnding(endingOf(outcome.getResult()))
+                        .setValue(outcome.getValue());
+                closes.accept(outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close);
+            }
+        }
+    }
+
+    /** Closes the charges whose outcomes will not come, apart from those of the sensors in {@code uncommitted}. */
+    void closeOverdue(ShardState state, Set<String> uncommitted, long nowMillis) {
+        SensorTable table = state.contents().table();
+        watched.keySet().retainAll(state.openCharges().keySet());
+        state.openCharges().forEach((id, charge) -> {
+            int slot = table.slotOf(id);
+            if (state.owns(slot) && !uncommitted.contains(id)) {
+                closeIfOverdue(id, table.lastSeq(slot), charge, nowMillis);
+            }
+        });
+    }
+
+    private void closeIfOverdue(String id, long seq, OpenCharge charge, long nowMillis) {
+        GatewayLink link = links.to(charge.getGateway(), nowMillis);
+        Watched open = watched.get(id);
+        if (open == null || open.seq != seq) {
+            open = new Watched(seq, nowMillis, link.lastNonce(), false);
+            watched.put(id, open);
+        }
+        // Waiting out the deadline also covers an old process that lives on at the gateway's former address.
+        if (nowMillis - open.sinceMillis < (open.sent ? OUTCOME_PATIENCE_MILLIS : GatewayLink.PROBE_LIFE_MILLIS)) {
+            return;
+        }
+        if (link.hasSettled(charge, open.nonce) || link.unregisteredMillis(nowMillis) > GATEWAY_GONE_MILLIS) {
+            closes.accept(Close.newBuilder().setId(id).setSeq(seq).setEnding(Ending.ENDING_UNKNOWN));
+        } else {
+            link.ask(nowMillis);
+        }
+    }
+
+    /** An expired probe is still paid for: it may be the late copy of one that was transmitted. */
+    private static Ending endingOf(Result result) {
+        return switch (result) {
+            case RESULT_READING -> Ending.ENDING_READING;
+            case RESULT_STALE_READING -> Ending.ENDING_STALE_READING;
+            case RESULT_NO_REPLY, RESULT_UNKNOWN_SENSOR -> Ending.ENDING_NO_REPLY;
+            case RESULT_BUSY -> Ending.ENDING_NOT_SENT;
+            case RESULT_EXPIRED, RESULT_UNSPECIFIED, UNRECOGNIZED -> Ending.ENDING_UNKNOWN;
+        };
+    }
+}
