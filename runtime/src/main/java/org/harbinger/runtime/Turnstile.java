@@ -8,15 +8,18 @@ import java.util.concurrent.CompletableFuture;
  * Lets requests start only as fast as the network can carry their replies. A request is small and its reply is large,
  * so it is the request that waits. Confined to its loop.
  *
- * <p>A burst waits its turn, for seconds if need be. A line that has stood for {@link #STANDING_NANOS} is an
- * overload, and from then on whoever cannot start almost at once is refused.
+ * <p>A burst waits its turn, for seconds if need be. A line that has stood for {@link #STANDING_NANOS} must shrink fast
+ * enough to be gone in as long again. Otherwise it is an overload, and whoever cannot start almost at once is refused.
  */
 public final class Turnstile {
     private static final long BURST_PATIENCE_NANOS = 3_000_000_000L;
     private static final long STANDING_NANOS = 4_000_000_000L;
     private static final long OVERLOAD_PATIENCE_NANOS = 50_000_000;
-    /** Each second with a line is forgiven by this many without one, so that a lull does not end an overload. */
+    /** In an overload, each second with a line takes this many without one to forgive, so that a lull does not end it. */
     private static final int CALM_PER_CROWDED = 4;
+
+    private static final long LEAST_CALM_NANOS = 4_000_000_000L;
+    private static final long MOST_CALM_NANOS = 16_000_000_000L;
 
     private static final long LOOK_NANOS = 2_000_000;
     private static final int MOST_WAITING = 4_096;
@@ -30,7 +33,11 @@ public final class Turnstile {
     private final long windowBytes;
     private final Deque<Waiter> line = new ArrayDeque<>();
     private long usualReplyBytes;
-    private long crowdedNanos;
+    private long lineFormedNanos;
+    private int longestLine;
+    /** The time without a line that would end the overload; 0 if there is none. */
+    private long calmOwedNanos;
+
     private long countedToNanos;
 
     /**
@@ -57,7 +64,9 @@ public final class Turnstile {
         }
         long nowNanos = clock.monotonicNanos();
         if (line.isEmpty()) {
-            crowdedNanos = Math.max(0, crowdedNanos - (nowNanos - countedToNanos) / CALM_PER_CROWDED);
+            calmOwedNanos = Math.max(0, calmOwedNanos - (nowNanos - countedToNanos));
+            lineFormedNanos = nowNanos;
+            longestLine = 0;
             countedToNanos = nowNanos;
             loop.schedule(LOOK_NANOS, this::advance);
         }
@@ -81,9 +90,13 @@ public final class Turnstile {
 
     private void advance() {
         long nowNanos = clock.monotonicNanos();
-        crowdedNanos = Math.min(2 * STANDING_NANOS, crowdedNanos + nowNanos - countedToNanos);
+        longestLine = Math.max(longestLine, line.size());
+        if (calmOwedNanos > 0 || isStanding(nowNanos)) {
+            long owedNanos = calmOwedNanos + CALM_PER_CROWDED * (nowNanos - countedToNanos);
+            calmOwedNanos = calmOwedNanos == 0 ? LEAST_CALM_NANOS : Math.min(owedNanos, MOST_CALM_NANOS);
+        }
         countedToNanos = nowNanos;
-        long patienceNanos = crowdedNanos > STANDING_NANOS ? OVERLOAD_PATIENCE_NANOS : BURST_PATIENCE_NANOS;
+        long patienceNanos = calmOwedNanos > 0 ? OVERLOAD_PATIENCE_NANOS : BURST_PATIENCE_NANOS;
         while (!line.isEmpty()) {
             boolean inTime = nowNanos - line.getFirst().sinceNanos <= patienceNanos;
             if (inTime && !take()) {
@@ -93,5 +106,10 @@ public final class Turnstile {
             Waiter waiter = line.remove();
             loop.execute(() -> waiter.turn.complete(inTime));
         }
+    }
+
+    private boolean isStanding(long nowNanos) {
+        double shareAllowed = 2 - (double) (nowNanos - lineFormedNanos) / STANDING_NANOS;
+        return line.size() > shareAllowed * longestLine;
     }
 }

@@ -55,12 +55,35 @@ class EchoWindowTest {
     @Test
     void aBurstWaitsItsTurnOutsideTheNetwork() {
         offer(1, 2);
-        offer(4, 1);
+        offer(5, 1);
         assertThat(refused).isZero();
         offer(1, 4);
         assertThat(refused).isZero();
         assertThat(longestWaitNanos).isGreaterThan(500 * MILLI);
         assertThat(longestQueueNanos).isLessThan(100 * MILLI);
+    }
+
+    /** Each herd is 5,000 requests in 2 s, on top of the steady 1,000 a second. */
+    @Test
+    void herdsThatTheNetworkCanCarryBetweenThemAreAllServed() {
+        offer(1, 2);
+        for (int herd = 0; herd < 10; herd++) {
+            offer(3, 1);
+            assertThat(refused).isZero();
+            offer(4, 1);
+            assertThat(refused).isZero();
+            offer(1, 9);
+            assertThat(refused).isZero();
+        }
+    }
+
+    @Test
+    void aLineThatNeitherGrowsNorShrinksIsAnOverload() {
+        offer(1, 2);
+        offer(4, 1);
+        offer(2, 8);
+        offer(2, 2);
+        assertThat(longestWaitNanos).isLessThan(60 * MILLI);
     }
 
     @Test
