@@ -12,6 +12,8 @@ import org.harbinger.index.directory.Registry.Charges;
 import org.harbinger.index.map.ApiKey;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditTest {
     private final TestCluster cluster = new TestCluster(11, 3);
@@ -89,8 +91,51 @@ class AuditTest {
         assertThat(pastHour().complete()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-2, 2})
+    void shouldListTheTrueHourOnEveryServerWhileOneHasAWrongClock(int hours) {
+        for (String wrong : cluster.running()) {
+            cluster.machine(wrong).clock().jump(Duration.ofHours(hours));
+            cluster.runSeconds(1_000);
+            cluster.demand(dock);
+            cluster.running().forEach(this::assertListsEveryTransmission);
+            cluster.machine(wrong).clock().jump(Duration.ofHours(-hours));
+        }
+        cluster.runSeconds(1_000);
+
+        long hourAgoNanos = cluster.sim.nowNanos() - Duration.ofHours(1).toNanos();
+        assertThat(cluster.transmissions.get(dock.id()).removeIf(sent -> sent.nanos() < hourAgoNanos))
+                .isTrue();
+        cluster.running().forEach(this::assertListsEveryTransmission);
+    }
+
+    @Test
+    void shouldNotCallItselfCompleteWhenOnlyAWallClockSaysThatContactsAreOld() {
+        restartAll(Duration.ZERO);
+        assertListsEveryTransmission();
+
+        restartAll(Duration.ofMinutes(65));
+        assertThat(pastHour().complete()).isFalse();
+    }
+
+    private void restartAll(Duration clockError) {
+        cluster.runSeconds(6);
+        List<String> servers = cluster.running();
+        for (String server : servers) {
+            cluster.machine(server).crash();
+            cluster.machine(server).clock().jump(clockError);
+        }
+        servers.forEach(cluster::start);
+        cluster.settle();
+    }
+
     private void assertListsEveryTransmission() {
-        Contact.History history = pastHour();
+        assertListsEveryTransmission(cluster.running().getFirst());
+    }
+
+    private void assertListsEveryTransmission(String server) {
+        Charges charges = cluster.await(cluster.registry().charges(dock.id()));
+        Contact.History history = cluster.await(cluster.node(server).audit().pastHour(dock.id(), charges));
         assertThat(history.complete()).isTrue();
         assertThat(history.contacts().stream().map(Contact::seq))
                 .isEqualTo(cluster.transmissions.get(dock.id()).stream()

@@ -23,9 +23,13 @@ import org.slf4j.LoggerFactory;
  * One server's records of the past hour, on its disk. Nothing waits for them or syncs them, so a crash or a full disk
  * may drop some, and each look-up says whether that can have happened. Files are split by time and by a hash of the id,
  * so a look-up reads an eighth of them. Thread-safe.
+ *
+ * <p>Ages are counted on the monotonic clock. The wall clock only decides how soon an earlier run's files go, within the
+ * hour after a start, when this server is in doubt anyway.
  */
 final class AuditFiles {
-    static final long HOUR_MILLIS = 3_600_000;
+    /** At least an hour, on a clock that runs 0.1% fast. */
+    static final long HOUR_MILLIS = 3_603_600;
 
     private static final Logger LOG = LoggerFactory.getLogger(AuditFiles.class);
     private static final int FORMAT = 1;
@@ -40,21 +44,24 @@ final class AuditFiles {
     /** In each file's name, so that nothing is appended after the torn end of an earlier run. */
     private final String run;
 
+    private final long startNanos;
+    private final long startWallMillis;
     private final Object files = new Object();
     private List<AuditRecord> buffer = new ArrayList<>();
     private long prunedPeriod;
-    private volatile long lastLossMillis;
+    private volatile long lastLossUpMillis;
 
     AuditFiles(Host host, Clock clock) {
         this.host = host;
         this.clock = clock;
         this.run = Long.toHexString(host.newRandom().nextLong());
-        noteLoss();
+        this.startNanos = clock.monotonicNanos();
+        this.startWallMillis = clock.wallMillis();
     }
 
-    synchronized void add(AuditRecord record) {
+    synchronized void add(AuditRecord.Builder record) {
         if (buffer.size() < MOST_BUFFERED) {
-            buffer.add(record);
+            buffer.add(record.setSeenAtUpMs(upMillis()).build());
         } else {
             noteLoss();
         }
@@ -62,7 +69,7 @@ final class AuditFiles {
 
     /** Some records up to now may be missing. */
     void noteLoss() {
-        lastLossMillis = clock.wallMillis();
+        lastLossUpMillis = upMillis();
     }
 
     /** The records of one sensor. It reads the disk. */
@@ -79,7 +86,7 @@ final class AuditFiles {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return found.setInDoubt(!whole || lastLossMillis > clock.wallMillis() - HOUR_MILLIS)
+        return found.setInDoubt(!whole || upMillis() - lastLossUpMillis < HOUR_MILLIS)
                 .build();
     }
 
@@ -96,11 +103,17 @@ final class AuditFiles {
                 if (new String(block, StandardCharsets.ISO_8859_1).contains(idField)) {
                     AuditBlock.parseFrom(block).getRecordsList().stream()
                             .filter(record -> record.getClose().getId().equals(id))
-                            .forEach(found::addRecords);
+                            .forEach(record -> found.addRecords(withAge(record, isOfThisRun(name))));
                 }
             }
         }
         return true;
+    }
+
+    private AuditRecord.Builder withAge(AuditRecord record, boolean ofThisRun) {
+        return record.toBuilder()
+                .setLeastAgeMs(upMillis() - (ofThisRun ? record.getSeenAtUpMs() : 0))
+                .setSeenLive(ofThisRun && record.getSeenLive());
     }
 
     /** Returns once all that was added before is in the files, even if another thread is writing it. */
@@ -110,9 +123,10 @@ final class AuditFiles {
             Map<Integer, List<AuditRecord>> byBucket = records.stream()
                     .collect(Collectors.groupingBy(
                             record -> bucketOf(record.getClose().getId())));
-            long period = clock.wallMillis() / FILE_MILLIS;
+            long nowMillis = startWallMillis + upMillis();
+            long period = nowMillis / FILE_MILLIS;
             try {
-                prune(period);
+                prune((nowMillis - HOUR_MILLIS) / FILE_MILLIS);
                 for (Map.Entry<Integer, List<AuditRecord>> bucket : byBucket.entrySet()) {
                     append(PREFIX + period + "-" + run + "-" + bucket.getKey(), bucket.getValue());
                 }
@@ -150,18 +164,29 @@ final class AuditFiles {
         }
     }
 
-    private void prune(long period) throws IOException {
-        if (period == prunedPeriod) {
+    private void prune(long firstKeptPeriod) throws IOException {
+        if (firstKeptPeriod == prunedPeriod) {
             return;
         }
-        prunedPeriod = period;
+        prunedPeriod = firstKeptPeriod;
         for (String name : host.disk().list()) {
-            if (name.startsWith(PREFIX)
-                    && Long.parseLong(name, PREFIX.length(), name.indexOf('-', PREFIX.length()), 10)
-                            < period - HOUR_MILLIS / FILE_MILLIS) {
+            if (name.startsWith(PREFIX) && hasExpired(name, firstKeptPeriod)) {
                 host.disk().delete(name);
             }
         }
+    }
+
+    private boolean hasExpired(String name, long firstKeptPeriod) {
+        long period = Long.parseLong(name, PREFIX.length(), name.indexOf('-', PREFIX.length()), 10);
+        return period < firstKeptPeriod || (!isOfThisRun(name) && upMillis() >= HOUR_MILLIS);
+    }
+
+    private boolean isOfThisRun(String name) {
+        return name.contains("-" + run + "-");
+    }
+
+    private long upMillis() {
+        return (clock.monotonicNanos() - startNanos) / 1_000_000;
     }
 
     private static int bucketOf(String id) {

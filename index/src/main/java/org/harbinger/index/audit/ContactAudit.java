@@ -5,8 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -14,10 +12,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.harbinger.api.Purpose;
 import org.harbinger.cluster.ClusterException;
-import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.audit.wire.AuditBlock;
-import org.harbinger.index.audit.wire.AuditRecord;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.Registry.Charges;
@@ -67,7 +63,7 @@ public final class ContactAudit {
         if (led && close.getEnding() != Ending.ENDING_NOT_SENT) {
             byPurpose[charge.getPurpose()].increment();
         }
-        files.add(recordOf(close, charge));
+        files.add(MergedRecords.recordOf(close, charge).setSeenLive(led));
     }
 
     /** A replica here has taken a snapshot in the place of entries, so it has not seen their charges close. */
@@ -97,83 +93,8 @@ public final class ContactAudit {
                     .flatMap(Optional::stream)
                     .map(reply -> Futures.parse(AuditBlock.parser(), reply))
                     .toList();
-            SortedMap<Long, AuditRecord> bySeq = merge(blocks, charges);
-            List<Contact> contacts = bySeq.values().stream()
-                    .filter(record -> record.getChargedAtMs() >= sinceMillis
-                            && record.getClose().getEnding() != Ending.ENDING_NOT_SENT)
-                    .map(ContactAudit::contactOf)
-                    .toList();
-            // A record can be lost only if every server that had it is in doubt.
-            boolean witnessed = blocks.size() == all.size()
-                    && blocks.stream().filter(AuditBlock::getInDoubt).count()
-                            < Math.min(Replicas.MAX_VOTERS, all.size());
-            return new Contact.History(
-                    contacts, charges != null && isWhole(bySeq, charges.lastSeq(), sinceMillis, witnessed));
+            return new MergedRecords(blocks, all.size(), sinceMillis).history(charges);
         });
-    }
-
-    /** An open charge has no record yet, unless it has closed since it was read. */
-    private static SortedMap<Long, AuditRecord> merge(List<AuditBlock> blocks, @Nullable Charges charges) {
-        SortedMap<Long, AuditRecord> bySeq = new TreeMap<>();
-        if (charges != null && charges.open() != null) {
-            Close unknown = Close.newBuilder()
-                    .setSeq(charges.lastSeq())
-                    .setEnding(Ending.ENDING_UNKNOWN)
-                    .build();
-            bySeq.put(charges.lastSeq(), recordOf(unknown, charges.open()));
-        }
-        blocks.stream()
-                .flatMap(block -> block.getRecordsList().stream())
-                .forEach(record -> bySeq.put(record.getClose().getSeq(), record));
-        return bySeq;
-    }
-
-    /**
-     * Charges are numbered one by one, so a run back to the first, or to one older than the hour, leaves none out. A
-     * run may also end where older records have been pruned: then only the witnesses can say that nothing was lost.
-     */
-    private static boolean isWhole(
-            SortedMap<Long, AuditRecord> bySeq, long lastSeq, long sinceMillis, boolean witnessed) {
-        for (long seq = lastSeq; seq > 0; seq--) {
-            AuditRecord record = bySeq.get(seq);
-            if (record == null) {
-                return witnessed
-                        && bySeq.headMap(seq).values().stream().allMatch(older -> older.getChargedAtMs() < sinceMillis);
-            }
-            if (record.getChargedAtMs() < sinceMillis) {
-                break;
-            }
-        }
-        return true;
-    }
-
-    private static AuditRecord recordOf(Close close, OpenCharge charge) {
-        return AuditRecord.newBuilder()
-                .setClose(close)
-                .setGateway(charge.getGateway())
-                .setPurpose(charge.getPurpose())
-                .setApp(charge.getApp())
-                .setChargedAtMs(charge.getChargedAtMs())
-                .build();
-    }
-
-    private static Contact contactOf(AuditRecord record) {
-        Close close = record.getClose();
-        Contact.Result result = switch (close.getEnding()) {
-            case ENDING_READING -> Contact.Result.READING;
-            case ENDING_STALE_READING -> Contact.Result.STALE_READING;
-            case ENDING_NO_REPLY -> Contact.Result.NO_REPLY;
-            default -> Contact.Result.UNKNOWN;
-        };
-        boolean answered = result == Contact.Result.READING || result == Contact.Result.STALE_READING;
-        return new Contact(
-                close.getSeq(),
-                record.getChargedAtMs(),
-                record.getGateway(),
-                Purpose.values()[record.getPurpose()],
-                record.getApp(),
-                result,
-                answered ? close.getValue() : Double.NaN);
     }
 
     private CompletableFuture<ByteString> lookUpHere(String id) {
