@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.harbinger.protocol.Radio;
 import org.harbinger.runtime.Clock;
@@ -36,7 +37,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
 
     @Override
     public void transmit(String sensor, long seq, Consumer<Reply> done) {
-        URI device = java.util.Objects.requireNonNull(devices.get(sensor));
+        URI device = Objects.requireNonNull(devices.get(sensor));
         Thread.startVirtualThread(() -> done.accept(read(sensor, device)));
     }
 

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -36,7 +37,9 @@ import org.harbinger.runtime.Transport;
  */
 final class HttpLink implements DeviceLink {
     private final Bootstrap bootstrap;
-    private final SslContext tls = SslContextBuilder.forClient().build();
+    private final SslContext tls = SslContextBuilder.forClient()
+            .endpointIdentificationAlgorithm("HTTPS")
+            .build();
 
     HttpLink(EventLoopGroup loops) throws IOException {
         bootstrap = new Bootstrap().group(loops).channel(Transport.socketChannel());
@@ -63,7 +66,11 @@ final class HttpLink implements DeviceLink {
                     }
                 })
                 .connect(InetAddress.getByName(device.getHost()), port);
-        connecting.channel().closeFuture().addListener(_ -> answer.complete(Optional.empty()));
+        connecting.addListener(attempt -> {
+            if (!attempt.isSuccess()) {
+                answer.complete(Optional.empty());
+            }
+        });
         try {
             return answer.completeOnTimeout(Optional.empty(), patience.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
@@ -95,6 +102,9 @@ final class HttpLink implements DeviceLink {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+            if (response.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
+                return;
+            }
             // An age that cannot be read counts as too great to be of use.
             OptionalLong cachedMillis = response.headers().contains(HttpHeaderNames.AGE)
                     ? OptionalLong.of(
@@ -108,8 +118,15 @@ final class HttpLink implements DeviceLink {
                             : Optional.empty());
         }
 
+        /** A body with no stated length is decoded just before this, which is after the channel's close future. */
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            answer.complete(Optional.empty());
+        }
+
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            answer.complete(Optional.empty()); // Or the close would pass off part of such a body as the whole.
             context.close();
         }
     }

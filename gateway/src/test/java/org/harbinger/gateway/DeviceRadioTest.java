@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.netty.channel.EventLoopGroup;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -132,6 +136,40 @@ class DeviceRadioTest {
             device.stop(0);
         }
         assertThat(heard).containsExactly("/bikes", "/cached", "/hang-up", "/moved");
+    }
+
+    @Test
+    void anHttpAnswerMayEndWithItsConnectionOrFollowAnInterimOne() throws Exception {
+        assertThat(readHttpBytes("HTTP/1.0 200 OK\r\n\r\n125", false)).isEqualTo(Reply.fresh(125));
+        assertThat(readHttpBytes("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n125\r\n", false))
+                .isEqualTo(Reply.fresh(125));
+        assertThat(readHttpBytes(
+                        "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n7", false))
+                .isEqualTo(Reply.fresh(7));
+    }
+
+    @Test
+    void anHttpAnswerThatIsCutShortIsNoReading() throws Exception {
+        assertThat(readHttpBytes("HTTP/1.0 200 OK\r\n\r\n12", true)).isEqualTo(Reply.NONE);
+        assertThat(readHttpBytes("HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\n12", false))
+                .isEqualTo(Reply.NONE);
+        assertThat(readHttpBytes("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n12\r\n", false))
+                .isEqualTo(Reply.NONE);
+    }
+
+    private Reply readHttpBytes(String answer, boolean thenReset) throws Exception {
+        try (ServerSocket device = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            FutureTask<Reply> reply = new FutureTask<>(() -> read("http://127.0.0.1:" + device.getLocalPort()));
+            Thread.startVirtualThread(reply);
+            try (Socket socket = device.accept()) {
+                var request =
+                        new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+                assertThat(request.lines().takeWhile(line -> !line.isEmpty())).contains("GET / HTTP/1.1");
+                socket.getOutputStream().write(answer.getBytes(StandardCharsets.US_ASCII));
+                socket.setSoLinger(thenReset, 0);
+            }
+            return reply.get();
+        }
     }
 
     private static void put(String url, String value) throws Exception {
