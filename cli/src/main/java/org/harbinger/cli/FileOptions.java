@@ -18,6 +18,13 @@ final class FileOptions {
     String idColumn;
 
     @Option(
+            names = "--id-prefix",
+            paramLabel = "TEXT",
+            showDefaultValue = Visibility.NEVER,
+            description = "Goes before each id, to keep apart files whose ids overlap.")
+    String idPrefix = "";
+
+    @Option(
             names = "--column",
             paramLabel = "FIELD=NAME",
             showDefaultValue = Visibility.NEVER,
@@ -32,6 +39,6 @@ final class FileOptions {
         if (idColumn != null) {
             columns.put(Column.ID, idColumn);
         }
-        return new Source(file, encoding, columns);
+        return new Source(file, encoding, columns, idPrefix);
     }
 }

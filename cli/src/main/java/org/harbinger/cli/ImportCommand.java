@@ -61,6 +61,11 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--allow-origin", description = "Take 0,0 as a real place.")
     boolean allowOrigin;
 
+    @Option(
+            names = "--allow-replace",
+            description = "Let a GBFS feed take the ids of sensors far away or of another kind.")
+    boolean allowReplace;
+
     @Option(names = "--fix-swapped", description = "Exchange lat and lon in the rows that are reported as swapped.")
     boolean fixSwapped;
 
@@ -154,7 +159,7 @@ final class ImportCommand implements Callable<Integer> {
             } else {
                 new SensorImport(
                                 registry,
-                                new SensorImport.Options(kind, gateway, allowOrigin, swapped(), dryRun),
+                                new SensorImport.Options(kind, gateway, allowOrigin, allowReplace, swapped(), dryRun),
                                 report,
                                 bar)
                         .run(source);

@@ -72,7 +72,7 @@ public final class Export {
             case CSV -> csv.writeRecord(cells(sensor));
             case JSONL -> out.write(Json.MAPPER.writeValueAsString(sensor) + "\n");
             case GEOJSON -> out.write(comma + Json.MAPPER.writeValueAsString(feature(sensor)));
-            case GBFS -> out.write(comma + Json.MAPPER.writeValueAsString(station(sensor)));
+            case GBFS -> out.write(comma + Json.MAPPER.writeValueAsString(Gbfs.station(sensor)));
         }
     }
 
@@ -99,20 +99,5 @@ public final class Export {
                 .add(sensor.lat());
         ObjectNode properties = Json.MAPPER.valueToTree(sensor);
         return feature.set("properties", properties.remove(List.of("lat", "lon")));
-    }
-
-    /** GBFS reserves names that start with an underscore for extensions, and takes a capacity of 0 to mean no docks. */
-    private static ObjectNode station(Sensor sensor) {
-        ObjectNode station = Json.MAPPER
-                .createObjectNode()
-                .put("station_id", sensor.id())
-                .put("name", sensor.name())
-                .put("lat", sensor.lat())
-                .put("lon", sensor.lon())
-                .put("_kind", sensor.kind())
-                .put("_gateway", sensor.gateway())
-                .put("_reads_per_hour", sensor.readsPerHour())
-                .put("_paused", sensor.paused());
-        return sensor.capacity() == 0 ? station : station.put("capacity", sensor.capacity());
     }
 }

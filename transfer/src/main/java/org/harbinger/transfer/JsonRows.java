@@ -44,6 +44,7 @@ final class JsonRows {
     private final Set<Column> found = EnumSet.noneOf(Column.class);
     private List<String> firstNames = List.of();
     private boolean inStations;
+    private boolean sawStations;
 
     JsonRows(WantedColumns layout, Consumer<Row> rows) {
         this.layout = layout;
@@ -54,7 +55,7 @@ final class JsonRows {
         return START.matcher(head).lookingAt();
     }
 
-    void read(String head, Reader text) throws IOException {
+    Source.Ids read(String head, Reader text) throws IOException {
         if (isLines(head)) {
             readLines(new BufferedReader(text));
         } else {
@@ -63,6 +64,7 @@ final class JsonRows {
         if (!firstNames.isEmpty()) {
             layout.requireAll(found, firstNames);
         }
+        return sawStations ? Source.Ids.UNIQUE_IN_ONE_FEED : Source.Ids.OPERATORS_OWN;
     }
 
     /** Whether the first line, or the second in case the first is damaged, is a whole record. */
@@ -143,6 +145,8 @@ final class JsonRows {
                 parser.nextToken();
                 if (LISTS.contains(name)) {
                     inStations = name.equals("stations");
+                    sawStations |= inStations;
+                    shapes.clear();
                     listed |= readLists(parser);
                 } else if (name.equals("crs") && parser.currentToken() == JsonToken.START_OBJECT) {
                     requireDegrees(parser.readValueAsTree());
@@ -170,8 +174,8 @@ final class JsonRows {
                 takeFeature(record, cells);
             } else {
                 takeProperties(record, cells);
-                if (inStations) {
-                    takeStation(record, cells);
+                if (inStations && record.path("is_valet_station").asBoolean(false)) {
+                    cells.put(Column.CAPACITY, "0"); // GBFS defines a valet's as unlimited.
                 }
             }
             return new Row(line, cells, false, null);
@@ -195,23 +199,13 @@ final class JsonRows {
         }
     }
 
-    /** In GBFS, any other id is a publisher's extension, and a valet takes in vehicles beyond the station's capacity. */
-    private void takeStation(JsonNode station, Map<Column, String> cells) {
-        if (station.has("station_id") && !layout.chosen().containsKey(Column.ID)) {
-            take(Column.ID, station.get("station_id"), cells);
-        }
-        if (station.path("is_valet_station").asBoolean(false)) {
-            cells.put(Column.CAPACITY, "0");
-        }
-    }
-
     private void takeProperties(JsonNode object, Map<Column, String> cells) {
         List<String> names = List.copyOf(object.propertyNames());
         firstNames = firstNames.isEmpty() ? names : firstNames;
         if (shapes.size() == MAX_SHAPES) {
             shapes.clear();
         }
-        shapes.computeIfAbsent(names, layout::locate)
+        shapes.computeIfAbsent(names, _ -> (inStations ? Gbfs.columns(layout, names) : layout).locate(names))
                 .forEach((column, position) -> take(column, object.get(names.get(position)), cells));
     }
 

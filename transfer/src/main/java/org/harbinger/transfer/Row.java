@@ -1,5 +1,6 @@
 package org.harbinger.transfer;
 
+import java.util.EnumMap;
 import java.util.Map;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,16 @@ record Row(
     /** Empty if the cell is blank or absent. */
     String text(Column column) {
         return cells.getOrDefault(column, "");
+    }
+
+    /** A missing id stays missing. */
+    Row withIdPrefix(String prefix) {
+        if (text(Column.ID).isEmpty()) {
+            return this;
+        }
+        Map<Column, String> prefixed = new EnumMap<>(cells);
+        prefixed.put(Column.ID, prefix + text(Column.ID));
+        return new Row(line, prefixed, pointMayGroup, flaw);
     }
 
     void requireSound() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads one file of sensors, once.
  *
- * <p>The file is read twice. The first pass sends nothing, so a damaged or ambiguous file changes nothing. It also
+ * <p>The file is read twice. The first pass writes nothing, so a damaged or ambiguous file changes nothing. It also
  * notes where the places crowd, and which ids' hashes occur twice. The second pass then finds shared ids exactly while
  * remembering only those rows.
  */
@@ -26,9 +26,15 @@ public final class SensorImport {
      *
      * @param kind for rows that have none, as is {@code gateway}
      * @param allowOrigin whether 0,0 is a real place
+     * @param allowReplace whether a GBFS feed may take over the ids of sensors that seem to be others
      */
     public record Options(
-            @Nullable String kind, @Nullable String gateway, boolean allowOrigin, Swapped swapped, boolean dryRun) {}
+            @Nullable String kind,
+            @Nullable String gateway,
+            boolean allowOrigin,
+            boolean allowReplace,
+            Swapped swapped,
+            boolean dryRun) {}
 
     /** What to do with a row that lies far from the others, but among them once lat and lon are exchanged. */
     public enum Swapped {
@@ -96,11 +102,15 @@ public final class SensorImport {
 
     private void survey(Source source) throws IOException {
         IntSet hashes = new IntOpenHashSet();
-        source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
+        List<SensorDraft> sample = new ArrayList<>();
+        Source.Ids ids = source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
             progress.at("Checking", ++rows, 0);
             try {
                 SensorDraft draft = Drafts.of(row, options);
                 crowd.add(draft.lat(), draft.lon());
+                if (sample.size() < Operator.BATCH_ROWS && !Drafts.isExported(row)) {
+                    sample.add(draft);
+                }
                 if (!hashes.add(draft.id().hashCode())) {
                     repeatedHashes.add(draft.id().hashCode());
                 }
@@ -108,6 +118,9 @@ public final class SensorImport {
                 // The second pass reports it.
             }
         });
+        if (ids == Source.Ids.UNIQUE_IN_ONE_FEED && !options.allowReplace()) {
+            Gbfs.requireOwnIds(sample, registry);
+        }
     }
 
     private void take(Row row) {

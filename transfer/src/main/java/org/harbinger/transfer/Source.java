@@ -17,25 +17,33 @@ import org.apache.commons.io.IOUtils;
  *
  * @param encoding applies unless the file starts with a byte-order mark
  * @param columns the operator's own names for columns
+ * @param idPrefix goes before each id
  */
-public record Source(Path file, Charset encoding, Map<Column, String> columns) {
+public record Source(Path file, Charset encoding, Map<Column, String> columns, String idPrefix) {
     private static final int HEAD_CHARS = 1 << 16;
 
+    /** Who chose a file's ids. */
+    enum Ids {
+        OPERATORS_OWN,
+        /** A GBFS publisher, so another feed may have the same ones. */
+        UNIQUE_IN_ONE_FEED
+    }
+
     /** Hands over each row in order, whatever the format. The file must have the {@code required} columns. */
-    void read(List<Column> required, List<Column> optional, Consumer<Row> rows) throws IOException {
+    Ids read(List<Column> required, List<Column> optional, Consumer<Row> rows) throws IOException {
         WantedColumns layout = new WantedColumns(required, optional, columns);
         try {
             String head = head();
             try (Text text = Text.open(this)) {
                 Consumer<Row> metered = row -> {
                     text.endRow();
-                    rows.accept(row);
+                    rows.accept(idPrefix.isEmpty() ? row : row.withIdPrefix(idPrefix));
                 };
                 if (JsonRows.startsLikeJson(head)) {
-                    new JsonRows(layout, metered).read(head, text);
-                } else {
-                    new CsvRows(layout, metered).read(head, text);
+                    return new JsonRows(layout, metered).read(head, text);
                 }
+                new CsvRows(layout, metered).read(head, text);
+                return Ids.OPERATORS_OWN;
             }
         } catch (UncheckedIOException e) {
             throw e.getCause();

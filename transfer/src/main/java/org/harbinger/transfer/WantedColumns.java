@@ -20,6 +20,15 @@ record WantedColumns(List<Column> required, List<Column> optional, Map<Column, S
         return positions;
     }
 
+    /** These columns, each under its {@code standard} name if that is among {@code names} and the operator chose none. */
+    WantedColumns preferring(Map<Column, String> standard, List<String> names) {
+        Map<Column, String> preferred = new EnumMap<>(Column.class);
+        preferred.putAll(standard);
+        preferred.values().retainAll(names);
+        preferred.putAll(chosen);
+        return new WantedColumns(required, optional, preferred);
+    }
+
     /** Refuses a file that lacks a required column, or one that the operator named. */
     void requireAll(Set<Column> found, List<String> names) {
         for (Column column : Column.values()) {

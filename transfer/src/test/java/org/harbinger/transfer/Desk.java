@@ -20,9 +20,10 @@ final class Desk {
 
     final MemoryRegistry registry = new MemoryRegistry();
     final Map<Column, String> columns = new EnumMap<>(Column.class);
+    String idPrefix = "";
     Charset encoding = StandardCharsets.UTF_8;
     SensorImport.Options options =
-            new SensorImport.Options("bike-dock", "g", false, SensorImport.Swapped.REFUSE, false);
+            new SensorImport.Options("bike-dock", "g", false, false, SensorImport.Swapped.REFUSE, false);
     HistoryImport.Options historyOptions =
             new HistoryImport.Options(new Times(null, null, NOW_MILLIS), null, false, false);
     StringWriter refused = new StringWriter();
@@ -69,6 +70,6 @@ final class Desk {
     }
 
     private Source source(byte[] bytes) throws IOException {
-        return new Source(Files.write(file, bytes), encoding, columns);
+        return new Source(Files.write(file, bytes), encoding, columns, idPrefix);
     }
 }

@@ -31,7 +31,7 @@ class RoundTripTest {
         for (int count : new int[] {0, 1, 3000}) {
             Desk from = deskOf(folder, count);
             Desk to = new Desk(folder);
-            to.options = new SensorImport.Options(null, null, false, SensorImport.Swapped.REFUSE, false);
+            to.options = new SensorImport.Options(null, null, false, false, SensorImport.Swapped.REFUSE, false);
             assertThat(to.load(from.export(format)).refused())
                     .as(to.refused.toString())
                     .isZero();
@@ -42,6 +42,13 @@ class RoundTripTest {
     @Test
     void geoJsonPutsLongitudeFirst(@TempDir Path folder) throws IOException {
         assertThat(deskOf(folder, 0).export(Export.Format.GEOJSON)).contains("[144.963,-37.814]", "[2.3522,48.8566]");
+    }
+
+    @Test
+    void gbfsIdsHaveNoSpacesAndStayDistinct(@TempDir Path folder) throws IOException {
+        Desk desk = new Desk(folder);
+        desk.register(Sensor.of("a b", "bike-dock", "g", 1, 2), Sensor.of("a%20b", "bike-dock", "g", 1, 2));
+        assertThat(desk.export(Export.Format.GBFS)).contains("\"station_id\":\"a%20b\"", "\"station_id\":\"a%2520b\"");
     }
 
     @Test

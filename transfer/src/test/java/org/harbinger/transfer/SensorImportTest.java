@@ -101,6 +101,36 @@ class SensorImportTest {
     }
 
     @Test
+    void aPublishersOwnFieldsDoNotHideTheStandardOnes() throws IOException {
+        desk.load("""
+                {"data":{"stations":[{"station_id":"7","_site_id":"x","name":"Quay","_name":"QUAY",
+                "lat":1,"lon":2,"capacity":20,"_capacity":{"bikes":15}}]}}""");
+        assertThat(desk.sensor("7")).isEqualTo(new Sensor("7", "bike-dock", "g", 1, 2, "Quay", 20, 30, false));
+    }
+
+    @Test
+    void aSecondFeedWithTheSameIdsDoesNotReplaceTheFirst() throws IOException {
+        desk.load(feed(51.5, 51.6, 51.7));
+        assertThatThrownBy(() -> desk.load(feed(48.8, 48.9)))
+                .isInstanceOf(BadFile.class)
+                .hasMessageContaining("--id-prefix");
+        assertThat(desk.load(feed(51.5, 51.601, 51.9)).summary()).contains("2 updated, 1 unchanged");
+
+        desk.idPrefix = "paris:";
+        desk.load(feed(48.8, 48.9));
+        assertThat(desk.registry.sensors).containsOnlyKeys("0", "1", "2", "paris:0", "paris:1");
+
+        desk.options = new SensorImport.Options("bike-dock", "g", false, true, SensorImport.Swapped.REFUSE, false);
+        assertThat(desk.load(feed(45.7, 45.8)).summary()).contains("2 updated");
+    }
+
+    private static String feed(double... lats) {
+        return IntStream.range(0, lats.length)
+                .mapToObj(n -> "{\"station_id\":\"" + n + "\",\"lat\":" + lats[n] + ",\"lon\":2}")
+                .collect(Collectors.joining(",", "{\"data\":{\"stations\":[", "]}}"));
+    }
+
+    @Test
     void columnsCanBeMapped() throws IOException {
         desk.columns.putAll(Map.of(Column.ID, "code", Column.LAT, "Y", Column.LON, "X"));
         desk.load("id,X,Y,code\n1,144.963,-37.814,m");
@@ -144,7 +174,7 @@ class SensorImportTest {
 
     @Test
     void aDryRunChangesNothing() throws IOException {
-        desk.options = new SensorImport.Options("bike-dock", "g", false, SensorImport.Swapped.REFUSE, true);
+        desk.options = new SensorImport.Options("bike-dock", "g", false, false, SensorImport.Swapped.REFUSE, true);
         assertThat(desk.load(rows(3)).summary()).contains("3 created");
         assertThat(desk.registry.sensors).isEmpty();
     }
@@ -168,13 +198,13 @@ class SensorImportTest {
                 .contains("line 2, id odd", "--fix-swapped")
                 .doesNotContain("id far");
         assertThat(desk.registry.sensors).hasSize(21).doesNotContainKey("odd");
-        desk.options = new SensorImport.Options("bike-dock", "g", false, SensorImport.Swapped.KEEP, false);
+        desk.options = new SensorImport.Options("bike-dock", "g", false, false, SensorImport.Swapped.KEEP, false);
         assertThat(desk.load(file).summary()).contains("1 created", "taken as written");
-        desk.options = new SensorImport.Options(null, null, false, SensorImport.Swapped.REFUSE, false);
+        desk.options = new SensorImport.Options(null, null, false, false, SensorImport.Swapped.REFUSE, false);
         for (Export.Format format : Export.Format.values()) {
             assertThat(desk.load(desk.export(format)).summary()).contains("22 unchanged");
         }
-        desk.options = new SensorImport.Options("bike-dock", "g", false, SensorImport.Swapped.EXCHANGE, false);
+        desk.options = new SensorImport.Options("bike-dock", "g", false, false, SensorImport.Swapped.EXCHANGE, false);
         assertThat(desk.load(file).summary()).contains("1 updated, 21 unchanged");
         assertThat(desk.sensor("odd")).isEqualTo(Sensor.of("odd", "bike-dock", "g", 48.86, 2.35));
     }
