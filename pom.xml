@@ -200,22 +200,6 @@
         </plugin>
       </plugins>
     </pluginManagement>
-    <plugins>
-      <!-- Fetches protoc before any module starts. Modules that fetch it at once can leave half of it in Maven's cache. -->
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-        <inherited>false</inherited>
-        <configuration>
-          <!-- The plugin fetches nothing unless it has something to compile. -->
-          <sourceDirectories>
-            <sourceDirectory>protocol/src/main/protobuf</sourceDirectory>
-          </sourceDirectories>
-          <registerAsCompilationRoot>false</registerAsCompilationRoot>
-          <embedSourcesInClassOutputs>false</embedSourcesInClassOutputs>
-        </configuration>
-      </plugin>
-    </plugins>
   </build>
 
   <profiles>
