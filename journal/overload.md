@@ -32,6 +32,10 @@ for 4 s. The price is that the first seconds of a real overload are slow.
 - **An overloaded shard answered 503,** which the client takes for a broken server, so it tried every server in its list without a pause. It is now 429.
 - **A second without a line ended an overload,** and the next requests queued for seconds again. One run's p99 was 2.1 s, which we put down to
   that. Time with a line is now forgiven slowly.
+- **Slow forgiveness turned herds into an overload.** The outside check sent a herd every 11 s through a network that could carry them all. Each
+  left a little unforgiven, and after a few the turnstile refused nearly every herd. A line's age was the wrong measure: a burst's line
+  shrinks, and an overload's does not. A line is now an overload only if it is 4 s old and too long to be gone in 4 s more. Only then is calm owed. That also
+  let the model test's burst go back from 4,000 to the 5,000 that it first had, which had failed for this very reason.
 - The window lets requests go in bursts, which leaves the model's network idle for 4% of the time. We left that.
 
 The figures are in [docs/scale.md](../docs/scale.md#overload).

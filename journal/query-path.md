@@ -131,6 +131,21 @@ Then one full-size cluster at 18,000 a second was switched between settings, twi
 Priorities won, and need only JVM flags. Slices add nothing to them and would need a native call. The rest and the longer gap
 save about 5% in the last pair of rows and nothing in the first, so the case for them is weak. Whether the priorities slow a bulk load under queries was not measured.
 
+## The 110 ms stall
+
+Counts and pages often had a p99 of about 110 ms, at any rate, and it ended three rising rates at their first step. We suspected the
+collector, then snapshots. It was neither, and 110 ms was not the length of anything: it is the client's second try at 100 ms, plus its
+10 ms tick. Any count slower than that was answered by the second server.
+
+A trace of the slow counts showed them forecasting. For minutes after hour-old history is loaded, and in any real storm, air monitors are forecast through
+`Outlook`. That costs about 25 times a calm forecast, and its cached lines expire together every 3 s. So one city-wide count in a few took 60 to 120 ms, and
+all who shared it waited.
+
+| Option | Result |
+|---|---|
+| Renew a shared count at 400 ms, and serve the old one until the new one is ready or it is 850 ms old | Built. At 3,000 queries a second the counts' p99 went from 95, 87 and 69 ms to 1.4, 3.4 and 1.2. Each shard's totals are now shared for only 100 ms, so no count is older than before. |
+| Make `Outlook` cheaper, and stop suspecting storms that are not there | The cause, and the only cure for pages; see [storms](storms.md) |
+
 ## The physical limit
 
 An answer of this mix averages 12.2 kB. A bare socket reads a request and writes that much in 7.3 µs of CPU (9.4 µs for JSON's 40 kB).
