@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.FieldSource;
  */
 @Timeout(120)
 class ReleasedDataTest {
-    static final List<Path> RELEASES = List.of(Path.of("src/test/resources/released/0.1.0"));
+    static final List<Path> RELEASES =
+            List.of(Path.of("src/test/resources/released/0.1.0"), Path.of("src/test/resources/released/be51a6c"));
 
     private static final String TOKEN = "hbo_the-token-of-the-sample-data-folder";
     private static final List<Sensor> SENSORS = List.of(

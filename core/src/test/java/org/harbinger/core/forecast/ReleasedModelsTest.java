@@ -2,6 +2,7 @@ package org.harbinger.core.forecast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.harbinger.core.forecast.Town.HOUR;
 import static org.harbinger.core.forecast.Town.MINUTE;
 
@@ -10,20 +11,29 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
-/** Release 0.1.0 wrote these models, and gave these chances from them. Never change either. */
+/**
+ * Earlier releases wrote these models, and gave these chances from them. Never change either. Commit be51a6c wrote models of
+ * version 2 and shared state of version 3.
+ */
 class ReleasedModelsTest {
-    record Sample(Kind kind, double edge, float byKindModel, float bySharedState) {}
+    record Sample(String release, Kind kind, double edge, float byKindModel, float bySharedState) {}
 
     static final List<Sample> SAMPLES = List.of(
-            new Sample(Kind.PARKING_BAY, 1, 0.2141419f, 0.18930462f),
-            new Sample(Kind.BIKE_DOCK, 2, 0.5596479f, 0.5800099f),
-            new Sample(Kind.AIR_MONITOR, 17, 0.012621227f, 0.008022104f));
+            new Sample("0.1.0", Kind.PARKING_BAY, 1, 0.2141419f, 0.18930462f),
+            new Sample("0.1.0", Kind.BIKE_DOCK, 2, 0.5596479f, 0.5800099f),
+            new Sample("0.1.0", Kind.AIR_MONITOR, 17, 0.012621227f, 0.008022104f),
+            new Sample("be51a6c", Kind.PARKING_BAY, 1, 0.79760396f, 0.82312906f),
+            new Sample("be51a6c", Kind.BIKE_DOCK, 10, 0.768301f, 0.721431f),
+            new Sample("be51a6c", Kind.AIR_MONITOR, 21.5, 0.49881756f, 0.49995255f));
 
     @ParameterizedTest
     @FieldSource("SAMPLES")
@@ -49,13 +59,38 @@ class ReleasedModelsTest {
         assertThat(town.mark(town.usualRange()).sureAndWrong()).isLessThan(0.05);
     }
 
+    @Test
+    void aSnapshotTakenInAStormKeepsTheStorm() throws IOException {
+        Town town = new Town(Kind.BIKE_DOCK, 1000);
+        town.now = 1_728_088_440_000L;
+        town.forecaster.importShared(stored("be51a6c", "storm", "shared"));
+        byte[] models = stored("be51a6c", "storm", "sensors");
+        int each = models.length / town.size;
+        for (int slot = 0; slot < town.size; slot++) {
+            town.forecaster.importModel(slot, Arrays.copyOfRange(models, slot * each, (slot + 1) * each));
+        }
+
+        assertThat(IntStream.range(0, town.size).filter(town.forecaster::inStorm))
+                .hasSize(607);
+        double expectedMatches = IntStream.range(0, town.size)
+                .mapToDouble(slot -> town.forecaster.probability(slot, Range.atLeast(15), town.now))
+                .sum();
+        // How a storm bends a forecast is no part of the format, and may improve.
+        assertThat(expectedMatches).isCloseTo(342.7, withinPercentage(5));
+    }
+
     private static float chance(Forecaster forecaster, Sample sample) {
         return forecaster.probability(0, Range.atLeast(sample.edge), forecaster.lastReadMillis(0) + 50 * MINUTE);
     }
 
     private static byte[] stored(Sample sample, String name) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/released/0.1.0/models.zip"))) {
-            return Files.readAllBytes(zip.getPath(sample.kind.name(), name));
+        return stored(sample.release, sample.kind.name(), name);
+    }
+
+    private static byte[] stored(String release, String folder, String name) throws IOException {
+        try (FileSystem zip =
+                FileSystems.newFileSystem(Path.of("src/test/resources/released", release, "models.zip"))) {
+            return Files.readAllBytes(zip.getPath(folder, name));
         }
     }
 }
