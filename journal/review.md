@@ -58,7 +58,34 @@ message definitions and tests' scenarios. No source file has 500 lines, and no m
 
 Left as it is:
 
-- `Prober` (about 440 lines) both proposes charges and settles old ones, and `SensorTable` (about 470) both stores and searches. Each should be split before it grows.
-- `PartFetcher` keeps three opinions of a server: suspect, silent and plodding. One record for each server would be easier to follow.
 - A sensor rests for 5.5 s in `Ledger` and for 6 s in `Silences`.
 - `Request` and `Registry` each still name two classes of the product, and the lab and the field reuse several of its names.
+
+## A third reading: clocks, Netty and GBFS
+
+`Prober`, `SensorTable` and `PartFetcher` had been split (4129d0b, 4b0d30e, 50538d0), and the splits were read for changes of behaviour.
+None was found. GBFS was checked against its text (1.0 and 3.1-RC) and its schemas (1.0, 2.3 and 3.0). Netty 4.2.21's source was not to be had,
+so it was checked against the classes in its jars and with raw requests to a running server.
+
+| Fault | How it was found | Change |
+|---|---|---|
+| A list of contacts judged ages by two wall clocks, the leader's and the asker's. With either wrong, it lacked contacts and said that it was complete. | An outside check | Each server gives a record's least age by its monotonic clock (138e204) |
+| Netty completes the close future before it decodes a body that ends with the connection. The reference gateway took every such device for silent, and also one that sent a 103 first. | Reading, then a test | It waits for the decoder, and a reset is still no reading (979bcf4) |
+| A GBFS id is unique only within its feed, so importing a second city could move the first one's sensors there, with their models | The GBFS text | Such a feed is refused; `--id-prefix` keeps it apart (85e7e4e) |
+| A publisher's `_name` or `_capacity` made a valid feed ambiguous, and an export could have ids with spaces | The GBFS text | The standard fields come first, and spaces are escaped |
+
+Options that lost:
+
+- **Listing every contact that no monotonic clock shows to be old.** A restarted replica replays its log, so contacts of last week would be listed as this hour's.
+- **Refusing each GBFS station that moved far.** Stations are relocated, so a daily import would need an option. The feed is judged as a whole.
+- **Two JVMs for the lab's tests.** On two cores they took 139 s against 112 s, one run each. The whole suite took 7:23 on two cores of a busy machine.
+
+`ContactAudit` both kept records and judged them, and GBFS's rules were spread over the reader and the writer. They are now in `MergedRecords` and `Gbfs`.
+A search for repeated lines again found only constructors, message definitions and tests' scenarios.
+
+Left as it is:
+
+- Netty closes a connection that has more than 128 requests awaiting replies. It also takes `Transfer-Encoding: gzip, chunked` as plain chunks.
+- The Java client resolves a host's name on its event loop, so a slow look-up holds up that thread's other requests.
+- `status` does not compare the servers' wall clocks.
+- Two GBFS feeds with the same ids, whose stations mostly lie within 1 km of their namesakes, are still taken for one.
