@@ -88,4 +88,5 @@ Left as it is:
 - Netty closes a connection that has more than 128 requests awaiting replies. It also takes `Transfer-Encoding: gzip, chunked` as plain chunks.
 - The Java client resolves a host's name on its event loop, so a slow look-up holds up that thread's other requests.
 - `status` does not compare the servers' wall clocks.
+- After a reading dated in the future, `Accounts` ignores a sensor's stored samples until that time. Changing that changes how the log is applied, so it needs a new field and a new protocol version.
 - Two GBFS feeds with the same ids, whose stations mostly lie within 1 km of their namesakes, are still taken for one.
