@@ -185,7 +185,7 @@ final class Call<T> {
         lane.ended(this);
         for (Attempt loser : attempts) {
             loser.link.ended();
-            loser.connection.cancel();
+            loser.exchange.cancel();
         }
         attempts.clear();
     }
@@ -193,7 +193,7 @@ final class Call<T> {
     private final class Attempt implements ServerConnection.Listener {
         private final ServerLink link;
         private final long sentNanos;
-        private final ServerConnection connection;
+        private final ConnectionPool.Exchange exchange;
 
         Attempt(ServerLink link, long nowNanos) {
             this.link = link;
@@ -205,7 +205,7 @@ final class Call<T> {
             if (!request.method().equals(HttpMethod.GET)) {
                 HttpUtil.setContentLength(message, request.body().length);
             }
-            this.connection = link.start(message, this, nowNanos);
+            this.exchange = link.start(message, this, nowNanos);
         }
 
         @Override

@@ -101,7 +101,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<FullHttpRespons
         listener = null;
         link.heard();
         if (HttpUtil.isKeepAlive(response)) {
-            link.keep(this);
+            link.pool().keep(this);
         } else {
             context.close();
         }
@@ -119,13 +119,13 @@ final class ServerConnection extends SimpleChannelInboundHandler<FullHttpRespons
     }
 
     private void failSoon(Throwable cause) {
-        link.execute(() -> fail(cause));
+        link.afterSockets(() -> fail(cause));
     }
 
     private void fail(Throwable cause) {
         Listener waiting = listener;
         cancel();
-        link.forget(this);
+        link.pool().forget(this);
         if (waiting != null) {
             link.broke();
             waiting.failed(cause);

@@ -9,9 +9,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,7 @@ final class ServerLink implements ServerConnection.Listener {
     private final @Nullable SslContext tls;
     private final long patienceNanos;
     private final int mostConnections;
-    private final Deque<ServerConnection> idle = new ArrayDeque<>();
+    private final ConnectionPool pool;
 
     private int underWay;
     private boolean down;
@@ -49,7 +48,7 @@ final class ServerLink implements ServerConnection.Listener {
     private long changedNanos = quietSinceNanos;
     private long rampNanos;
     private long pingSentNanos = quietSinceNanos;
-    private @Nullable ServerConnection ping;
+    private ConnectionPool.@Nullable Exchange ping;
 
     ServerLink(URI server, Bootstrap bootstrap, @Nullable SslContext tls, long patienceNanos, int mostConnections) {
         this.server = server;
@@ -57,6 +56,8 @@ final class ServerLink implements ServerConnection.Listener {
         this.tls = tls;
         this.patienceNanos = patienceNanos;
         this.mostConnections = mostConnections;
+        this.pool = new ConnectionPool(
+                () -> new ServerConnection(this, bootstrap, tls), this::afterSockets, mostConnections);
     }
 
     URI server() {
@@ -126,7 +127,7 @@ final class ServerLink implements ServerConnection.Listener {
     }
 
     /** Starts an exchange, which the caller ends with {@link #ended}. */
-    ServerConnection start(FullHttpRequest request, ServerConnection.Listener listener, long nowNanos) {
+    ConnectionPool.Exchange start(FullHttpRequest request, ServerConnection.Listener listener, long nowNanos) {
         if (underWay++ == 0) {
             quietSinceNanos = nowNanos;
         }
@@ -137,11 +138,9 @@ final class ServerLink implements ServerConnection.Listener {
         underWay--;
     }
 
-    private ServerConnection send(FullHttpRequest request, ServerConnection.Listener listener) {
+    private ConnectionPool.Exchange send(FullHttpRequest request, ServerConnection.Listener listener) {
         request.headers().set(HttpHeaderNames.HOST, server.getRawAuthority());
-        ServerConnection connection = idle.isEmpty() ? new ServerConnection(this, bootstrap, tls) : idle.removeLast();
-        connection.send(request, listener);
-        return connection;
+        return pool.send(request, listener);
     }
 
     void tick(long nowNanos) {
@@ -179,18 +178,12 @@ final class ServerLink implements ServerConnection.Listener {
         setDown(true, System.nanoTime());
     }
 
-    void keep(ServerConnection connection) {
-        idle.addLast(connection);
-        if (idle.size() > mostConnections) {
-            idle.removeFirst().cancel();
-        }
+    ConnectionPool pool() {
+        return pool;
     }
 
-    void forget(ServerConnection connection) {
-        idle.remove(connection);
-    }
-
-    void execute(Runnable task) {
-        bootstrap.config().group().execute(task);
+    /** A timer, unlike a queued task, runs after the loop has looked at its sockets. */
+    void afterSockets(Runnable task) {
+        bootstrap.config().group().schedule(task, 0, TimeUnit.NANOSECONDS);
     }
 }
