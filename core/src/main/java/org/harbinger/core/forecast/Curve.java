@@ -70,7 +70,7 @@ final class Curve {
         return knot;
     }
 
-    private float shareOfSpan(int knot, long ageMillis) {
+    float shareOfSpan(int knot, long ageMillis) {
         float share = (float) (ageMillis - ageMillisAt(knot)) / (ageMillisAt(knot + 1) - ageMillisAt(knot));
         return Math.max(0, Math.min(1, share));
     }
@@ -101,8 +101,8 @@ final class Curve {
         int at = knot * width;
         float ifMoved = 1 - ifStayed;
         if (width > 1) {
-            float distance = distance(kind.family() == Family.COUNT ? edge - 0.5 - last : edge - last, knot);
-            weigh(at);
+            float distance = distance(changeTo(last, edge), knot);
+            weigh(at, weights);
             ifMoved = 0;
             for (int part = 0; part < PARTS; part++) {
                 float scales = distance * Maths.exp(-parameters[at + SCALE + part]);
@@ -112,13 +112,23 @@ final class Curve {
         return Math.min(1, ifMoved + Maths.sigmoid(parameters[at]) * (ifStayed - ifMoved));
     }
 
+    /** The least change that takes a value to an edge. A count is rounded, so it needs half a step less. */
+    double changeTo(double last, double edge) {
+        return kind.family() == Family.COUNT ? edge - 0.5 - last : edge - last;
+    }
+
     private float distance(double change, int knot) {
-        float tail =
-                TAIL_UNITS * Maths.sqrt((float) (ageMillisAt(knot) + Profile.STEP_MILLIS) / (2 * Profile.STEP_MILLIS));
+        float tail = tailAt(knot);
         return tail * Maths.squash(Maths.narrow(change / unit / tail));
     }
 
-    private void weigh(int at) {
+    /** The distance in units beyond which a knot's tails fall as a power. */
+    float tailAt(int knot) {
+        return TAIL_UNITS * Maths.sqrt((float) (ageMillisAt(knot) + Profile.STEP_MILLIS) / (2 * Profile.STEP_MILLIS));
+    }
+
+    /** Gives the parts' weights at the knot whose parameters start {@code at}. */
+    void weigh(int at, float[] weights) {
         float sum = 0;
         for (int part = 0; part < PARTS; part++) {
             weights[part] = Maths.exp(parameters[at + WEIGHT + part]);
@@ -172,7 +182,7 @@ final class Curve {
         float blur = kind.family() == Family.COUNT ? 0.5f : BLUR * unit;
         float low = value <= kind.min() ? -1e9f : distance(value - last - blur, knot);
         float high = value >= kind.max() ? 1e9f : distance(value - last + blur, knot);
-        weigh(at);
+        weigh(at, weights);
         float total = 0;
         for (int part = 0; part < PARTS; part++) {
             float perScale = Maths.exp(-parameters[at + SCALE + part]);

@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast;
 
+import java.util.Arrays;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.Shift.Pull;
@@ -18,16 +19,28 @@ final class Outlook {
     /** A front is left out of forecasts below this chance. */
     static final float LEAST_CHANCE = 0.005f;
 
+    /** How far a sensor's rise time may be from the shard's, as a share of it. */
+    private static final float RISE_SLACK = 0.04f;
+
+    private static final float[] LUCK_DRAWS = draws(5);
+    private static final float[] RISE_DRAWS = draws(7);
+    private static final float[] ARRIVAL_DRAWS = draws(13);
+    private static final float[] DEPARTURE_DRAWS = draws(19);
+
     private final Kind kind;
     private final SensorModel model;
     private final Track track;
     private final Curve curve;
+    private final Batch shifted;
+    private final float[] strengthsThen = new float[SCENARIOS];
+    private final float[] strengthsNow = new float[SCENARIOS];
 
     Outlook(SensorModel model, Curve curve) {
         this.model = model;
         this.curve = curve;
         kind = model.kind;
         track = model.track;
+        shifted = new Batch(kind, curve, SCENARIOS);
     }
 
     /** Whether a storm can change the forecast from a reading. */
@@ -71,44 +84,66 @@ final class Outlook {
         boolean displaced = model.isDisplaced(storm.direction(), curve.unit);
         double wall = model.wall(storm.direction());
         float atWall = wall >= edge ? 1 : 0;
+        float holds = shift.share(Pull.hold(displaced));
+        strengths(storm, shift, departed, track.lastMillis, strengthsThen);
+        strengths(storm, shift, departed, track.lastMillis + ageMillis, strengthsNow);
         float sum = 0;
         for (int scenario = 0; scenario < SCENARIOS; scenario++) {
-            float then = strength(storm, shift, departed, scenario, track.lastMillis);
-            float now = strength(storm, shift, departed, scenario, track.lastMillis + ageMillis);
+            float then = strengthsThen[scenario];
+            float now = strengthsNow[scenario];
             if (now == then) {
                 boolean held = now > 0 && track.value == wall;
-                sum += held ? calm + shift.share(Pull.hold(displaced)) * (atWall - calm) : calm;
+                sum += held ? calm + holds * (atWall - calm) : calm;
             } else if (kind.family() != Family.TWO_STATE) {
                 float size = own != null && knowsOwnSize(shift, then)
-                        ? own.sizeIn(scenario, then, draw(scenario, 5))
+                        ? own.sizeIn(scenario, then, LUCK_DRAWS[scenario])
                         : size(shift, scenario);
-                sum += shifted(shift, Profile.sign(storm.direction()) * size * (now - then), edge, ageMillis);
+                askShifted(shift, Profile.sign(storm.direction()) * size * (now - then), edge);
             } else if (now > then) {
                 sum += calm + shift.share(Pull.ARRIVAL) * (atWall - calm);
             } else {
                 sum += track.value == wall ? calm + shift.share(Pull.giveBack(displaced)) * (1 - atWall - calm) : calm;
             }
         }
-        return sum / SCENARIOS;
+        return (sum + shifted.drain(ageMillis)) / SCENARIOS;
     }
 
     private static boolean knowsOwnSize(Shift shift, float strength) {
         return strength >= 0.5f || strength * (float) shift.riseMillis() >= 60_000;
     }
 
-    /** A number from -1 to 1. Over the scenarios each odd {@code stride} gives them all, in an order of its own. */
-    private static float draw(int scenario, int stride) {
-        return (2f * ((scenario * stride + stride / 2) % SCENARIOS) + 1) / SCENARIOS - 1;
+    /** Numbers from -1 to 1, by scenario. Each odd {@code stride} gives them all, in an order of its own. */
+    private static float[] draws(int stride) {
+        float[] draws = new float[SCENARIOS];
+        for (int scenario = 0; scenario < SCENARIOS; scenario++) {
+            draws[scenario] = (2f * ((scenario * stride + stride / 2) % SCENARIOS) + 1) / SCENARIOS - 1;
+        }
+        return draws;
     }
 
-    private static float strength(Storm storm, Shift shift, boolean departed, int scenario, long timeMillis) {
-        float riseMillis = (float) shift.riseMillis() * (1 + 0.04f * draw(scenario, 7));
-        float gone = departed ? Shift.risen(since(storm.departure(), draw(scenario, 19), timeMillis), riseMillis) : 0;
-        return Shift.risen(since(storm.arrival(), draw(scenario, 13), timeMillis), riseMillis) - gone;
+    /** Fills {@code out} with the storm's strength at a moment, by scenario. */
+    private static void strengths(Storm storm, Shift shift, boolean departed, long timeMillis, float[] out) {
+        Arrays.fill(out, 0);
+        addRisen(1, storm.arrival(), ARRIVAL_DRAWS, shift, timeMillis, out);
+        if (departed) {
+            addRisen(-1, storm.departure(), DEPARTURE_DRAWS, shift, timeMillis, out);
+        }
     }
 
-    private static float since(Front front, float draw, long timeMillis) {
-        return (float) (timeMillis - front.middleMillis()) - draw * front.slackMillis();
+    private static void addRisen(float sign, Front front, float[] draws, Shift shift, long timeMillis, float[] out) {
+        float sinceMillis = (float) (timeMillis - front.middleMillis());
+        float slackMillis = (float) front.slackMillis();
+        float riseMillis = (float) shift.riseMillis();
+        if (sinceMillis - slackMillis > riseMillis * (1 + RISE_SLACK)) {
+            for (int scenario = 0; scenario < SCENARIOS; scenario++) {
+                out[scenario] += sign;
+            }
+        } else if (sinceMillis + slackMillis > 0) {
+            for (int scenario = 0; scenario < SCENARIOS; scenario++) {
+                float ownRiseMillis = riseMillis * (1 + RISE_SLACK * RISE_DRAWS[scenario]);
+                out[scenario] += sign * Shift.risen(sinceMillis - draws[scenario] * slackMillis, ownRiseMillis);
+            }
+        }
     }
 
     /** Until sizes have been seen, they run from one usual movement to fifty. */
@@ -119,11 +154,11 @@ final class Outlook {
                 : sizes[scenario] * shift.scaleFor(model);
     }
 
-    private float shifted(Shift shift, float change, double edge, long ageMillis) {
+    private void askShifted(Shift shift, float change, double edge) {
         if (shift.multiplies()) {
-            return curve.atLeast(track.value, edge / Maths.exp(change), ageMillis);
+            shifted.add(track.value, edge / Maths.exp(change));
+        } else {
+            shifted.add(track.value + (kind.family() == Family.COUNT ? Math.rint(change) : change), edge);
         }
-        double moved = track.value + (kind.family() == Family.COUNT ? Math.rint(change) : change);
-        return curve.atLeast(moved, edge, ageMillis);
     }
 }
