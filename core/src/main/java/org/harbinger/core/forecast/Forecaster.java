@@ -131,13 +131,21 @@ public final class Forecaster implements ShardSearch.Odds {
         }
     }
 
-    /** Takes a model's habits, and its last readings too unless the sensor has been read since. */
+    /**
+     * Takes a model's habits, and its last readings too unless the sensor has been read since. A sensor's first few
+     * readings show next to nothing of its swing, so they are added to the model's rather than put in their place.
+     */
     public void uploadModel(int slot, byte[] model) {
         SensorModel uploaded = SensorModel.decode(kind, model);
         Desk desk = rows.deskOf(slot);
         synchronized (desk) {
             if (desk.loadLast(slot) && desk.track.lastMillis >= uploaded.track.lastMillis) {
-                desk.loadTrack(slot, uploaded.track);
+                desk.load(slot);
+                if (desk.track.isYoung() && desk.track.firstMillis() > uploaded.track.lastMillis) {
+                    desk.track.replayInto(uploaded.track, uploaded.profile);
+                } else {
+                    desk.loadTrack(slot, uploaded.track);
+                }
             }
             store(desk, slot, uploaded);
         }

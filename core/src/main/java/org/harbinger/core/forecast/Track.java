@@ -106,6 +106,40 @@ final class Track {
         lastMillis = timeMillis;
     }
 
+    /** Whether it has had so few readings that it still holds them all. */
+    boolean isYoung() {
+        return gapSeconds[LAGS - 1] == 0;
+    }
+
+    /** When the first reading of a young track was taken. */
+    long firstMillis() {
+        return millisAt(LAGS - 1);
+    }
+
+    private long millisAt(int lag) {
+        long millis = lastMillis;
+        for (int i = 0; i < lag; i++) {
+            millis -= (long) (1000 * gapSeconds[i]);
+        }
+        return millis;
+    }
+
+    /** Has another track observe the readings of a young one. All but the last are known to about three digits. */
+    void replayInto(Track other, Profile profile) {
+        for (int lag = LAGS - 1; lag >= 0; lag--) {
+            if (lag == 0 || gapSeconds[lag - 1] > 0) {
+                double then = value;
+                for (int i = 0; i < lag; i++) {
+                    then -= steps[i];
+                }
+                other.observe(then, millisAt(lag), profile);
+            }
+        }
+        if (gapSeconds[0] > 0) {
+            other.calmValue = calmValue;
+        }
+    }
+
     /** Takes a reading that a front has moved, which is no part of the sensor's own swing, or has scaled it. */
     void jumpTo(double next, long timeMillis, float scale) {
         for (float[] field : new float[][] {steps, aboveMean, aboveLow, belowHigh, moved}) {

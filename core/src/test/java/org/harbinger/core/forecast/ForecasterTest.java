@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
@@ -150,6 +151,35 @@ class ForecasterTest {
         town.forecaster.uploadModel(0, neverChanges);
         assertThat(town.forecaster.probability(0, Range.atLeast(1), START + MINUTE))
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @FieldSource("FAMILIES")
+    void aSensorsFirstReadingsFollowOnFromHistoryThatIsUploadedAfterThem(Kind kind) {
+        Town town = new Town(kind, 60);
+        town.loadHistory(1);
+        Forecaster late = town.newForecaster();
+        List<byte[]> models = IntStream.range(0, town.size)
+                .mapToObj(town.forecaster::exportModel)
+                .toList();
+        town.now += HOUR;
+        for (int reading = 0; reading < 3; reading++) {
+            town.now += 2 * MINUTE;
+            for (int slot = reading * 20; slot < town.size; slot++) {
+                town.read(slot);
+                late.learn(slot, town.truth(slot), town.now);
+            }
+        }
+        for (int slot = 0; slot < town.size; slot++) {
+            late.uploadModel(slot, models.get(slot));
+            Track track = SensorModel.decode(kind, late.exportModel(slot)).track;
+            Track inOrder = SensorModel.decode(kind, town.forecaster.exportModel(slot)).track;
+            assertThat(track.lastMillis).isEqualTo(inOrder.lastMillis);
+            assertThat(track.value).isEqualTo(inOrder.value);
+            assertThat(track.gapSeconds).containsExactly(inOrder.gapSeconds);
+            assertThat(track.aboveMean).containsExactly(inOrder.aboveMean, within(0.01f));
+            assertThat(track.moved).containsExactly(inOrder.moved, within(0.01f * inOrder.moved[1]));
+        }
     }
 
     @Test
