@@ -96,16 +96,20 @@ final class StormWatch {
         }
         Storm storm = district.confirmed();
         if (storm == null) {
-            float up = calmRatio(district, UP, reading);
-            float down = calmRatio(district, DOWN, reading);
+            float up = calmRatio(district, UP, reading, Allowance.DISTRICT);
+            float down = calmRatio(district, DOWN, reading, Allowance.DISTRICT);
             district.evidence.add(lastMillis, timeMillis, up, down);
-            districts.vote(lastMillis, timeMillis, up, down);
+            float wideUp = calmRatio(district, UP, reading, Allowance.SHARD);
+            float wideDown = calmRatio(district, DOWN, reading, Allowance.SHARD);
+            districts.vote(lastMillis, timeMillis, wideUp, wideDown);
             return;
         }
         int direction = storm.direction();
         Shift shift = shiftOf(storm);
         Onset back = district.evidence.of(Profile.opposite(direction));
-        district.evidence.of(direction).add(lastMillis, timeMillis, reading.arrivalRatio(direction, shift));
+        district.evidence
+                .of(direction)
+                .add(lastMillis, timeMillis, reading.arrivalRatio(direction, shift, Allowance.NONE));
         boolean seenInStorm = lastMillis > storm.arrival().latestMillis();
         if (shift.isGradual()) {
             Ramp ramp = new Ramp(storm, shift, cover(slot, storm), reading);
@@ -119,12 +123,12 @@ final class StormWatch {
     }
 
     /** The end of a borrowed storm must not pass for a new one the other way. */
-    private float calmRatio(District district, int direction, Testimony reading) {
+    private float calmRatio(District district, int direction, Testimony reading, Allowance allowance) {
         Storm fringe = district.fringe;
         boolean ebbing = fringe != null
                 && fringe.direction() != direction
                 && fringe.departure().chance() > 0.1f;
-        float ratio = reading.arrivalRatio(direction, studies[direction].shift());
+        float ratio = reading.arrivalRatio(direction, studies[direction].shift(), allowance);
         return ebbing ? Math.min(1, ratio) : ratio;
     }
 

@@ -99,11 +99,11 @@ final class Testimony {
      * For the arrival of a storm. A level that is already on its way abstains: it would vote with each reading while it
      * rose, and make the front look later than it was.
      */
-    float arrivalRatio(int direction, Shift shift) {
+    float arrivalRatio(int direction, Shift shift, Allowance allowance) {
         if (family == Family.TWO_STATE) {
-            return ratio(direction, Math.clamp(shift.share(Pull.ARRIVAL), 0.25f, 0.7f));
+            return ratio(direction, Math.clamp(shift.share(Pull.ARRIVAL), 0.25f, 0.7f), allowance);
         }
-        return family == Family.CONTINUOUS && wasDisplaced(direction) ? 1 : ratio(direction, REACH);
+        return family == Family.CONTINUOUS && wasDisplaced(direction) ? 1 : ratio(direction, REACH, allowance);
     }
 
     /** For a sudden end of a storm. Noise is no evidence of that: the sensor must give back some of its displacement. */
@@ -111,7 +111,9 @@ final class Testimony {
         int back = Profile.opposite(storm.direction());
         boolean displaced = wasDisplaced(storm.direction());
         if (family == Family.TWO_STATE) {
-            return track.value == model.wall(back) ? 1 : ratio(back, Pull.giveBack(displaced).firstGuess);
+            return track.value == model.wall(back)
+                    ? 1
+                    : ratio(back, Pull.giveBack(displaced).firstGuess, Allowance.NONE);
         }
         Front departure = storm.departure();
         boolean onItsWay = Profile.sign(back) * track.steps[0] > 2 * curve.unit
@@ -121,17 +123,21 @@ final class Testimony {
         }
         float reach = displaced ? REACH : REACH_IF_MISSED;
         double least = 0.4 * (track.calmValue - track.value);
-        return Profile.sign(back) * (value - track.value - least) > 0 ? ratio(back, reach) : 1 - reach;
+        return Profile.sign(back) * (value - track.value - least) > 0 ? ratio(back, reach, Allowance.NONE) : 1 - reach;
     }
 
     /** For a front that moves the sensor with a chance of {@code reach}, by an amount that is not known. */
-    private float ratio(int direction, float reach) {
+    private float ratio(int direction, float reach, Allowance allowance) {
+        long gapMillis = timeMillis - track.lastMillis;
         float ifMoved;
         if (family == Family.TWO_STATE) {
-            ifMoved = value == model.wall(direction) ? 1 / Math.max(same, LEAST_CHANCE) : 0;
+            float odds = allowance.oddsFactor(gapMillis);
+            float inCalm = odds * same / (1 + (odds - 1) * same);
+            ifMoved = value == model.wall(direction) ? 1 / Math.max(inCalm, LEAST_CHANCE) : 0;
         } else {
-            float width = Math.max(same, 1e-3f);
-            ifMoved = Maths.exp(-beyond(direction) / tail) * (1 - Maths.exp(-width / tail)) / width;
+            float further = family == Family.CONTINUOUS ? allowance.tailFactor(gapMillis) : 1;
+            float width = further * Math.max(same, 1e-3f);
+            ifMoved = Maths.exp(-further * beyond(direction) / tail) * (1 - Maths.exp(-width / tail)) / width;
         }
         return 1 + reach * (ifMoved - 1);
     }

@@ -184,6 +184,49 @@ class StormTest {
         }
     }
 
+    private static Town withHourOldHistory(Kind kind) {
+        Town town = new Town(kind, SIZE);
+        town.loadHistory(1);
+        town.now += HOUR;
+        return town;
+    }
+
+    @Test
+    void weatherThatHalfOfTheSensorsSharedSinceTheirHistoryEndedIsNoStorm() {
+        Town town = withHourOldHistory(Kind.AIR_MONITOR);
+        // One and a half standard deviations of an hour's movement.
+        town.weather = (slot, calm) -> slot % 2 == 0 ? calm + 0.35 : calm;
+        assertStaysCalm(town);
+    }
+
+    @Test
+    void baysThatFilledALittleFasterThanUsualSinceTheirHistoryEndedAreNoStorm() {
+        Town town = withHourOldHistory(Kind.PARKING_BAY);
+        town.weather = (slot, calm) -> slot % 8 == 0 ? 0 : calm;
+        assertStaysCalm(town);
+    }
+
+    private static void assertStaysCalm(Town town) {
+        for (int round = 0; round < 18; round++) {
+            town.run(10_000, 20);
+            assertThat(inStorm(town, _ -> true)).isZero();
+            assertThat(IntStream.range(0, SIZE)
+                            .filter(slot -> town.forecaster.surprise(slot) >= Outlook.LEAST_CHANCE)
+                            .count())
+                    .isLessThan(SIZE / 10);
+        }
+    }
+
+    @ParameterizedTest
+    @FieldSource("CASES")
+    void aStormIsFoundFromHourOldHistory(Case storm) {
+        Town town = withHourOldHistory(storm.kind);
+        blow(town, storm.weather);
+        town.run(90_000, 3);
+        assertThat(inStorm(town, StormTest::isHit)).isGreaterThan(SIZE / 2);
+        assertThat(inStorm(town, StormTest::isFar)).isZero();
+    }
+
     @Test
     void oneWildSensorRaisesNoAlarmHoweverOftenItIsRead() {
         Town town = calmTown(Kind.RIVER_GAUGE);
