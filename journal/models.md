@@ -224,3 +224,37 @@ go after the old ones, so a network of version 1 loads with zero weights for the
 
 Learning a bay's reading has no hot spot: a third is the forecast, a third the watch for storms, and under a third training. At
 5 µs, 2 million sensors read three times an hour cost each replica 1% of a core, so we left it.
+
+## Starting from hour-old history
+
+`server-loss` fails `calibration` for rivers, and short trials of the peak fail it too. We blamed [false storms](storms.md#false-storms-after-hour-old-history).
+They were real, but removing them cured neither.
+
+**Rivers.** A replay of that city's 100,000 gauges alone gave 0.046. Over 99.8% of the cases are in the two outer bins, with gaps of 0.001 or less.
+One other bin, from 0.8 to 0.9, just reaches 1,000 cases, and so makes a third of the score. Eight source series gave 93% of its cases. Each was stated
+at 0.86, and they came true at 0.24 to 0.98. The bin's gap was +0.13 at this start, and -0.04 to -0.07 at four others, which scored 0.001 to 0.023.
+So this is mostly the luck of a few series. The full scenario was not run again.
+
+**A shared drift.** We tried one number for a shard, moving the centre of every hour-old forecast, fitted with hindsight at each of twelve starts (`quick`).
+
+| Calibration error of hour-old forecasts, each bin of 20 cases alike | Docks | Air | Rivers |
+|---|--:|--:|--:|
+| Mean as they are | 0.045 | 0.154 | 0.121 |
+| With the best drift | 0.035 | 0.149 | 0.117 |
+| At the peak's start, before and after | 0.041, 0.027 | 0.213, 0.250 | 0.252, 0.190 |
+
+Air and rivers err series by series, which only learning one copy from another could correct. Docks would gain in the mornings, but a changing
+drift must empty the edge cache, and the gate would still fail. It was not built.
+
+**An upload after the first readings** was a real fault. A sensor with no model is read within about 15 minutes, or at once if a query wants it, so a quarter of a
+large city has a reading before its history arrives. The upload then kept that one reading and threw away the history's swing, means and texture. Now up to three
+such readings are added to the history's. Log loss over the next 14 minutes, for sensors with one, at the twelve starts:
+
+| | Docks | Air | Rivers |
+|---|--:|--:|--:|
+| The reading alone | 0.1091 | 0.0693 | 0.0058 |
+| After the history | 0.1045 | 0.0608 | 0.0053 |
+| Starts at which that is better | 12 | 10 | 7 |
+
+With a minute of queries before the upload, docks then took 3% to 20% fewer contacts at three starts, and bays the same. The river replay took 7% fewer, and
+with both changes scores 0.042. A replay of the peak's air went the other way, from 0.051 to 0.070 with the same errors.

@@ -207,5 +207,68 @@ server and count the same sensors.
 
 A new replica starts with no demand. That did not show in these ratios, since the new leader is an old follower, so we left it.
 
-The full run fails `calibration` for rivers (0.057), and so does its twin. We did not trace it. The smaller runs show 0.001, but probably have too few
-doubtful gauges for the middle bins to count. Five minutes of warm-up is one suspect, and false alarms from slow recessions are another.
+The full run fails `calibration` for rivers (0.057), and so does its twin. We suspected false alarms, wrongly: see
+[models](models.md#starting-from-hour-old-history).
+
+## False storms after hour-old history
+
+A profile of the peak found air monitors forecast through `Outlook` for minutes after a start, with no storm in the scenario. We ran the harness
+for 25 s and 5 minutes from twelve start times (seed 21, `quick`, 27,000 monitors and 18,000 gauges), and counted the sensors under a suspected or
+confirmed storm. At 7 starts for air and 6 for rivers it passed a tenth, and at one, 65% of the monitors were in a confirmed storm on average. Bays did
+it at 4 starts. Docks never did.
+
+Votes multiply as if sensors erred independently. Over an hour they do not: up to a third of all monitors lay in one tenth of their forecasts,
+and the planner reads like sensors together. The shard's tally of thousands of such votes became certain, and warned every district. But such weather
+is mild. No more than 11% lay in the last 2% of a tail, and 4% in the last 0.5%. So `Allowance` asks more of a reading the longer its gap.
+
+| For continuous values, the tail narrows by | Starts over a tenth: air, rivers | With a confirmed storm | Real storms, six seeds |
+|---|---|---|---|
+| Nothing | 7, 6 | 2, 3 | |
+| 3 for the shard alone | 1, 0 | 1, 0 | Not run under load |
+| 2 for shard and district | 1, 0 | 1, 0 | With no queries, one rise of rivers was wrong five times as long |
+| 3 for both | 0, 0 | 0, 0 | Rivers missed 70% more on one seed, or 50% and 90% more on two if confirmed districts had no allowance |
+| 3 for the shard, 2 for a district (kept) | 0, 0 | 0, 0 | Rivers missed 0.26%, against 0.24%, and storm calibration was 0.019, against 0.016 |
+
+Sentinels fell from 0.13 to 0.007 a sensor-hour for air and from 0.16 to 0.03 for rivers, and all contacts by 4% and 3%. Air's errors rose by 3%, since
+a false storm had bought extra reads. With no queries, the time for which the average sensor was sure and wrong went from 6.3 to 6.4 s for air,
+and from 7.7 to 6.8 s for rivers. One air storm then confirmed under a quarter of the city, where it had passed that in 90 s.
+
+For two states the allowance raises the calm odds. Factors of 1.25 for a district and 1.5 for the shard cleared three of the four starts. The fourth
+kept a brief suspicion, with no confirmed storm, and its contacts fell from 9.1 to 6.7. Its calibration went from 0.048 to 0.061: the false storm had been
+correcting a real bias. Six real storms were followed as before. Factors of 1.5 and 2 cleared all four, but raised false claims in two storms by an eighth.
+
+| `storm-fifth`, 10 minutes of warm-up | First minute above calm | Storm calibration: bays, docks, air, rivers | Contacts | Gates and targets |
+|---|--:|---|--:|---|
+| Before (73f4f69) | 15,501 | 0.011, 0.015, 0.023, 0.022 | 6.47 | All hold |
+| After | 14,579 | 0.006, 0.019, 0.026, 0.014 | 6.38 | All hold |
+
+These and the next runs also have the [cheaper outlook](#a-cheaper-outlook) and the [mended upload](models.md#starting-from-hour-old-history).
+The factors were not fitted to them.
+
+| Contacts a sensor-hour | Before | After | Gates after |
+|---|--:|--:|---|
+| `harborline-day`, seed 12 | 2.904 | 2.926 | All pass |
+| Seed 41 | 2.776 | 2.771 | All pass |
+| Seed 46 | 2.915 | 2.912 | All pass |
+| `threshold-herd` | 3.77 | 3.66 | All pass. Before, rivers' `quality` and `abstaining` each failed by a hair. |
+
+Seed 12's rise is in air, from 3.29 to 3.45. We take it for chance: without the allowance for bays, and with the same code for air, it had 3.31 and the city 2.902.
+The herd's pass is one run, and may be chance too.
+
+We did not reproduce the profile's extent at the peak's own start. With its 300,000 monitors alone, a replay and two trials of the old code had at most
+6% of them under a suspicion. A harness run with queries before the upload had 82% for a few seconds.
+
+## A cheaper outlook
+
+`Outlook` asked the curve up to 64 questions at one age, each from scratch. Times are for one uncached probability, in µs, six minutes into a made-up storm.
+
+| | Bays | Docks | Air | Rivers |
+|---|--:|--:|--:|--:|
+| Before | 0.31 | 3.2 | 3.5 | 4.0 |
+| Each knot's weights and scales worked out once | 0.30 | 2.5 | 2.9 | 3.0 |
+| Instead, flat loops over all questions, and equal questions of a count merged | 0.32 | 1.1 | 1.8 | 1.9 |
+| With that, fronts that are wholly past or yet to come skip the scenarios | 0.26 | 0.9 | 1.6 | 1.7 |
+| With that, a sigmoid that the JIT vectorises (kept) | 0.27 | 0.8 | 1.1 | 1.2 |
+
+We expected the first step to do it. But the time was in the six sigmoids of each question, and C2 left any loop that builds a float from bits
+scalar. Repeated squaring needs no bits. Sums of 240,000 probabilities agree with the old ones to 0.002, and nothing that replicas learn uses the new sigmoid.
