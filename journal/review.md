@@ -73,6 +73,7 @@ so it was checked against the classes in its jars and with raw requests to a run
 | Netty completes the close future before it decodes a body that ends with the connection. The reference gateway took every such device for silent, and also one that sent a 103 first. | Reading, then a test | It waits for the decoder, and a reset is still no reading (979bcf4) |
 | A GBFS id is unique only within its feed, so importing a second city could move the first one's sensors there, with their models | The GBFS text | Such a feed is refused; `--id-prefix` keeps it apart (85e7e4e) |
 | A publisher's `_name` or `_capacity` made a valid feed ambiguous, and an export could have ids with spaces | The GBFS text | The standard fields come first, and spaces are escaped |
+| An empty `.cluster` file, as an unsynced copy leaves it, stopped every start as another cluster's | An outside check | It is written anew, like a missing one |
 
 Options that lost:
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -128,12 +129,14 @@ public final class FileDisk implements Disk, Closeable {
 
     private void claimFor(String clusterId) throws IOException {
         Path marker = folder.resolve(CLUSTER_FILE);
-        if (!Files.exists(marker)) {
+        // A copy that was cut short by a power loss is empty, or all zeros. It names no owner.
+        String owner = Files.exists(marker)
+                ? Files.readString(marker, StandardCharsets.ISO_8859_1).trim()
+                : "";
+        if (owner.isEmpty()) {
             PrivateFiles.write(marker, clusterId + "\n");
             PrivateFiles.syncFolder(folder.resolve(".."));
-        }
-        String owner = Files.readString(marker).strip();
-        if (!owner.equals(clusterId)) {
+        } else if (!owner.equals(clusterId)) {
             throw new IOException("the data folder " + folder + " belongs to another cluster (" + owner
                     + "); these credentials are for " + clusterId);
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -60,6 +61,16 @@ class FileDiskTest {
                     .isThrownBy(() -> FileDisk.open(folder, "ours"))
                     .withMessageContaining("in use");
             assertThatIllegalArgumentException().isThrownBy(() -> disk.append("../outside"));
+        }
+    }
+
+    @Test
+    void aMarkerThatWasLostIsWrittenAnew() throws IOException {
+        for (int zeros : new int[] {0, 47}) {
+            Files.write(folder.resolve(".cluster"), new byte[zeros]);
+            FileDisk.open(folder, "ours").close();
+
+            assertThatIOException().isThrownBy(() -> FileDisk.open(folder, "theirs"));
         }
     }
 
