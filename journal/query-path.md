@@ -146,6 +146,39 @@ all who shared it waited.
 | Renew a shared count at 400 ms, and serve the old one until the new one is ready or it is 850 ms old | Built. At 3,000 queries a second the counts' p99 went from 95, 87 and 69 ms to 1.4, 3.4 and 1.2. Each shard's totals are now shared for only 100 ms, so no count is older than before. |
 | Make `Outlook` cheaper, and stop suspecting storms that are not there | The cause, and the only cure for pages; see [storms](storms.md) |
 
+## What is in the tail
+
+We timed each stage of a no-wait read, on the full city and an otherwise idle machine, and averaged the reads between the 98th and the 99.8th percentile.
+
+| Ms, one server | Wait for the round | Round trip | Wait for the group's loop, and apply | Wait for the query loop | Search |
+|---|--:|--:|--:|--:|--:|
+| 4,500 queries a second | 2.1 | 1.5 | 0.4 | 0.9 | 0.2 |
+| 15,000 | 2.2 | 1.8 | 0.5 | 2.4 | 0.2 |
+| 24,000 | 2.3 | 1.9 | 1.3 | 5.5 | 0.2 |
+
+The wrong guess was that reads waited behind planning on the groups' loops. The largest fixed part was our own gap between rounds.
+An earlier comparison of gaps had drowned in the noise between runs, so this time one cluster changed its setting every half second.
+
+| Gap, and the query loops' rest, ms | No-wait p50 / p99 at 10,000 a second | At 15,000 | At 19,000, twice | CPU at 10,000 to 15,000, and at 19,000 |
+|---|---|---|---|---|
+| 2, 1 | 2.8 / 7.1 | 3.0 / 8.6 | 3.3 / 12.1, 3.4 / 11.9 | |
+| **1, 1** | 2.1 / 6.0 | 2.3 / 7.9 | 2.5 / 8.4, 2.6 / 19.2 | +5%, 0% |
+| 1, 0.3 | 1.9 / 6.3 | 2.0 / 7.6 | 2.2 / 8.4, 2.3 / 8.6 | +5%, +4% |
+| 0.5, 0.3 | 1.6 / 7.4 | 1.7 / 7.2 | 2.0 / 11.9, 1.9 / 7.8 | +9%, +8% |
+
+We took the gap of 1 ms: it gives most of the gain, and costs nothing at the rates where CPU matters. A cell is only 4 s of queries, so one
+cycle of the collector can double its p99.
+
+## The client's storm of connections
+
+The servers' tail was 10 ms while the client saw 326, 596 and 1,135 ms, always in the first step at 15,000 a second and never in a second one. The
+client's loops were 200 to 570 ms late, and opened 10,000 connections in 2 s. A loop that is opening connections reads no replies, so none becomes
+idle, so the next request opens another. `ConnectionPool` now opens two between looks at the sockets, and a request takes whichever
+is free first. A cap on connections that are still opening was rejected by argument: it would make a distant client ramp up at the pace of its round trip.
+
+In the next run that step had a p99 of 10 ms, and the load held 2,600 descriptors at most, not 11,700. But a later run stalled there again. In the one stalled
+run with a collector's log, the load process had run its 14 GB heap to the end for the first time just then, so the measurements now touch that heap beforehand.
+
 ## The physical limit
 
 An answer of this mix averages 12.2 kB. A bare socket reads a request and writes that much in 7.3 µs of CPU (9.4 µs for JSON's 40 kB).

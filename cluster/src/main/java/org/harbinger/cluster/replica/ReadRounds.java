@@ -25,7 +25,7 @@ final class ReadRounds {
      */
     private static final long GAP_NANOS_PER_GROUP = 500_000;
 
-    private static final long MOST_GAP_NANOS = 2_000_000;
+    private static final long MOST_GAP_NANOS = 1_000_000;
 
     final Loop loop;
     private final Clock clock;
