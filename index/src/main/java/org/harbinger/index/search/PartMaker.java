@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes a {@link Part} from one replica's contents. Any thread may call it. */
 final class PartMaker {
     /** Totals may be shared for a second, so they count as verified only what will still be so by then. */
-    private static final long TOTALS_LIFE_NANOS = 1_200_000_000;
+    private static final long COUNTED_AHEAD_NANOS = 1_200_000_000;
 
     private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
     private static final ThreadLocal<Wants> WANTS = ThreadLocal.withInitial(Wants::new);
@@ -81,7 +81,7 @@ final class PartMaker {
         double expectedMatches = unlisted.expectedMatches + expectedMatches(rows);
         if (request.rowLimit() == 0) {
             counts = new Answer(counts, 0, rows, true, List.of(), null, 0)
-                    .demoteExpired(query, clock.monotonicNanos() + TOTALS_LIFE_NANOS)
+                    .demoteExpired(query, clock.monotonicNanos() + COUNTED_AHEAD_NANOS)
                     .counts()
                     .plus(unlisted.counts);
             rows = new Rows(0);

@@ -187,6 +187,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                             "Content-Encoding"));
                     return;
                 }
+                String framing = head.headers().get(HttpHeaderNames.TRANSFER_ENCODING, "chunked");
+                if (!framing.equalsIgnoreCase("chunked")) {
+                    refuse(Reply.problem(
+                            HttpResponseStatus.NOT_IMPLEMENTED, "send the body uncompressed", "Transfer-Encoding"));
+                    return;
+                }
                 requireBodyFits(route, HttpUtil.getContentLength(head, 0L));
                 Parameters parameters = url.parameters();
                 if (route.access() != Route.Access.ANYONE

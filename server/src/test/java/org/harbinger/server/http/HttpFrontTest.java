@@ -226,6 +226,8 @@ class HttpFrontTest {
                 .contains("200 OK", "\"a\"");
         assertThat(talk("PUT /size HTTP/1.1\r\nContent-Encoding: gzip\r\nContent-Length: 1\r\n" + CLOSE + "x"))
                 .startsWith("HTTP/1.1 415");
+        assertThat(talk("PUT /size HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n" + CLOSE + "0\r\n\r\n"))
+                .startsWith("HTTP/1.1 501");
     }
 
     private static String write(Request request) {
