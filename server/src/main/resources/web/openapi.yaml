@@ -708,6 +708,7 @@ components:
         quality_poll_s: {type: number, description: "Answers should be as good as polling this often"}
         anonymous_queries_per_s: {type: number, description: "Shared by requests without a key, on each server; 0 refuses them"}
         dead_after_s: {type: integer, description: "How long a server may be silent before its replicas are rebuilt"}
+        app_reads_per_hour: {type: number, description: "The reads a sensor-hour that one app's ordinary queries may keep up among 2,000 to 4,000 neighbouring sensors, after savings of 30 reads each. From 0.1 to 30, which rations no app."}
     Draining:
       type: object
       required: [draining]

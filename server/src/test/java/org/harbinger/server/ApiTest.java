@@ -294,6 +294,12 @@ class ApiTest {
         assertThat(overview.at("/servers/0/contacts").propertyNames()).contains("query", "audit");
         assertThat(ok("GET", "/v1/status", "").at("/servers/0/name").asString()).isEqualTo("s1");
         assertThat(refusal(400, "PATCH", "/v1/settings", "{'dead_after_s':1}")).isEqualTo("dead_after_s");
+        assertThat(refusal(400, "PATCH", "/v1/settings", "{'app_reads_per_hour':0}"))
+                .isEqualTo("app_reads_per_hour");
+        assertThat(ok("PATCH", "/v1/settings", "{'app_reads_per_hour':12}")
+                        .path("app_reads_per_hour")
+                        .asDouble())
+                .isEqualTo(12);
         ok("PATCH", "/v1/servers/s1", "{'draining':false}");
         ok("DELETE", "/v1/servers/s9", "");
         refusal(409, "DELETE", "/v1/servers/s1", "");

@@ -1,10 +1,11 @@
 package org.harbinger.core.plan;
 
 import java.util.Arrays;
+import org.harbinger.api.Mode;
 import org.harbinger.api.Range;
 
 /**
- * The recent stakes of queries in each sensor: 22 bytes a sensor. One thread writes; others may read, and see figures
+ * The recent stakes of queries in each sensor: 24 bytes a sensor. One thread writes; others may read, and see figures
  * that are a moment old.
  *
  * <p>A sensor keeps {@link #RANGES} ranges. A further one shares the weakest entry, and takes it over with a chance in
@@ -25,7 +26,8 @@ final class Demand {
     /** The part from crowds that will not wait. Those that will are boosted when they come. */
     private static final int CROWDED = RANGES + 4;
 
-    private static final int STRIDE = RANGES + 5;
+    private static final int COUNTED = RANGES + 5;
+    private static final int STRIDE = RANGES + 6;
     private static final int NAMED_RANGES = 256;
     private static final float LARGEST_SUM = 60_000;
     /** The first few queries must not look like a torrent. */
@@ -71,7 +73,7 @@ final class Demand {
     }
 
     /** {@code luck} is uniform from 0 to 1. */
-    void add(int slot, byte range, float stake, Standing standing, boolean patient, boolean top, float luck) {
+    void add(int slot, byte range, float stake, Standing standing, boolean patient, Mode mode, float luck) {
         byte[] ranges = columns.ranges;
         int entry = 0;
         for (int other = 0; other < RANGES; other++) {
@@ -88,7 +90,8 @@ final class Demand {
         boolean quiet = standing == Standing.QUIET;
         raise(slot, QUIET, quiet ? stake : 0, luck);
         raise(slot, CROWDED, standing == Standing.CROWDED && !patient ? stake : 0, luck);
-        raise(slot, TOP, top ? stake : 0, luck);
+        raise(slot, TOP, mode == Mode.TOP ? stake : 0, luck);
+        raise(slot, COUNTED, mode == Mode.COUNT ? stake : 0, luck);
         raise(slot, PATIENT, patient ? stake : 0, luck);
         raise(slot, QUIET_PATIENT, quiet && patient ? stake : 0, luck);
     }
@@ -109,6 +112,11 @@ final class Demand {
 
     void watch(float seconds) {
         watchedSeconds += seconds;
+    }
+
+    /** The time that the stakes are from. Fading shortens it with them, so it leaves their rates alone. */
+    float watchedSeconds() {
+        return watchedSeconds;
     }
 
     void fade(float kept) {
@@ -138,10 +146,11 @@ final class Demand {
         return sum(slot) / watchedSeconds;
     }
 
-    /** The same, boosted by the standing of the places that they came from. */
+    /** The same, boosted by the standing of the places that they came from, and by the error of counts. */
     float perSecond(int slot, Prices prices) {
-        float boosts =
-                extra(slot, QUIET, prices.boost(Standing.QUIET)) + extra(slot, CROWDED, prices.boost(Standing.CROWDED));
+        float boosts = extra(slot, QUIET, prices.boost(Standing.QUIET))
+                + extra(slot, CROWDED, prices.boost(Standing.CROWDED))
+                + extra(slot, COUNTED, prices.countBoost());
         return (sum(slot) + boosts) / watchedSeconds;
     }
 

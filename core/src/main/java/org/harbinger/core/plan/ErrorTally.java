@@ -68,6 +68,11 @@ final class ErrorTally {
         return Math.max(missed / allowedMissed(tolerance), wrong / allowedWrong(tolerance));
     }
 
+    /** 1, unless nearly nothing matches, and then the matches over the fewest that are worth steering by. */
+    double plenty() {
+        return queries == 0 ? 1 : matches / notTooFew(matches);
+    }
+
     double uncheckedShare() {
         return unchecked / (queries + Double.MIN_NORMAL);
     }

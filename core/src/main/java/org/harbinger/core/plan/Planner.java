@@ -1,6 +1,7 @@
 package org.harbinger.core.plan;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Purpose;
@@ -22,15 +23,20 @@ import org.jspecify.annotations.Nullable;
  * between planners may be lost. Their bytes travel inside frames and snapshots, which carry the version and checksum.
  */
 public final class Planner {
+    /** The reads a sensor-hour that one app's ordinary queries may keep up among a few thousand neighbours. */
+    public static final double DEFAULT_APP_READS_PER_HOUR = 8;
+
     private static final int STEER_SECONDS = 5;
 
     private final SensorTable table;
     private final Demand demand = new Demand();
 
     private final Prices prices = new Prices();
+    private final Rations rations;
     private final Silences silences;
     private final Valuation valuation;
     private final Poller poller;
+    private final Counts counts;
     private final Sampler sampler;
     private final Study study;
     private final Waiting waiting;
@@ -42,13 +48,15 @@ public final class Planner {
         this.table = table;
         Places places = new Places();
 
+        rations = new Rations(table);
         silences = new Silences(table);
         valuation = new Valuation(table, forecaster, demand, silences, prices);
         poller = new Poller(forecaster, demand, silences, prices);
+        counts = new Counts(table, forecaster, poller, prices);
         sampler = new Sampler(table, valuation, places);
-        study = new Study(kind, table, forecaster, demand, places, prices, poller, random);
+        study = new Study(kind, table, forecaster, demand, places, prices, rations, poller, counts, random);
         waiting = new Waiting(table, valuation, places, prices);
-        admission = new ReadAdmission(table, silences, valuation, prices);
+        admission = new ReadAdmission(table, silences, valuation, prices, rations);
         rounds = new Rounds(table, forecaster, valuation, admission, prices, random);
     }
 
@@ -57,13 +65,23 @@ public final class Planner {
         prices.setPollSeconds(seconds);
     }
 
+    /** Changes {@link #DEFAULT_APP_READS_PER_HOUR}. At 30, the legal budget, no app is rationed. */
+    public void setAppReadsPerHour(double reads) {
+        rations.setReadsPerHour(reads);
+    }
+
+    /** The apps that have used up their savings somewhere in this shard, in order of name. */
+    public List<String> rationedApps() {
+        return rations.rationedApps();
+    }
+
     /**
-     * Counts a query as demand. Call it once for each query, with the scope of its final answer.
+     * Counts a query as an app's demand. Call it once for each query, with the scope of its final answer.
      *
      * @param share this shard's part of the query, above 0 and up to 1
      */
-    public void noteQuery(Query query, Scope scope, float share, long nowMillis) {
-        sampler.offer(query, scope, share, nowMillis);
+    public void noteQuery(Query query, String app, Scope scope, float share, long nowMillis) {
+        sampler.offer(query, app, scope, share, nowMillis);
     }
 
     /**
@@ -98,7 +116,9 @@ public final class Planner {
         study.offer(sampler.drain());
         study.turn(true, nowMillis);
         if (age(nowMillis)) {
+            counts.pass(STEER_SECONDS);
             prices.steer(STEER_SECONDS);
+            rations.repay(STEER_SECONDS);
         }
         rounds.turn(nowMillis, reads);
     }
@@ -112,7 +132,9 @@ public final class Planner {
         if (!Double.isNaN(value)) {
             valuation.test(slot, value, timeMillis);
             if (!Silences.isLasting(table, slot)) {
-                poller.noteReading(slot, valuation.ageMillis(slot, timeMillis));
+                long ageMillis = valuation.ageMillis(slot, timeMillis);
+                poller.noteReading(slot, ageMillis);
+                counts.noteReading(slot, value, ageMillis, timeMillis);
             }
         }
         silences.noteContact(slot, !Double.isNaN(value), valuation.ageMillis(slot, timeMillis), timeMillis);
@@ -139,6 +161,7 @@ public final class Planner {
         return Bulletin.newBuilder()
                 .addAllSamples(study.takeStudied())
                 .setPrices(prices.list())
+                .setDebts(rations.debts())
                 .build()
                 .toByteArray();
     }
@@ -147,14 +170,19 @@ public final class Planner {
         Bulletin bulletin = parse(advice);
         age(nowMillis);
         prices.adopt(bulletin.getPrices());
+        rations.adopt(bulletin.getDebts());
         grow(nowMillis);
         study.offer(bulletin.getSamplesList());
         study.turn(false, nowMillis);
     }
 
-    /** The prices, for snapshots and splits. Demand is left out, and is learnt again within minutes. */
+    /** The prices and apps' debts, for snapshots and splits. Demand is left out, and is learnt again within minutes. */
     public byte[] exportState() {
-        return Bulletin.newBuilder().setPrices(prices.list()).build().toByteArray();
+        return Bulletin.newBuilder()
+                .setPrices(prices.list())
+                .setDebts(rations.debts())
+                .build()
+                .toByteArray();
     }
 
     public void importState(byte[] state) {
@@ -162,6 +190,7 @@ public final class Planner {
         if (bulletin.hasPrices()) {
             prices.adopt(bulletin.getPrices());
         }
+        rations.adopt(bulletin.getDebts());
     }
 
     /** The wrong answers that a read must now prevent. Any thread. */

@@ -83,7 +83,7 @@ final class Poller {
     }
 
     /** Half a period, and a period more for each reply lost in a row. */
-    private long ageMillis() {
+    long ageMillis() {
         double loss = Math.min(MOST_LOSS, silences.loss());
         return (long) (1000 * prices.pollSeconds() * (0.5 + loss / (1 - loss)));
     }

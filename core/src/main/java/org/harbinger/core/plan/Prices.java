@@ -14,7 +14,8 @@ import org.harbinger.core.plan.wire.Sample;
  *   <li>over the day, missed matches and false claims are each at most 1.1 times the poller's, plus 0.2 points, and
  *       at most 3% of the sensors in answers are unchecked;
  *   <li>in any hour they are within twice that tolerance;
- *   <li>at quiet and at crowded places, which one price for all would neglect, they are within twice that tolerance too.
+ *   <li>at quiet and at crowded places, which one price for all would neglect, they are within twice that tolerance too;
+ *   <li>the error of counts, which {@link Counts} measures, is within the day's tolerance of the poller's.
  * </ul>
  */
 final class Prices {
@@ -24,6 +25,7 @@ final class Prices {
     private static final Tolerance HOURLY = new Tolerance(0.99, 0.0031);
     private static final Tolerance QUIET = new Tolerance(0.96, 0.0037);
     private static final Tolerance CROWDED = new Tolerance(1.05, 0.002);
+    private static final Tolerance COUNTS = new Tolerance(1, 0.002);
     private static final double ROOM_FOR_LUMPS = 0.7;
     private static final double STALER_IN_LUMPS = 0.45;
     private static final double DOUBT_IN_LUMPS = 0.08;
@@ -46,6 +48,17 @@ final class Prices {
 
     private static final double MOST_FOR_UNCHECKED_CROWDS = 8;
 
+    /**
+     * The share of a count's scope that stands for one allowance in its {@link Urgency}. It is fixed and large, since
+     * most of a day's error comes in spikes, which a ratio to the moment's allowance would cut off.
+     */
+    private static final double COUNT_ERROR_UNIT = 0.02;
+
+    private static final double MOST_FOR_COUNTS = 24;
+
+    /** Where nothing matches, the usual doubt of rejections would be nearly all of the errors, and be chased all day. */
+    private static final double LEAST_DOUBT_WHEN_SCARCE = 0.1;
+
     private static final double MOST_BOOST = 50;
     private static final double CROWDED_SETTLING_SECONDS = 120;
     private static final double RECENT_SECONDS = 120;
@@ -62,6 +75,7 @@ final class Prices {
     private final Payment forWrong = new Payment();
     private final Account ofQuiet = new Account();
     private final Urgency unchecked = new Urgency(1000, 8 * 3600, MOST_FOR_UNCHECKED);
+    private final Urgency ofCounts = new Urgency(360, 500, MOST_FOR_COUNTS);
     private final Lumpiness lumpiness = new Lumpiness();
     private final Trust inClaims = new Trust();
     private final Trust inRejections = new Trust();
@@ -70,6 +84,7 @@ final class Prices {
     private volatile float tilt;
     private volatile float quietBoost = 2;
     private volatile float crowdedBoost = 1;
+    private volatile float countBoost = 1;
     private volatile float stormWeight = FIRST_STORM_WEIGHT;
     /** Falls only slowly, since a new leader's tally starts empty. */
     private double largestLump = 50 * LARGEST_LUMP_ANSWERS;
@@ -92,6 +107,11 @@ final class Prices {
             case USUAL -> 1;
             case CROWDED -> crowdedBoost;
         };
+    }
+
+    /** How many times over a count's usual weight counts. */
+    float countBoost() {
+        return countBoost;
     }
 
     /** How much a wrong answer counts. In a nearest-k answer, a false claim also pushes out a true match. */
@@ -147,10 +167,17 @@ final class Prices {
         }
     }
 
+    /** On the leader: the errors of counts over some seconds, as shares of their scope. */
+    void noteCountErrors(double ours, double pollers, double seconds) {
+        double allowed = COUNTS.times() * pollers + COUNTS.share();
+        ofCounts.follow(1 + (ours - allowed) / COUNT_ERROR_UNIT, seconds);
+        publish();
+    }
+
     /** On every replica: draws conclusions from the tests so far. */
     void update(double seconds) {
-        inClaims.update(seconds);
-        inRejections.update(seconds);
+        inClaims.update(seconds, 1);
+        inRejections.update(seconds, Math.max(LEAST_DOUBT_WHEN_SCARCE, everywhere.plenty()));
         lumpiness.update(seconds);
     }
 
@@ -237,6 +264,7 @@ final class Prices {
         double both = forMissed.now() + forWrong.now();
         price = (float) (2 / (both * unchecked.multiplier()));
         tilt = (float) (forWrong.now() / both);
+        countBoost = (float) ofCounts.multiplier();
     }
 
     PriceList list() {
@@ -247,6 +275,7 @@ final class Prices {
                 .setWrong(forWrong.books())
                 .setQuiet(ofQuiet.books())
                 .setUncheckedOverspentS(unchecked.overspentSeconds())
+                .setCountsOverspentS(ofCounts.overspentSeconds())
                 .setQuietBoost(quietBoost)
                 .setCrowdedBoost(crowdedBoost)
                 .setStormWeight(stormWeight)
@@ -260,6 +289,7 @@ final class Prices {
         forWrong.adopt(list.getForWrong(), list.getWrong());
         ofQuiet.adopt(list.getQuiet());
         unchecked.adopt(list.getUncheckedOverspentS());
+        ofCounts.adopt(list.getCountsOverspentS());
         quietBoost = (float) list.getQuietBoost();
         crowdedBoost = (float) list.getCrowdedBoost();
         stormWeight = list.getStormWeight();

@@ -18,15 +18,17 @@ final class ReadAdmission {
     private final Silences silences;
     private final Valuation valuation;
     private final Prices prices;
+    private final Rations rations;
     private final Verification verification;
     /** The geometric mean value of each sensor's recent reads, or 0. */
     private float[] usualValues = new float[0];
 
-    ReadAdmission(SensorTable table, Silences silences, Valuation valuation, Prices prices) {
+    ReadAdmission(SensorTable table, Silences silences, Valuation valuation, Prices prices, Rations rations) {
         this.table = table;
         this.silences = silences;
         this.valuation = valuation;
         this.prices = prices;
+        this.rations = rations;
         this.verification = new Verification(table);
     }
 
@@ -44,7 +46,8 @@ final class ReadAdmission {
             return table.misses(slot) > 0 ? Reason.NO_REPLY : Reason.NOT_WORTH_A_READ;
         }
         refusal = switch (purpose) {
-            case QUERY, AHEAD -> overpriced(slot, value, reads);
+            case QUERY -> overpricedFor(reads.askingApp(), slot, value, reads);
+            case AHEAD -> overpriced(slot, value, reads);
             case VERIFY -> verification.pay(slot, nowMillis, reads);
             case AUDIT, LEARN, RETRY -> reads.gatewayLoad(slot) > 0.7 ? Reason.GATEWAY_BUSY : null;
             case SENTINEL -> null;
@@ -53,7 +56,20 @@ final class ReadAdmission {
             return refusal;
         }
         boolean retry = table.misses(slot) > 0 && purpose != Purpose.VERIFY;
-        return reads.read(slot, retry ? Purpose.RETRY : purpose) ? null : Reason.BUDGET;
+        if (!reads.read(slot, retry ? Purpose.RETRY : purpose)) {
+            return Reason.BUDGET;
+        }
+        if (purpose == Purpose.QUERY) {
+            rations.charge(reads.askingApp(), slot);
+        } else if (purpose == Purpose.AHEAD) {
+            rations.chargeAhead(slot);
+        }
+        return null;
+    }
+
+    private @Nullable Reason overpricedFor(String app, int slot, float value, Reads reads) {
+        float rationed = value * rations.weight(app, slot);
+        return rationed < prices.price() && value >= prices.price() ? Reason.BUDGET : overpriced(slot, rationed, reads);
     }
 
     /**

@@ -43,7 +43,7 @@ final class Sampler {
     }
 
     /** Any thread. Threads may race to start a second, which only blurs the sampling rate. */
-    void offer(Query query, Scope scope, float share, long nowMillis) {
+    void offer(Query query, String app, Scope scope, float share, long nowMillis) {
         if (!places.admit(query.area(), nowMillis)) {
             return;
         }
@@ -66,6 +66,7 @@ final class Sampler {
                 chances[i] = valuation.realChance(scope.slots()[i], scope.probabilities()[i], nowMillis);
             }
             queue.offer(Samples.of(query, scope, chances, table)
+                    .setApp(app)
                     .setWeight(share / chance)
                     .setStanding(standing.ordinal())
                     .build());

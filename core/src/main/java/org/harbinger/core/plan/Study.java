@@ -38,16 +38,20 @@ final class Study {
     private static final int LISTING_DRAWS = 8;
     private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
     private static final long FADE_MILLIS = 60_000;
+    /** Demand's memory while an app is rationed, so that what it asked before soon stops buying reads. */
+    private static final float RATIONED_MEMORY_SECONDS = 1800;
     /** A longer break in study is time that this replica was cut off, not time without demand. */
     private static final long LONGEST_TURN_MILLIS = 3_000;
 
     private final Kind kind;
     private final SensorTable table;
     private final Poller poller;
+    private final Counts counts;
     private final ShardSearch search;
     private final Demand demand;
     private final Places places;
     private final Prices prices;
+    private final Rations rations;
     private final RandomGenerator random;
     private final ArrayDeque<Sample> waiting = new ArrayDeque<>();
     private List<Sample> studied = new ArrayList<>();
@@ -62,15 +66,19 @@ final class Study {
             Demand demand,
             Places places,
             Prices prices,
+            Rations rations,
             Poller poller,
+            Counts counts,
             RandomGenerator random) {
         this.kind = kind;
         this.table = table;
         this.poller = poller;
+        this.counts = counts;
         this.search = new ShardSearch(table, forecaster);
         this.demand = demand;
         this.places = places;
         this.prices = prices;
+        this.rations = rations;
         this.random = random;
     }
 
@@ -110,7 +118,10 @@ final class Study {
         unfadedMillis += millis;
         if (unfadedMillis >= FADE_MILLIS) {
             float kept = (float) StrictMath.exp((double) -unfadedMillis / 1000 / Demand.MEMORY_SECONDS);
-            demand.fade(kept);
+            demand.fade(
+                    rations.rationedApps().isEmpty()
+                            ? kept
+                            : Math.min(kept, RATIONED_MEMORY_SECONDS / demand.watchedSeconds()));
             places.fade(kept);
             unfadedMillis = 0;
         }
@@ -128,25 +139,39 @@ final class Study {
         // A count must be right in itself, however few are asked for, and the errors in it add up when they share a
         // cause.
         float weight = standsFor * sample.getWeight() * (sample.getCounts() ? COUNT_WEIGHT : 1);
+        Mode mode = sample.getCounts() ? Mode.COUNT : query.mode();
         float luck = random.nextFloat();
         Stakes stakes = new Stakes(query, scope, table);
         // A few sensors, evenly spaced, stand for all in the poller's errors.
         int spacing = 1 + scope.size() / (sample.getTop() > 0 ? TOP_DRAWS : LISTING_DRAWS);
         int drawn = random.nextInt(spacing);
+        // Each sensor may keep the name, so all share one copy.
+        String app = sample.getApp().intern();
+        boolean rationed = rations.isRationed(app);
+        boolean cutBack = false;
         double pollerMissed = 0;
         double pollerWrong = 0;
         for (int i = 0; i < scope.size(); i++) {
             int slot = scope.slots()[i];
             float stake = stakes.next();
-            demand.add(slot, range, stake * weight, standing, patient, sample.getTop() > 0, luck);
+            float ration = rationed ? rations.weight(app, slot) : 1;
+            cutBack |= ration < 1;
+            demand.add(slot, range, stake * weight * ration, standing, patient, mode, luck);
+            if (leading && stake > 0) {
+                rations.noteStake(app, slot, stake * weight * ration, demand.perSecond(slot), luck);
+            }
             if (leading && i % spacing == drawn && stake > 0 && !Silences.isLasting(table, slot)) {
                 double risk = poller.signedRisk(slot, query.range()) * stake * spacing;
                 pollerMissed += Math.max(0, risk);
                 pollerWrong += Math.max(0, -risk);
             }
         }
-        if (leading) {
+        // A rationed app's answers are meant to be worse, and must not move the price for everyone.
+        if (leading && !cutBack) {
             prices.note(sample, standing, pollerMissed, pollerWrong);
+            if (mode == Mode.COUNT) {
+                counts.offer(query.range(), scope);
+            }
         }
     }
 }

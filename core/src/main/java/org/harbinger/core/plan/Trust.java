@@ -66,12 +66,13 @@ final class Trust {
         upsets.test(risk, Math.max(risk, usualRisk(risk, ageMillis)), ageMillis, failed);
     }
 
-    void update(double seconds) {
+    /** {@code leastDoubt} is the part of the usual doubt that remains however well the tests go. */
+    void update(double seconds, double leastDoubt) {
         upsets.update(seconds);
         if (weights > 0) {
             double prior = PRIOR_FAILURES * weights / tests;
             factor = (float) Math.clamp((blamedOnRisk + prior) / (risks + prior), 0.5, 4);
-            perHour = (float) Math.max(LEAST_PER_HOUR, blamedOnAge / (hours + 10 * prior));
+            perHour = (float) Math.max(leastDoubt * LEAST_PER_HOUR, blamedOnAge / (hours + 10 * prior));
         }
         double kept = StrictMath.exp(-seconds / MEMORY_SECONDS);
         blamedOnRisk *= kept;

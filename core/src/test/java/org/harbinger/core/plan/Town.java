@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Mode;
@@ -89,8 +90,23 @@ final class Town implements Reads {
         }
         answerReads();
         new ShardSearch(table, forecaster).scope(query, nowMillis, scope);
-        follower.noteQuery(query, scope, 1, nowMillis);
+        follower.noteQuery(query, app, scope, 1, nowMillis);
         return refusals;
+    }
+
+    /** The share of the bays in the last answer's scope whose likelier state is not their true one. */
+    double wrongShare() {
+        return (double) IntStream.range(0, scope.size())
+                        .filter(i -> scope.probabilities()[i] > 0.5f != free[scope.slots()[i]])
+                        .count()
+                / scope.size();
+    }
+
+    /** Frees or fills one bay in every {@code step}, all at once. */
+    void setEvery(int step, boolean isFree) {
+        for (int bay = 0; bay < free.length; bay += step) {
+            free[bay] = isFree;
+        }
     }
 
     /** Returns the contacts made meanwhile. */

@@ -39,7 +39,7 @@ class TrustTest {
                 boolean failed = random.nextDouble() < realRisk.applyAsDouble(risk, hours);
                 trust.test(risk, (long) (hours * HOUR_MILLIS), failed, 1);
             }
-            trust.update(1);
+            trust.update(1, 1);
         }
     }
 }

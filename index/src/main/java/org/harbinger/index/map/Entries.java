@@ -89,7 +89,8 @@ public final class Entries {
                 .setShardQueriesPerS(settings.shardQueriesPerSecond())
                 .setQualityPollS(settings.qualityPollSeconds())
                 .setAnonymousQueriesPerS(settings.anonymousQueriesPerSecond())
-                .setDeadAfterS(settings.deadAfterSeconds());
+                .setDeadAfterS(settings.deadAfterSeconds())
+                .setAppReadsPerHour(settings.appReadsPerHour());
     }
 
     static Settings settings(ClusterEntry entry) {
@@ -98,7 +99,8 @@ public final class Entries {
                 entry.getShardQueriesPerS(),
                 entry.getQualityPollS(),
                 entry.getAnonymousQueriesPerS(),
-                entry.getDeadAfterS());
+                entry.getDeadAfterS(),
+                entry.hasAppReadsPerHour() ? entry.getAppReadsPerHour() : Settings.DEFAULT.appReadsPerHour());
     }
 
     public static Server server(ServerEntry entry) {

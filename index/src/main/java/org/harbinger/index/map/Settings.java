@@ -1,6 +1,7 @@
 package org.harbinger.index.map;
 
 import org.harbinger.api.Refusal;
+import org.harbinger.core.plan.Planner;
 
 /**
  * What an operator can tune, for the whole cluster.
@@ -10,14 +11,17 @@ import org.harbinger.api.Refusal;
  * @param qualityPollSeconds answers should be as good as those from polling each sensor this often
  * @param anonymousQueriesPerSecond the quota that requests without a key share; 0 refuses them
  * @param deadAfterSeconds how long a server may be silent before its replicas are rebuilt elsewhere
+ * @param appReadsPerHour the reads a sensor-hour that one app's ordinary queries may keep up in a ward
  */
 public record Settings(
         int shardSensors,
         double shardQueriesPerSecond,
         double qualityPollSeconds,
         double anonymousQueriesPerSecond,
-        int deadAfterSeconds) {
-    public static final Settings DEFAULT = new Settings(25_000, 5_000, 121, 1_000, 30);
+        int deadAfterSeconds,
+        double appReadsPerHour) {
+    public static final Settings DEFAULT =
+            new Settings(25_000, 5_000, 121, 1_000, 30, Planner.DEFAULT_APP_READS_PER_HOUR);
 
     public Settings {
         Refusal.require(shardSensors >= 10 && shardSensors <= 50_000, "shard_sensors", "must be from 10 to 50000");
@@ -34,10 +38,17 @@ public record Settings(
                 "anonymous_queries_per_s",
                 "must not be negative");
         Refusal.require(deadAfterSeconds >= 5, "dead_after_s", "must be at least 5");
+        Refusal.require(
+                appReadsPerHour >= 0.1 && appReadsPerHour <= 30, "app_reads_per_hour", "must be from 0.1 to 30");
     }
 
     public Settings withShardSensors(int sensors) {
         return new Settings(
-                sensors, shardQueriesPerSecond, qualityPollSeconds, anonymousQueriesPerSecond, deadAfterSeconds);
+                sensors,
+                shardQueriesPerSecond,
+                qualityPollSeconds,
+                anonymousQueriesPerSecond,
+                deadAfterSeconds,
+                appReadsPerHour);
     }
 }

@@ -1,6 +1,7 @@
 package org.harbinger.index.probe;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,9 +16,11 @@ import org.harbinger.api.Reason;
 import org.harbinger.cluster.Group;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.Reads;
+import org.harbinger.core.plan.Planner;
 import org.harbinger.core.search.Vouch;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.calls.Patience;
+import org.harbinger.index.map.Settings;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.search.wire.AskReads;
 import org.harbinger.index.search.wire.ReadsReply;
@@ -32,6 +35,8 @@ import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A shard's leader at work. It runs the planner, and takes each read through its steps: commit a charge, send the
@@ -44,6 +49,8 @@ public final class Prober implements Reads {
     /** A busy gateway soon has room again, and a shard soon has a leader again. */
     public static final long BUSY_PAUSE_NANOS = 100_000_000;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
+    private static final long WARNING_PERIOD_MILLIS = 3_600_000;
     private static final long PLAN_PERIOD_NANOS = 200_000_000;
     private static final long SETTLE_PERIOD_MILLIS = 1_000;
     /** Bounds the charges that wait for the log, as when this leader has been cut off. */
@@ -65,6 +72,7 @@ public final class Prober implements Reads {
     private final GatewayLinks links;
     private final Settlement settlement;
     private final Set<String> uncommitted = new HashSet<>();
+    private final Map<String, Long> warnedMillis = new HashMap<>();
     private Contacts.Builder nextEntry = Contacts.newBuilder();
     private ShardState state;
     private SensorTable table;
@@ -267,13 +275,28 @@ public final class Prober implements Reads {
             settledMillis = nowMillis;
             settlement.closeOverdue(state, uncommitted, nowMillis);
             links.keepInTouch(nowMillis);
+            warnOfRationing();
         }
-        state.contents()
-                .planner()
-                .setQualityPollSeconds(topology.get().settings().qualityPollSeconds());
-        state.contents().planner().plan(clock.wallMillis(), this);
+        Planner planner = state.contents().planner();
+        Settings settings = topology.get().settings();
+        planner.setQualityPollSeconds(settings.qualityPollSeconds());
+        planner.setAppReadsPerHour(settings.appReadsPerHour());
+        planner.plan(clock.wallMillis(), this);
         if (hasNews()) {
             queueFlush();
+        }
+    }
+
+    /** Tells the operator why an app's answers are getting worse, once an hour for each app. */
+    private void warnOfRationing() {
+        warnedMillis.values().removeIf(atMillis -> nowMillis - atMillis >= WARNING_PERIOD_MILLIS);
+        for (String app : state.contents().planner().rationedApps()) {
+            if (warnedMillis.putIfAbsent(app, nowMillis) == null) {
+                LOG.warn(
+                        "App {} is over app_reads_per_hour in a shard of {}, and gets fewer reads there",
+                        app,
+                        state.contents().kind().name());
+            }
         }
     }
 

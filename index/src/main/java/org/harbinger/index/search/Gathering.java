@@ -104,6 +104,7 @@ final class Gathering {
                 after,
                 waitLeftMillis(),
                 finished.containsKey(range.fromCell()) ? 0 : share,
+                app,
                 List.of());
         return coordinator.fetcher().fetch(request, range.members(), claim, loop);
     }
@@ -124,7 +125,7 @@ final class Gathering {
     /** Some sensors' rows in a range, as of a change. */
     CompletableFuture<List<Part>> fetchOnly(Query query, ShardRange range, int asOfChange, List<String> ids) {
         PartRequest request = new PartRequest(
-                query, range.group(), range.fromCell(), range.toCell(), ids.size(), asOfChange, null, 0, 0, ids);
+                query, range.group(), range.fromCell(), range.toCell(), ids.size(), asOfChange, null, 0, 0, app, ids);
         return coordinator.fetcher().fetch(request, range.members(), claim, loop);
     }
 

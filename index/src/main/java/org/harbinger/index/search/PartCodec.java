@@ -35,6 +35,7 @@ final class PartCodec {
                 .setAsOfChange(request.asOfChange())
                 .setWaitLeftMs(request.waitLeftMillis())
                 .setDemandShare(request.demandShare())
+                .setApp(request.app())
                 .addAllOnlyIds(request.onlyIds());
         return (request.after() == null ? ask : ask.setAfter(request.after())).build();
     }
@@ -50,6 +51,7 @@ final class PartCodec {
                 ask.hasAfter() ? ask.getAfter() : null,
                 ask.getWaitLeftMs(),
                 ask.getDemandShare(),
+                ask.getApp(),
                 ask.getOnlyIdsList());
     }
 

@@ -184,7 +184,7 @@ final class PartMaker {
         }
         if (wants.size() == 0) {
             if (request.demandShare() > 0) {
-                contents.planner().noteQuery(query, scope, request.demandShare(), nowMillis);
+                contents.planner().noteQuery(query, request.app(), scope, request.demandShare(), nowMillis);
             }
             return AskReads.getDefaultInstance();
         }

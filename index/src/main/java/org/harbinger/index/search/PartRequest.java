@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param after the last row of the page before, if any
  * @param waitLeftMillis how much longer the query could wait for sensors
  * @param demandShare this shard's part of the query's weight; 0 if it has been counted already
+ * @param app whose demand it is
  * @param onlyIds unless empty, the scope is cut down to these
  */
 record PartRequest(
@@ -26,15 +27,17 @@ record PartRequest(
         @Nullable PagePosition after,
         int waitLeftMillis,
         float demandShare,
+        String app,
         List<String> onlyIds) {
     static final int NOW = -1;
 
     PartRequest withoutWait() {
-        return new PartRequest(query, group, fromCell, toCell, rowLimit, asOfChange, after, 0, demandShare, onlyIds);
+        return new PartRequest(
+                query, group, fromCell, toCell, rowLimit, asOfChange, after, 0, demandShare, app, onlyIds);
     }
 
     PartRequest forRange(long otherGroup, long from, long to) {
         return new PartRequest(
-                query, otherGroup, from, to, rowLimit, asOfChange, after, waitLeftMillis, demandShare, onlyIds);
+                query, otherGroup, from, to, rowLimit, asOfChange, after, waitLeftMillis, demandShare, app, onlyIds);
     }
 }

@@ -179,7 +179,7 @@ public final class ProductPolicy implements Policy, Reads {
         }
 
         private void answer(long nowMillis) {
-            planner.noteQuery(query, scope, 1, nowMillis);
+            planner.noteQuery(query, askingApp(), scope, 1, nowMillis);
             if (reply.isScored()) {
                 Rows rows = search.label(query, scope, new Vouch(nowMillis, 1, 0));
                 for (int row = 0; row < rows.size(); row++) {

@@ -75,7 +75,8 @@ public final class ClusterRoutes {
                 fields.number("shard_queries_per_s", old.shardQueriesPerSecond()),
                 fields.number("quality_poll_s", old.qualityPollSeconds()),
                 fields.number("anonymous_queries_per_s", old.anonymousQueriesPerSecond()),
-                fields.integer("dead_after_s", old.deadAfterSeconds()));
+                fields.integer("dead_after_s", old.deadAfterSeconds()),
+                fields.number("app_reads_per_hour", old.appReadsPerHour()));
         Objects.requireNonNull(change.apply(Settings.DEFAULT)); // Refuses bad values here, not on one of the loops.
         return request.write(() -> admin.changeSettings(change));
     }
