@@ -301,11 +301,12 @@ On three tuning seeds that cost rivers 0.3 to 0.4 contacts over the run, and the
 |---|---|---|
 | For every kind | 2.89; one night hour of bays fails, 0.95% false against 0.80% | All pass, rivers missing 0.31% |
 | Only where errors are lumpy | 2.90; all pass | Rivers fail at 0.34%, and 3.04% are unchecked |
-| Not at all, as kept | 2.91; all pass | Not fixed |
+| Not at all, as kept | 2.91; all pass | All pass, rivers missing 0.28%. That is chance: the cause remains. |
 
 The first was dropped **after seeing** the published case, and the second bought nothing. Rations never bite in the published case, so its
 2.89 to 2.91, against 2.88 before, is probably chance.
 
+As kept, the held-out case (seed 42) passes every gate at 3.02 contacts, with a count error for air of 0.54%, from 0.61%.
 With the first variant, and the rations, scarce doubt and count control as kept, other replays gave:
 
 | Case | Contacts | Gates |
