@@ -171,7 +171,7 @@ loop finishes a reply before it starts another, and parts are counted as they ap
 | The same from split shards on five servers, uncompressed, five times | 600 MB | 0.4 to 9% answered, 6 readers reset, the rest 429 |
 | A herd over 2 s, of 1,100 rows each, six times | 530 MB | All answered within 2.7 s |
 
-**A contact can be listed late. This is open.** A sensor was removed and registered again while a probe was out. Seven seconds after
+**A contact can be listed late.** This was fixed later, in 1dfe000. A sensor was removed and registered again while a probe was out. Seven seconds after
 that probe its list of contacts said `complete` without it, since only closed charges are listed. The next look, 200 s later, had it.
 
 One new check was itself wrong, and was dropped. It expected `shard-unavailable` only in incomplete answers, and flagged 119 entries
@@ -191,6 +191,97 @@ Every changed test was read against its old form, up to 8fd146a. No checker, gat
 | `LearningTest` lost its test of `crossing` | The method is gone too. The rush-hour tests keep their factors. |
 | `LearningTest` allows 0.02 sure and wrong, where 0.015 was first tried | Sound. The worst case is 0.0144. It is tight only for bays: docks and air are at about 0.005 or less. |
 | 64cbb55 measures the error over seven edges, not one | It hides nothing. One edge also passes, with stated over real error from 0.84 to 1.13. |
+
+## A fourth check, on cf9b49b
+
+A fourth model that had written none of the product wrote a new driver and checker, from the requirements and the manual. All these
+tests are model-written. They aim at the gaps above: a whole hour, network cuts, power loss, full disks, wrong clocks, HTTPS and the Java client.
+
+Five servers with default settings and the field ran on eight busy cores of one AMD EPYC machine, each in a network namespace. Each server
+had a 380 MB heap (280 MB in run G) and an ext4 image for a disk. The city had 6,000 sensors on recorded traces, and two storms were set for minutes 5 and 35.
+Fifteen HTTP clients picked a server at random for each request, and eight of them demanded verification of 720 sensors. Two sessions of the Java
+client overlapped their searches. Three writers moved, removed and paused those sensors and changed their kinds and gateways, and a fourth uploaded models.
+
+Faults came one after another in a seeded order, some during a split. After each, the whole registry was read back.
+
+| Fault | How |
+|---|---|
+| Crash, pause | One, two or all servers, for up to 50 s; a gateway; the field |
+| Wiped, old or emptied folder | One server |
+| Power loss | One or all. The disk's image is copied without what was unsynced. |
+| Full disk | One or two, for 20 to 30 s |
+| Network | One or two servers cut off, one-way and partial cuts, cuts from the gateways, 3 to 25% of packets lost, a link of 1 Mbit/s |
+| Wall clock | One server's, by up to 2 h either way, while it runs or before it starts (libfaketime) |
+| Operations | A rolling restart and a drain. Runs B, D and G end with a forced recovery from two lost servers. |
+
+### Promises and counts
+
+| Promise | F: cf9b49b, HTTPS, seed 905, 62.5 min | G: cf9b49b, seed 903, 23 min | D: d231ad1, seed 901, 67 min | Violations |
+|---|--:|--:|--:|--:|
+| A verified entry has a logged reading in range, and `verified_for_ms` is true | 182,764 | 73,345 | 229,488 | 0 |
+| It is at most 5 s old when sent | 182,332 | 73,036 | 228,341 | 0 |
+| The same at delivery by the Java client | 12,412 | 5,456 | 14,999 | 0 |
+| A whole listing has every sensor in scope, once | 132,781 | 52,904 | 138,300 | 0 |
+| An incomplete one names what it lacks | 3,349 | 1,363 | 3,568 | 0 |
+| At most 30 contacts an hour | 95,696 | 34,369 | 127,930 | 0 |
+| The bucket | 78,335 | 17,231 | 110,537 | 0 |
+| A lowered budget | 341 | 122 | 322 | 0 |
+| A paused or removed sensor is not read | 4,092 | 1,664 | 4,447 | 0 |
+| Any server shows the last acknowledged write | 33,254 | 12,835 | 36,667 | 0 |
+| ... and model | 15,736 | 5,993 | 17,691 | 0 |
+| Every registration is there at the end | 7,496 | 6,542 | 7,636 | 0 |
+| A client's sequence numbers never fall | 12,463,179 | 5,034,339 | 12,376,105 | 0 |
+| ... nor a Java session's, in order of delivery | 882,975 | 330,085 | 933,455 | 0 |
+| A list of contacts that says `complete` has them all | 1,304 | 2,333 | 2,240 | 0 |
+| The cluster heals within 90 s, and no server stops unasked | 109 | 42 | 117 | 0 |
+| Outside faults, a page is whole | 44,466 | 3,453 | 43,776 | **11; 4; 101** |
+
+None of the five promises was broken, and the checks not in the table had no violation. The last row aims at 99.9%: run F meets it, and G and D **miss** it,
+with 99.88% and 99.77%. Every such page had current rows, and followed a page that a fault had made incomplete (see the findings).
+
+In run F, 2,151 sensors had 25 contacts or more in an hour, and the most was 29. Twelve spans of 31 contacts fitted in the run, and the shortest took 3,775 s. Run D had
+3,262 such sensors and 1,757 spans, of 3,770 s or more. No sensor reached 30, so the bucket is the sharper check.
+
+The oldest verified entry in run F was 4,973 ms old when sent. Another 432 came late from a server whose clock had been wrong, so only their `verified_for_ms`
+could be checked. Raw HTTP clients received 8 entries past 5 s during faults, and a reader that was slow on purpose 4,805; `verified_for_ms` exposed each.
+
+Each of the checker's 39 checks was given a doctored part of run G's record, and all 39 were caught.
+`burn --seeds 60001..60150` passes on cf9b49b: 7,205 faults and 1,054,965 contacts, with a forced recovery in 52 seeds.
+The examples of the tutorial and of the API, Java, JavaScript, import and operations pages work on cf9b49b, on other ports. So does a restore into a new cluster.
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| A list of contacts said `complete` while a probe was out (above). | Fixed in 1dfe000. In runs F and G, 67 complete lists ended in a probe without an outcome, and none lacked a contact. |
+| After a server started with its clock 2 h slow, 93 of 4,249 complete lists lacked contacts (run B, 73f4f69, 21 minutes). | Fixed in 138e204. None since. |
+| A server whose `.cluster` file was empty would not start, and blamed "another cluster". After a power cut of all five, every group waited for it. That ended runs A (73f4f69) and C (d231ad1). The driver had put an old folder back without syncing it, so the power cut emptied its files. | Fixed in 1ab88a2. Run G repeats run C's seed and unsynced copy, and healed in 25 s. Runs D and F sync the copy, and empty those files as a fault of its own. |
+| A first build left an empty `protoc` in Maven's repository, and later builds failed on it. | 2593629 is meant to fix it; not tried again. |
+| `top` ends with sensors that have no evidence, out of the order of distance. | Now in the manual |
+| After one incomplete page, every later page of that listing says `complete: false`, even when its rows are current. | Safe. **Open**: the API page does not say so. |
+| Herds of 5,000 listings in 2 s met links of 60 Mbit/s, too thin for them (run E, d231ad1). Of each of 18 herds, 7 to 65% were answered whole. Most of the rest got 429, but up to 57% were incomplete, and up to 34% timed out. | **Open**, and not traced; the cores were shared. No promise was broken. |
+
+Three checks were themselves wrong, and were replaced. A model was compared byte for byte with its upload, though a newer reading rightly stays: now its version and habits
+must match, and all its bytes unless it holds such a reading. `top` was held to distance alone: now to distance within each of its two parts. Pages were expected whole
+15 s after a fault even if their listing's first page was not: those must now only be answered, which is looser. It excuses 52 pages of run D, and none of F or G. One doctored record was also at first no violation, and was corrected.
+
+Not covered: separate machines, delayed or reordered packets, overlapping faults other than the pairs above, monotonic clocks that drift, an upgrade, an app's
+ration and quota, whether `top` finds the nearest matches, the quality of forecasts, and any large city. Herds that the network can carry were checked only by `EchoWindowTest`.
+
+### Tests changed from be51a6c to cf9b49b
+
+None is weaker, and none was deleted or disabled. Nine classes are new. All 27 new and changed classes pass, and the lab's checker, gates and burn are unchanged.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `EchoWindowTest` | The burst rises from 4,000 to 5,000, and two cases are new | Stricter. Its old form passes on the new code, and the old `Turnstile` fails two cases of the new form. |
+| `AuditTest` | The same assertions on a new argument; cases for open probes, full disks and wrong clocks | Stricter |
+| `OutcomesTest` | Compares the last number and that no charge is open, in place of the settled number | As strict |
+| `PacesTest`, now `ServerHealthTest` | Both cases keep their figures, and one is new | Stricter |
+| `ReleasedModelsTest`, `ReleasedDataTest` | Samples from be51a6c join those of 0.1.0, whose figures stay | Stricter |
+| `CurveTest`, `ForecasterTest`, `StormTest`, `DeviceRadioTest`, `FileDiskTest`, `ApiTest`, `HttpFrontTest` | Only additions | Stricter |
+| `RoundTripTest`, `SensorImportTest` | A new option, left off; new cases | Stricter |
+| `FailedStepTest`, `TrustTest`, `DeviceListTest` | A new argument, with a neutral value | As strict |
 
 ## Were the fault tests weakened?
 
