@@ -265,7 +265,7 @@ public final class LocalReplicas implements Replicas {
         lane.loop.execute(() -> {
             Replica replica = lane.replica(groupId);
             if (replica != null) {
-                replica.store.checkpoint();
+                replica.store.checkpointUnlessQueued();
             }
         });
     }

@@ -33,6 +33,7 @@ final class ReplicaStore implements RaftStore {
     private ReplicaState state;
     private long tailBytes;
     private long lastTicket = SharedLog.RECOVERED;
+    private long checkpointTicket;
 
     ReplicaStore(Replica replica, Checkpoint checkpoint) {
         this.replica = replica;
@@ -76,6 +77,17 @@ final class ReplicaStore implements RaftStore {
 
     void checkpoint() {
         write(LogRecord.newBuilder().setCheckpoint(contents()));
+        checkpointTicket = lastTicket;
+    }
+
+    /**
+     * Lets old segments go. The log asks at each new segment until it has the checkpoint, so a second copy of one that
+     * is still queued would fill more segments, and be asked for again, without end.
+     */
+    void checkpointUnlessQueued() {
+        if (checkpointTicket <= replica.server.log().durableTicket()) {
+            checkpoint();
+        }
     }
 
     long settledIndex() {
