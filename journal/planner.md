@@ -322,3 +322,15 @@ With the first variant, and the rations, scarce doubt and count control as kept,
 2. A tally of errors in which no one app can set the price for the rest, even before it is rationed.
 3. One price for a kind across shards. Each shard meets the aim alone, which is safe and a little dearer.
 4. Demand by time of day, which this scenario cannot reward and a real city would.
+
+## How often an hour fails
+
+On the kept code (cf9b49b) seeds 41 and 77 each failed one hour of bays, and seed 41 had passed a few commits earlier. To see whether rations or the control of
+counts did that, we ran the commit before them (6637079) on the same seeds.
+
+| Seed | 41 | 77 | 78 | 79 | 80 | 81 |
+|---|---|---|---|---|---|---|
+| Before | 2.79, fails the same hour | 2.89 | 2.96 | 2.97 | 2.96 | 2.82 |
+| After | 2.78, fails | 2.88, fails | 2.95 | 2.95 | 2.97 | 2.83 |
+
+One failure against two is no evidence of harm. The hourly margin is simply thin, and a wider one would take several seeds past a tenth of the poll.

@@ -62,3 +62,16 @@ Three servers of four loops in one process, with mutual TLS on loopback and 130 
 
 The gain from dropping the notices is within the noise here. More than half of the CPU is in the kernel: at this rate hardly
 any two writes share a frame or an fsync, so the cost is wake-ups and system calls, not Raft.
+
+## Checkpoints that fed on themselves
+
+`storm-front` ran out of heap in its first minute of load, with 8, 16 and 18 GB. We first suspected that day's changes to the audit files and the
+forecasts, since the commit before them ran. But the heap was the simulated disks, and the allocations were all blocks of the shared log.
+
+At each new segment the log asks the groups that hold old segments for a checkpoint, and it counts one only once it is durable. If their tails
+together filled more than a segment, those still queued were asked again, and each queued another copy. The copies filled segments, which asked for
+more. On a real server that fills the disk. The fault was old; the day's changes had only moved a seed onto it, and the burn's logs are too small
+to span two blocks.
+
+Asking each group once, in `Segments`, would lose an ask that comes before its replica is loaded. So the log still asks every time, and a replica
+whose checkpoint is queued ignores it (83b482e). `StorageTest` has the case: the old code runs out of memory on it.

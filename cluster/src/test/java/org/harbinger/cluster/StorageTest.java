@@ -41,6 +41,29 @@ class StorageTest {
         assertThat(cluster.read("a", 2)).isEqualTo(7);
     }
 
+    /** The idle groups hold 54 MB, which takes several blocks and segments to write again. */
+    @Test
+    void theDiskStaysBoundedWhenManyIdleGroupsLagAtOnce() {
+        TestCluster lone = new TestCluster(1, 1, 1 << 20);
+        List<String> server = lone.names;
+        for (int group = 1; group <= 61; group++) {
+            lone.create(group, "a");
+        }
+        for (int idle = 2; idle <= 61; idle++) {
+            lone.await(lone.on("a").submit(idle, server, Register.write(idle, 900_000), TestCluster.PATIENCE));
+        }
+        for (int value = 1; value <= 60; value++) {
+            var write = lone.on("a").submit(GROUP, server, Register.write(value, 3 << 20), TestCluster.PATIENCE);
+            lone.runUntil(() -> write.isDone() || lone.machine("a").disk().usedBytes() > 250_000_000);
+            assertThat(lone.machine("a").disk().usedBytes()).isLessThan(250_000_000);
+            lone.runUntil(() -> lone.replica("a", GROUP).status().tailBytes() == 0);
+        }
+        lone.machine("a").losePower();
+        lone.boot("a");
+
+        assertThat(lone.read("a", 61)).isEqualTo(61);
+    }
+
     @Test
     void largeCommandsAreCommittedAndThenLeaveTheHeap() {
         cluster.create(GROUP, "a", "b", "c");
