@@ -283,6 +283,16 @@ None is weaker, and none was deleted or disabled. Nine classes are new. All 27 n
 | `RoundTripTest`, `SensorImportTest` | A new option, left off; new cases | Stricter |
 | `FailedStepTest`, `TrustTest`, `DeviceListTest` | A new argument, with a neutral value | As strict |
 
+### Repeated on 83b482e
+
+After "Queue a group's checkpoint only once", a model that had written none of the product ran the same driver and checker once, unchanged, on 83b482e.
+Run H (seed 911, 9.6 minutes) had run G's kinds of fault: 16 faults, then a forced recovery. All 17 healed, the slowest in 11 s. **No check had a violation.**
+The cases were 47,056 verified entries (46,697 with a known age when sent, at most 4,962 ms), 22,847 whole listings and 496 incomplete ones, and 24,852 contacts (8,193 held to the bucket).
+There were 5,865 writes and 2,563 models read back, 6,271 registrations at the end, and 2,012,641 sequence numbers. All 1,117 pages outside faults passed the check that they are whole.
+So short a run cannot exercise the hourly budget: no sensor had more than 7 contacts. Nor did it aim at the fixed case, many lagging groups that fill a disk.
+`burn --seeds 61001..61150` passes on the same commit, with 7,298 faults and a forced recovery in 55 seeds. It had 1,673,119 cases of freshness, 281,925 of completeness,
+1,052,468 of the budget, 79,056 of durability and 32,923,027 of monotonic reads. In 7 seeds a sensor reached 30 contacts in an hour.
+
 ## Were the fault tests weakened?
 
 **The burn was too weak, and is now stricter (015cab4).** It had gone from 100 sensors at 25 contacts an hour in every seed
