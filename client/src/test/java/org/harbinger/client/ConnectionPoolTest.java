@@ -31,7 +31,7 @@ class ConnectionPoolTest {
     @Test
     void aBusyLoopUsesTheConnectionsThatUnreadRepliesFree() throws IOException {
         List<Socket> sockets = new ArrayList<>();
-        try (ServerSocket server = new ServerSocket(0, CONNECTIONS, InetAddress.getLoopbackAddress());
+        try (ServerSocket server = new ServerSocket(0, 4 * CONNECTIONS, InetAddress.getLoopbackAddress());
                 HarbingerClient client = HarbingerClient.to("http://127.0.0.1:" + server.getLocalPort())
                         .format(Format.JSON)
                         .threads(1)
