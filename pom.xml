@@ -17,7 +17,7 @@
     <module>api</module>
     <module>wire</module>
     <module>runtime</module>
-    <module>sim</module>
+    <module>lab/sim</module>
     <module>protocol</module>
     <module>core</module>
     <module>cluster</module>
@@ -26,8 +26,8 @@
     <module>client</module>
     <module>transfer</module>
     <module>gateway</module>
-    <module>field</module>
-    <module>lab</module>
+    <module>lab/field</module>
+    <module>lab/runner</module>
     <module>cli</module>
   </modules>
 
@@ -204,17 +204,17 @@
 
   <profiles>
     <profile>
-      <!-- The benchmark against other engines, which is no part of the product. peers/run turns it on. -->
+      <!-- The benchmark against other engines, which is no part of the product. lab/peers/run turns it on. -->
       <id>peers</id>
       <modules>
-        <module>peers</module>
+        <module>lab/peers</module>
       </modules>
     </profile>
     <profile>
       <!-- Spotless and Error Prone on all code, NullAway on the source alone. bin/test turns it on. -->
       <id>lint</id>
       <modules>
-        <module>peers</module>
+        <module>lab/peers</module>
       </modules>
       <build>
         <plugins>

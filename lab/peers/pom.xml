@@ -5,6 +5,7 @@
     <groupId>org.harbinger</groupId>
     <artifactId>harbinger-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>harbinger-peers</artifactId>
   <description>Lucene, PostGIS and Valkey behind Harbinger's HTTP stack, to compare speed</description>

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ScenarioTest {
-    private static final Path SHIPPED = Path.of("../scenarios");
+    private static final Path SHIPPED = Path.of("../../scenarios");
 
     @Test
     void readsEveryShippedScenario() throws IOException {

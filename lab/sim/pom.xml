@@ -5,6 +5,7 @@
     <groupId>org.harbinger</groupId>
     <artifactId>harbinger-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>harbinger-sim</artifactId>
   <description>A seeded, simulated runtime with a virtual clock and faults</description>

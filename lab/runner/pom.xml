@@ -5,6 +5,7 @@
     <groupId>org.harbinger</groupId>
     <artifactId>harbinger-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>harbinger-lab</artifactId>
   <description>Load, promise checks, scores, baselines and replays</description>
@@ -51,7 +52,7 @@
         <directory>src/main/resources</directory>
       </resource>
       <resource>
-        <directory>../bin</directory>
+        <directory>../../bin</directory>
         <includes>
           <include>jvm-flags</include>
         </includes>

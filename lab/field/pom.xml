@@ -5,6 +5,7 @@
     <groupId>org.harbinger</groupId>
     <artifactId>harbinger-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>harbinger-field</artifactId>
   <description>The stand-in city: gateways, radios and sensors that replay traces</description>

@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The two processes that {@code peers/run} starts for each peer. */
+/** The two processes that {@code lab/peers/run} starts for each peer. */
 @Command(
         name = "peers",
         subcommands = {Front.class, Measure.class})
