@@ -29,6 +29,7 @@ paths:
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "How long to wait for sensors; 1000, or 0 for count"}
         - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 0.9}, description: "Accept a forecast at this probability; 1 asks for verified matches"}
         - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "Reject under this probability; 0 rejects nothing"}
+        - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked; the kind's by default"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "Matches for top (10), or sensors on a page (10000)"}
         - {name: cursor, in: query, schema: {type: string}, description: "From the address in `next`"}
         - {name: format, in: query, schema: {enum: [json, geojson, binary]}, description: "Overrides Accept"}
@@ -182,7 +183,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     put:
       tags: [Kinds and gateways]
-      summary: Add a kind, or change its unit
+      summary: Add a kind, or change its unit or max_age_s
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}
@@ -593,6 +594,7 @@ components:
         family: {enum: [two-state, count, continuous]}
         min: {type: number, description: "A reading outside min to max counts as no reply"}
         max: {type: number}
+        max_age_s: {type: [integer, "null"], minimum: 1, maximum: 31536000, description: "How old a sensor's last reading may be, for it to be predicted or rejected. Leave it out for the default; a reply has the one in force."}
     Kinds:
       type: object
       required: [kinds]

@@ -2,9 +2,26 @@ package org.harbinger.api;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** A kind of sensor. A reading outside {@code min} to {@code max} is a fault code, and counts as no reply. */
-public record Kind(String name, String unit, Family family, double min, double max) {
+/**
+ * A kind of sensor. A reading outside {@code min} to {@code max} is a fault code, and counts as no reply.
+ *
+ * @param maxAgeSeconds how old a sensor's own last reading may be, for it to be predicted or rejected; null for the
+ *     default. A kind that is read from a server has the one in force.
+ */
+public record Kind(
+        String name,
+        String unit,
+        Family family,
+        double min,
+        double max,
+        @Nullable Integer maxAgeSeconds) {
+    /** The poll that just keeps to a sensor's budget. The default ages go with it. */
+    public static final int FASTEST_POLL_SECONDS = 121;
+
+    public static final int LONGEST_MAX_AGE_SECONDS = 365 * 86_400;
+
     private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9-]{0,39}");
 
     public static final Kind PARKING_BAY = new Kind("parking-bay", "free", Family.TWO_STATE, 0, 1);
@@ -23,6 +40,38 @@ public record Kind(String name, String unit, Family family, double min, double m
         Refusal.require(
                 family != Family.TWO_STATE || (min == 0 && max == 1), "min", "and max must be 0 and 1 for two states");
         Refusal.require(family != Family.COUNT || min >= 0, "min", "must not be negative for a count");
+        if (maxAgeSeconds != null) {
+            requireMaxAge(maxAgeSeconds);
+        }
+    }
+
+    public Kind(String name, String unit, Family family, double min, double max) {
+        this(name, unit, family, min, max, null);
+    }
+
+    public Kind withMaxAgeSeconds(@Nullable Integer maxAgeSeconds) {
+        return new Kind(name, unit, family, min, max, maxAgeSeconds);
+    }
+
+    /** The {@code max_age_s} in force. A slower {@code quality_poll_s} raises the default in proportion. */
+    public int maxAgeSecondsAt(double qualityPollSeconds) {
+        if (maxAgeSeconds != null) {
+            return maxAgeSeconds;
+        }
+        int usualSeconds = switch (name) {
+            case "river-gauge" -> 900;
+            case "air-monitor" -> 1_800;
+            case "parking-bay" -> 7_200;
+            default -> 3_600;
+        };
+        return (int) Math.round(usualSeconds * qualityPollSeconds / FASTEST_POLL_SECONDS);
+    }
+
+    static void requireMaxAge(int seconds) {
+        Refusal.require(
+                seconds >= 1 && seconds <= LONGEST_MAX_AGE_SECONDS,
+                "max_age_s",
+                "must be from 1 to " + LONGEST_MAX_AGE_SECONDS);
     }
 
     /** Whether a sensor of this kind can really read {@code value}. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param rejectBelow reject a sensor under this probability; with 0, none is rejected
  * @param limit the matches wanted in {@link Mode#TOP}, or the page size in {@link Mode#RELIABLE}
  * @param cursor where the page starts, from {@link Answer#nextCursor}
+ * @param maxAgeSeconds how old a sensor's last reading may be, for it to be predicted or rejected; null for the kind's
  */
 public record Query(
         String kind,
@@ -20,7 +21,8 @@ public record Query(
         double confidence,
         double rejectBelow,
         int limit,
-        @Nullable String cursor) {
+        @Nullable String cursor,
+        @Nullable Integer maxAgeSeconds) {
     public static final int DEFAULT_WAIT_MILLIS = 1000;
     public static final int MAX_WAIT_MILLIS = 4000;
     public static final double DEFAULT_CONFIDENCE = 0.9;
@@ -35,6 +37,22 @@ public record Query(
                 rejectBelow >= 0 && rejectBelow <= confidence, "reject_below", "must be from 0 up to confidence");
         Refusal.require(limit >= 1 && limit <= MAX_LIMIT, "limit", "must be from 1 to 10000");
         Refusal.require(cursor == null || mode == Mode.RELIABLE, "cursor", "works only with mode=reliable");
+        if (maxAgeSeconds != null) {
+            Kind.requireMaxAge(maxAgeSeconds);
+        }
+    }
+
+    public Query(
+            String kind,
+            Area area,
+            Range range,
+            Mode mode,
+            int waitMillis,
+            double confidence,
+            double rejectBelow,
+            int limit,
+            @Nullable String cursor) {
+        this(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, null);
     }
 
     public static Query of(String kind, Area area, Range range, Mode mode) {
@@ -51,23 +69,27 @@ public record Query(
     }
 
     public Query withArea(Area area) {
-        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor);
+        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
     }
 
     public Query withWaitMillis(int waitMillis) {
-        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor);
+        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
     }
 
     public Query withThresholds(double confidence, double rejectBelow) {
-        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor);
+        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
     }
 
     public Query withLimit(int limit) {
-        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor);
+        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
     }
 
     public Query withCursor(@Nullable String cursor) {
-        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor);
+        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
+    }
+
+    public Query withMaxAgeSeconds(@Nullable Integer maxAgeSeconds) {
+        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
     }
 
     /** The label of a sensor that is not verified and matches with this probability (NaN if unknown). */

@@ -3,6 +3,7 @@ package org.harbinger.cli;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.WireNames;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,12 +16,19 @@ final class KindsCommand implements Runnable {
 
     @Override
     public void run() {
-        Table.of(cluster.call("GET", "/v1/kinds", null).path("kinds"), "name", "unit", "family", "min", "max")
+        Table.of(
+                        cluster.call("GET", "/v1/kinds", null).path("kinds"),
+                        "name",
+                        "unit",
+                        "family",
+                        "min",
+                        "max",
+                        "max_age_s")
                 .print();
     }
 
     @Command(
-            description = "Adds a kind, or changes its unit.",
+            description = "Adds a kind, or changes its unit or how old its readings may be.",
             footer = "  harbinger kinds put noise --unit dB --family continuous --min 0 --max 140")
     void put(
             @Parameters(paramLabel = "KIND") String name,
@@ -34,8 +42,14 @@ final class KindsCommand implements Runnable {
             @Option(names = "--min", required = true, paramLabel = "VALUE", description = "The lowest real reading.")
                     Double min,
             @Option(names = "--max", required = true, paramLabel = "VALUE", description = "The highest real reading.")
-                    Double max) {
-        Kind kind = new Kind(name, unit, WireNames.parse(Family.class, "--family", family), min, max);
+                    Double max,
+            @Option(
+                            names = "--max-age-s",
+                            paramLabel = "SECONDS",
+                            description = "A sensor whose last reading is older is read, or else is unchecked.")
+                    @Nullable
+                    Integer maxAgeSeconds) {
+        Kind kind = new Kind(name, unit, WireNames.parse(Family.class, "--family", family), min, max, maxAgeSeconds);
         cluster.asOperator(operator -> operator.putKind(kind).join());
         System.out.println("Saved " + name + ".");
     }

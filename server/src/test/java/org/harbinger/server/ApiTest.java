@@ -347,7 +347,7 @@ class ApiTest {
             try (HarbingerClient client = HarbingerClient.to("https://127.0.0.1:" + port)
                     .trust(certificate)
                     .build()) {
-                assertThat(client.operator(token).kinds().join()).contains(Kind.BIKE_DOCK);
+                assertThat(client.operator(token).kinds().join()).contains(Kind.BIKE_DOCK.withMaxAgeSeconds(3_600));
             }
             try (HarbingerClient misnamed = HarbingerClient.to("https://localhost:" + port)
                     .trust(certificate)

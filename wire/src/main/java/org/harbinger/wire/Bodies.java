@@ -50,12 +50,13 @@ public final class Bodies {
     }
 
     public static Kind kind(Fields fields, String pathName) {
-        fields.allowOnly(List.of("name", "unit", "family", "min", "max"));
+        fields.allowOnly(List.of("name", "unit", "family", "min", "max", "max_age_s"));
         return new Kind(
                 fields.id("name", pathName),
                 fields.text("unit"),
                 WireNames.parse(Family.class, "family", fields.text("family")),
                 fields.number("min"),
-                fields.number("max"));
+                fields.number("max"),
+                fields.has("max_age_s") ? fields.integer("max_age_s", 0) : null);
     }
 }

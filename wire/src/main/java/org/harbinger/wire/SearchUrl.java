@@ -14,8 +14,8 @@ public final class SearchUrl {
     /** In a reply from a server that does not hold the centre's sensors: the URLs of those that do. */
     public static final String HOLDERS_HEADER = "harbinger-holders";
 
-    public static final List<String> PARAMETERS =
-            List.of("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below limit cursor format"
+    public static final List<String> PARAMETERS = List.of(
+            "kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below max_age_s limit cursor format"
                     .split(" "));
 
     private SearchUrl() {}
@@ -47,6 +47,9 @@ public final class SearchUrl {
         if (query.confidence() != defaults.confidence() || query.rejectBelow() != defaults.rejectBelow()) {
             url.append("&confidence=" + query.confidence() + "&reject_below=" + query.rejectBelow());
         }
+        if (query.maxAgeSeconds() != null) {
+            url.append("&max_age_s=").append(query.maxAgeSeconds());
+        }
         if (query.limit() != defaults.limit()) {
             url.append("&limit=").append(query.limit());
         }
@@ -71,7 +74,8 @@ public final class SearchUrl {
                 confidence,
                 given.number("reject_below", Math.min(defaults.rejectBelow(), confidence)),
                 given.integer("limit", defaults.limit()),
-                given.optional("cursor"));
+                given.optional("cursor"),
+                given.has("max_age_s") ? given.integer("max_age_s", 0) : null);
     }
 
     private static Area area(Parameters given) {

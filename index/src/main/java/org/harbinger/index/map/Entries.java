@@ -1,5 +1,6 @@
 package org.harbinger.index.map;
 
+import java.util.Objects;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -69,7 +70,8 @@ public final class Entries {
                         .setUnit(kind.unit())
                         .setFamily(kind.family().ordinal())
                         .setMin(kind.min())
-                        .setMax(kind.max()))
+                        .setMax(kind.max())
+                        .setMaxAgeS(Objects.requireNonNullElse(kind.maxAgeSeconds(), 0)))
                 .build();
     }
 
@@ -119,7 +121,12 @@ public final class Entries {
 
     static Kind kind(KindEntry entry) {
         return new Kind(
-                entry.getName(), entry.getUnit(), Family.values()[entry.getFamily()], entry.getMin(), entry.getMax());
+                entry.getName(),
+                entry.getUnit(),
+                Family.values()[entry.getFamily()],
+                entry.getMin(),
+                entry.getMax(),
+                entry.getMaxAgeS() == 0 ? null : entry.getMaxAgeS());
     }
 
     static ApiKey key(KeyEntry entry) {

@@ -177,6 +177,11 @@ public final class Topology {
         return kind;
     }
 
+    /** The {@code max_age_s} in force for a kind, which must be known. */
+    public int maxAgeSeconds(String kind) {
+        return requireKind(kind).maxAgeSecondsAt(settings.qualityPollSeconds());
+    }
+
     public Collection<ApiKey> keys() {
         return keysByHash.values().stream()
                 .sorted(Comparator.comparing(ApiKey::name))

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
@@ -71,6 +72,7 @@ final class PartCodec {
                 .setConfidence(query.confidence())
                 .setRejectBelow(query.rejectBelow())
                 .setLimit(query.limit())
+                .setMaxAgeS(Objects.requireNonNullElse(query.maxAgeSeconds(), 0))
                 .build();
     }
 
@@ -89,7 +91,8 @@ final class PartCodec {
                 spec.getConfidence(),
                 spec.getRejectBelow(),
                 spec.getLimit(),
-                null);
+                null,
+                spec.getMaxAgeS() == 0 ? null : spec.getMaxAgeS());
     }
 
     /** A verified row travels with the life that it has left at {@code nowNanos}. */

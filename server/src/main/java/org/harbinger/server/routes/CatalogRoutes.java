@@ -36,7 +36,7 @@ public final class CatalogRoutes {
 
     public List<Route> routes() {
         return List.of(
-                Route.of("GET /v1/kinds", APP, _ -> Map.of("kinds", map().kinds())),
+                Route.of("GET /v1/kinds", APP, _ -> kinds()),
                 Route.of("GET /v1/kinds/{kind}", APP, this::kind),
                 Route.of("PUT /v1/kinds/{kind}", OPERATOR, this::putKind),
                 Route.of("GET /v1/kinds/{kind}/model", OPERATOR, this::kindModel),
@@ -56,14 +56,25 @@ public final class CatalogRoutes {
                         request -> new Removal(request.write(() -> admin.deleteGateway(request.pathValue())))));
     }
 
+    private Map<String, List<Kind>> kinds() {
+        Topology map = map();
+        return Map.of(
+                "kinds", map.kinds().stream().map(kind -> inForce(kind, map)).toList());
+    }
+
+    private static Kind inForce(Kind kind, Topology map) {
+        return kind.withMaxAgeSeconds(kind.maxAgeSecondsAt(map.settings().qualityPollSeconds()));
+    }
+
     private Kind kind(Request request) {
-        return found("kind", map().kind(request.pathValue()));
+        Topology map = map();
+        return inForce(found("kind", map.kind(request.pathValue())), map);
     }
 
     private Kind putKind(Request request) {
         Kind kind = Bodies.kind(request.fields(), request.pathValue());
         request.write(() -> admin.putKind(kind));
-        return kind;
+        return inForce(kind, map());
     }
 
     private Model kindModel(Request request) {
