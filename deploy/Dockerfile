@@ -2,7 +2,7 @@
 FROM eclipse-temurin:25-jre
 RUN useradd --system harbinger && install -d -o harbinger /data
 COPY bin /opt/harbinger/bin
-COPY lib /opt/harbinger/lib
+COPY lib/harbinger.jar /opt/harbinger/lib/
 USER harbinger
 VOLUME /data
 EXPOSE 7400 8080

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -36,18 +37,11 @@ import picocli.CommandLine.ScopeType;
         footer = "  harbinger demo")
 public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
-            DemoCommand.class,
-            FieldCommand.class,
             InitCommand.class,
             IndexCommand.class,
             GatewayCommand.class,
             SearchCommand.class,
             StatusCommand.class,
-            ReplayCommand.class,
-            CompareCommand.class,
-            StressCommand.class,
-            HarnessCommand.class,
-            BurnCommand.class,
             ImportCommand.class,
             ExportCommand.class,
             SensorsCommand.class,
@@ -59,31 +53,36 @@ public final class Main {
             ServersCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
-            TrialCommand.class,
-            LoadCommand.class,
-            CheckCommand.class,
-            FaultyIndexCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}
 
     public static void main(String[] args) {
+        run(List.of(), args);
+    }
+
+    /** Runs the command, with {@code added} subcommands before its own, and ends the process. */
+    public static void run(List<Class<?>> added, String[] args) {
         System.setProperty("io.netty.leakDetection.level", "disabled"); // It takes stack traces all day.
         // Building every subcommand would take longer than most of them run.
-        List<Class<?>> named = SUBCOMMANDS.stream()
+        List<Class<?>> named = withOwn(added).stream()
                 .filter(type -> args.length > 0
                         && type != CommandLine.HelpCommand.class
                         && type.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
-        System.exit(commandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(args));
+        System.exit(tree(named.isEmpty() ? withOwn(added) : named).execute(args));
     }
 
     /** The whole command tree, with its error handling. */
-    static CommandLine commandLine() {
-        return commandLine(SUBCOMMANDS);
+    public static CommandLine commandLine(List<Class<?>> added) {
+        return tree(withOwn(added));
     }
 
-    private static CommandLine commandLine(List<Class<?>> subcommands) {
+    private static List<Class<?>> withOwn(List<Class<?>> added) {
+        return Stream.concat(added.stream(), SUBCOMMANDS.stream()).toList();
+    }
+
+    private static CommandLine tree(List<Class<?>> subcommands) {
         CommandLine root = new CommandLine(new Main());
         subcommands.forEach(type -> root.addSubcommand(new CommandLine(type)));
         Map<String, IHelpSectionRenderer> sections = new HashMap<>(root.getHelpSectionMap());

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The {@code harbinger} command in a process of its own, with all that it has printed. */
-final class Launched implements AutoCloseable {
+public final class Launched implements AutoCloseable {
     private final Process process;
     private final Iterator<String> lines;
     private final StringBuilder output = new StringBuilder();
@@ -18,11 +18,19 @@ final class Launched implements AutoCloseable {
         this(Map.of(), arguments);
     }
 
+    public Launched(Class<?> main, String... arguments) throws IOException {
+        this(main, Map.of(), arguments);
+    }
+
     Launched(Map<String, String> environment, String... arguments) throws IOException {
+        this(Main.class, environment, arguments);
+    }
+
+    public Launched(Class<?> main, Map<String, String> environment, String... arguments) throws IOException {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         List<String> command = new ArrayList<>(List.of(java, "-Xmx512m", "--sun-misc-unsafe-memory-access=allow"));
         command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-cp", System.getProperty("java.class.path")));
-        command.add(Main.class.getName());
+        command.add(main.getName());
         command.addAll(List.of(arguments));
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().putAll(environment);
@@ -30,12 +38,12 @@ final class Launched implements AutoCloseable {
         lines = process.inputReader(StandardCharsets.UTF_8).lines().iterator();
     }
 
-    Process process() {
+    public Process process() {
         return process;
     }
 
     /** Reads up to the first line with this start, and returns the rest of it. */
-    String awaitLine(String start) {
+    public String awaitLine(String start) {
         while (lines.hasNext()) {
             String line = lines.next();
             output.append(line).append('\n');
@@ -46,12 +54,12 @@ final class Launched implements AutoCloseable {
         throw new AssertionError("it ended without a line '" + start + "':\n" + output);
     }
 
-    int awaitExit() {
+    public int awaitExit() {
         lines.forEachRemaining(line -> output.append(line).append('\n'));
         return process.onExit().join().exitValue();
     }
 
-    String output() {
+    public String output() {
         return output.toString();
     }
 

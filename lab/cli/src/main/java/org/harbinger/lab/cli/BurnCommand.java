@@ -1,4 +1,4 @@
-package org.harbinger.cli;
+package org.harbinger.lab.cli;
 
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;

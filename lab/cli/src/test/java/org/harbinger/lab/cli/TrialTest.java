@@ -1,4 +1,4 @@
-package org.harbinger.cli;
+package org.harbinger.lab.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.harbinger.cli.Launched;
 import org.harbinger.lab.report.ReportFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,7 +48,13 @@ class TrialTest {
                 Files.writeString(folder.resolve("kill.yaml"), SCENARIO).toString();
         Path out = folder.resolve("trial");
         try (Launched trial = new Launched(
-                "trial", scenario, "--out=" + out, "--warm-up=4s", "--fit=quick", "--jvm=-XX:TieredStopAtLevel=1")) {
+                LabMain.class,
+                "trial",
+                scenario,
+                "--out=" + out,
+                "--warm-up=4s",
+                "--fit=quick",
+                "--jvm=-XX:TieredStopAtLevel=1")) {
             int status = trial.awaitExit();
             assertThat(status).as(trial.output()).isZero();
         }
@@ -65,7 +72,8 @@ class TrialTest {
                 Files.write(log, List.of(Files.readAllLines(log).getFirst()));
             }
         }
-        try (Launched check = new Launched("check", scenario, "--logs=" + out, "--out=" + folder.resolve("check"))) {
+        try (Launched check =
+                new Launched(LabMain.class, "check", scenario, "--logs=" + out, "--out=" + folder.resolve("check"))) {
             assertThat(check.awaitExit()).isEqualTo(1);
             assertThat(check.output()).contains("FAILED: the freshness promise was broken");
         }

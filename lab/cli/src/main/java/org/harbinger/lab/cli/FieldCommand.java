@@ -1,4 +1,4 @@
-package org.harbinger.cli;
+package org.harbinger.lab.cli;
 
 import java.io.BufferedReader;
 import java.io.IOException;

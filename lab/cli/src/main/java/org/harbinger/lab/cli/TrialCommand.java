@@ -1,4 +1,4 @@
-package org.harbinger.cli;
+package org.harbinger.lab.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,7 +71,7 @@ final class TrialCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Trial.Options options = loadOptions.options(queriesWhileLoading, risingRate);
         Layout layout = new Layout(
-                folder, Main.class.getName(), worldOptions.arguments(), servers, 0, pins, jvmOptions, indexOptions);
+                folder, LabMain.class.getName(), worldOptions.arguments(), servers, 0, pins, jvmOptions, indexOptions);
         World world = loadOptions.applyTo(worldOptions.world());
         try (var _ = Folders.lock(folder)) {
             Trial.prepare(folder);

@@ -6,13 +6,17 @@
   </formats>
   <files>
     <file>
-      <source>${project.build.directory}/harbinger.jar</source>
+      <source>${project.basedir}/../../cli/target/harbinger.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
+      <source>${project.build.directory}/harbinger-lab.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>
   </files>
   <fileSets>
     <fileSet>
-      <directory>${project.basedir}/..</directory>
+      <directory>${project.basedir}/../..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>bin/harbinger</include>
@@ -22,7 +26,7 @@
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
-      <directory>${project.basedir}/..</directory>
+      <directory>${project.basedir}/../..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
@@ -37,7 +41,7 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>${project.basedir}/../web/src/main/client</directory>
+      <directory>${project.basedir}/../../web/src/main/client</directory>
       <outputDirectory>javascript-client</outputDirectory>
     </fileSet>
   </fileSets>

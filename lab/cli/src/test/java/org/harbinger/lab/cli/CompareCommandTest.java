@@ -1,4 +1,4 @@
-package org.harbinger.cli;
+package org.harbinger.lab.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -46,7 +46,7 @@ class CompareCommandTest {
                 List.of(command, scenario.toString(), "--effort=quick", "--out=" + folder.resolve(out)));
         arguments.addAll(List.of(more));
         PrintWriter writer = new PrintWriter(console, true);
-        return Main.commandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new));
+        return LabMain.commandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new));
     }
 
     private JsonNode report(String out) {

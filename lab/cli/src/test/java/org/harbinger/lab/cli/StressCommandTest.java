@@ -1,4 +1,4 @@
-package org.harbinger.cli;
+package org.harbinger.lab.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,7 +43,7 @@ class StressCommandTest {
         Path scenario = Files.writeString(folder.resolve("scenario.yaml"), SCENARIO);
         PrintWriter console = new PrintWriter(new StringWriter());
 
-        int exit = Main.commandLine()
+        int exit = LabMain.commandLine()
                 .setOut(console)
                 .setErr(console)
                 .execute(

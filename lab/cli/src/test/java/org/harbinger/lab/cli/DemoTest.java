@@ -1,4 +1,4 @@
-package org.harbinger.cli;
+package org.harbinger.lab.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +15,7 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
+import org.harbinger.cli.Launched;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
 import org.harbinger.field.scenario.Scenario;
@@ -76,7 +77,7 @@ class DemoTest {
     }
 
     private Launched launch() throws IOException {
-        return new Launched("demo", "--port=0", "--dir=" + folder);
+        return new Launched(LabMain.class, "demo", "--port=0", "--dir=" + folder);
     }
 
     private Description awaitReady(Launched demo) throws IOException {

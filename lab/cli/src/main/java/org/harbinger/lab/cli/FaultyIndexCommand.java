@@ -1,5 +1,6 @@
-package org.harbinger.cli;
+package org.harbinger.lab.cli;
 
+import org.harbinger.cli.IndexCommand;
 import org.harbinger.lab.trial.FaultyHost;
 import org.harbinger.lab.trial.LocalCluster;
 import org.harbinger.runtime.Host;

@@ -1,4 +1,4 @@
-package org.harbinger.cli;
+package org.harbinger.lab.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,7 +63,7 @@ final class DemoCommand implements Callable<Integer> {
         List<String> jvmOptions = fewCores ? Layout.QUICK_START : List.of();
         Layout layout = new Layout(
                 folder,
-                Main.class.getName(),
+                LabMain.class.getName(),
                 worldOptions.arguments(),
                 servers,
                 port,

@@ -1,4 +1,4 @@
-package org.harbinger.cli;
+package org.harbinger.lab.cli;
 
 import org.harbinger.api.Refusal;
 import org.harbinger.core.forecast.Fitter;
