@@ -58,6 +58,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        context.channel().closeFuture().addListener(_ -> {
+            if (current != null) {
+                current.clientLeft();
+            }
+        });
         watchdog = lane.loop().repeat(CHECK_PERIOD_NANOS, () -> {
             boolean serversTurn = current != null && current.handling;
             if (!serversTurn && System.nanoTime() - clientTurnSinceNanos > CLIENT_PATIENCE_NANOS) {
@@ -124,9 +129,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
         early.forEach(ReferenceCountUtil::release);
         early.clear();
-        if (current != null && !current.handling) {
-            current.dropBody();
-        }
     }
 
     @Override
@@ -200,13 +202,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                     parameters.allowOnly(route.parameters());
                 }
                 request = new Request(
-                        caller,
-                        head.headers(),
-                        parameters,
-                        match.pathValue(),
-                        context.channel(),
-                        lane.loop(),
-                        arrivedNanos);
+                        caller, head.headers(), parameters, match.pathValue(), this::answer, lane.loop(), arrivedNanos);
                 if (HttpUtil.is100ContinueExpected(head)) {
                     context.writeAndFlush(
                             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -260,13 +256,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 fullyRead = true;
                 if (route != null && request != null) {
                     handling = true;
-                    front.serve(route, request, lane).whenComplete((reply, failure) -> {
-                        try {
-                            send(failure == null ? reply : Reply.failure(failure));
-                        } catch (RuntimeException e) {
-                            exceptionCaught(context, e);
-                        }
-                    });
+                    front.dispatcher().serve(route, request, lane);
                 } else {
                     endIfDone();
                 }
@@ -285,6 +275,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             if (bodyBytes > 0) {
                 front.releaseBodyBytes(bodyBytes);
                 bodyBytes = 0;
+            }
+        }
+
+        private void answer(Reply reply) {
+            try {
+                send(reply);
+            } catch (RuntimeException e) {
+                exceptionCaught(context, e);
+            }
+        }
+
+        void clientLeft() {
+            Request left = request;
+            dropBody();
+            if (left != null) {
+                left.abandon();
             }
         }
 

@@ -17,7 +17,6 @@ import io.netty.handler.codec.compression.StandardCompressionOptions;
 import io.netty.handler.codec.http.HttpContentCompressor;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -29,10 +28,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.harbinger.api.Refusal;
@@ -53,7 +48,6 @@ public final class HttpFront implements AutoCloseable {
     /** A cursor grows with the shards that its query touches. */
     private static final int MAX_LINE_BYTES = 32 << 10;
 
-    private static final int MAX_BLOCKING_REQUESTS = 1024;
     private static final long MAX_BODY_BYTES_HELD = 256 << 20;
     private static final int MIN_COMPRESSED_BYTES = 1024;
     /** Left to itself the kernel would take a whole page, and hide a slow reader. */
@@ -77,8 +71,7 @@ public final class HttpFront implements AutoCloseable {
     private final Map<Loop, HttpLane> lanes = new HashMap<>();
     private final EventLoopGroup acceptor = Transport.newEventLoops("http-accept", 1);
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
-    private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
-    private final Semaphore blockingSlots = new Semaphore(MAX_BLOCKING_REQUESTS);
+    private final Dispatcher dispatcher = new Dispatcher();
     private final AtomicLong bodyBytesHeld = new AtomicLong();
 
     private volatile boolean draining;
@@ -161,54 +154,10 @@ public final class HttpFront implements AutoCloseable {
                 .addLast(new ClientConnection(this, lane));
     }
 
-    /** Runs a request's handler if there is room. The future completes on the lane's loop. */
-    CompletableFuture<Reply> serve(Route route, Request request, HttpLane lane) {
-        try {
-            return switch (route.handler()) {
-                case Route.OnLoop handler when route.access() == Route.Access.ANYONE -> handler.handle(request);
-                case Route.OnLoop handler
-                when lane.turnstile().tryPass() -> serveOnLoop(handler, request, lane.admission());
-                case Route.OnLoop handler ->
-                    lane.turnstile()
-                            .await()
-                            .thenCompose(passed -> passed
-                                    ? serveOnLoop(handler, request, lane.admission())
-                                    : CompletableFuture.failedFuture(overloaded()));
-                case Route.Blocking handler -> serveBlocking(handler, request, route.access());
-            };
-        } catch (RuntimeException e) {
-            return CompletableFuture.failedFuture(e);
-        }
-    }
-
-    private static CompletableFuture<Reply> serveOnLoop(Route.OnLoop handler, Request request, Admission admission) {
-        if (!admission.tryEnter()) {
-            throw overloaded();
-        }
-        return CompletableFuture.completedFuture(request)
-                .thenCompose(handler::handle)
-                .whenComplete((_, _) -> admission.leave());
-    }
-
-    private CompletableFuture<Reply> serveBlocking(Route.Blocking handler, Request request, Route.Access access) {
-        // Half of the slots are kept for the operator.
-        boolean crowded =
-                access != Route.Access.OPERATOR && blockingSlots.availablePermits() < MAX_BLOCKING_REQUESTS / 2;
-        if (crowded || !blockingSlots.tryAcquire()) {
-            throw overloaded();
-        }
-        return CompletableFuture.supplyAsync(() -> asReply(handler.handle(request)), workers)
-                .whenCompleteAsync((_, _) -> blockingSlots.release(), request.loop());
-    }
-
-    private static Reply asReply(Object result) {
-        return result instanceof Reply reply ? reply : Reply.json(HttpResponseStatus.OK, result);
-    }
-
     void reserveBodyBytes(long bytes) {
         if (bodyBytesHeld.addAndGet(bytes) > MAX_BODY_BYTES_HELD) {
             releaseBodyBytes(bytes);
-            throw overloaded();
+            throw Dispatcher.overloaded();
         }
     }
 
@@ -216,15 +165,15 @@ public final class HttpFront implements AutoCloseable {
         bodyBytesHeld.addAndGet(-bytes);
     }
 
-    private static Refusal overloaded() {
-        return new Refusal(Refusal.Code.OVER_QUOTA, "this server is overloaded; try another, or again in a second");
-    }
-
     /** Clients drop connections and fail handshakes all day. Anything else is worth a line. */
     static void logBroken(Throwable cause) {
         if (!(cause instanceof IOException || cause instanceof DecoderException)) {
             LOG.error("A connection failed", cause);
         }
+    }
+
+    Dispatcher dispatcher() {
+        return dispatcher;
     }
 
     Router router() {
@@ -272,6 +221,6 @@ public final class HttpFront implements AutoCloseable {
     public void close() {
         channels.close().awaitUninterruptibly();
         acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        workers.shutdown();
+        dispatcher.close();
     }
 }

@@ -1,18 +1,18 @@
 package org.harbinger.server.http;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.Loop;
 import org.harbinger.wire.Fields;
 import org.harbinger.wire.Parameters;
+import org.jspecify.annotations.Nullable;
 
 /** A request that has been matched to a {@link Route} and let in. */
 public final class Request {
@@ -20,24 +20,26 @@ public final class Request {
     private final HttpHeaders headers;
     private final Parameters parameters;
     private final String pathValue;
-    private final Channel channel;
+    private final Consumer<Reply> sender;
     private final Loop loop;
     private final long arrivedNanos;
     private final List<byte[]> bodyParts = new ArrayList<>();
+    private @Nullable Runnable whenAbandoned;
+    private volatile boolean abandoned;
 
     Request(
             String caller,
             HttpHeaders headers,
             Parameters parameters,
             String pathValue,
-            Channel channel,
+            Consumer<Reply> sender,
             Loop loop,
             long arrivedNanos) {
         this.caller = caller;
         this.headers = headers;
         this.parameters = parameters;
         this.pathValue = pathValue;
-        this.channel = channel;
+        this.sender = sender;
         this.loop = loop;
         this.arrivedNanos = arrivedNanos;
     }
@@ -69,29 +71,51 @@ public final class Request {
         return arrivedNanos;
     }
 
+    /** Answers, once, on the connection's loop. An abandoned request needs no answer, and ignores one. */
+    public void reply(Reply reply) {
+        sender.accept(reply);
+    }
+
+    /** Whether the client has closed its connection, or reset this request's stream. Any thread may ask. */
+    public boolean isAbandoned() {
+        return abandoned;
+    }
+
+    /** Sets the one task that runs on the loop if the client leaves before the reply. Call it on the loop. */
+    public void onAbandoned(Runnable task) {
+        whenAbandoned = task;
+        if (abandoned) {
+            task.run();
+        }
+    }
+
+    void abandon() {
+        abandoned = true;
+        if (whenAbandoned != null) {
+            whenAbandoned.run();
+        }
+    }
+
     /**
      * Starts a write and waits for it, unless the client has hung up. Not for a loop to call.
      *
-     * <p>A client that gives up closes its connection, and may go on to make later writes through another server. If this
+     * <p>A client that gives up abandons its request, and may go on to make later writes through another server. If this
      * server was paused meanwhile, carrying the request out now would undo those. So the loop first reads whatever
      * followed the request, and a close after that cancels the write.
      */
     public <T> T write(Supplier<CompletableFuture<T>> start) {
         CompletableFuture<Boolean> stillOpen = new CompletableFuture<>();
         // The loop polls its sockets between one round of timers and the next.
-        loop.schedule(0, () -> loop.schedule(0, () -> stillOpen.complete(channel.isOpen())));
+        loop.schedule(0, () -> loop.schedule(0, () -> stillOpen.complete(!abandoned)));
         if (!stillOpen.join()) {
             throw hungUp();
         }
         CompletableFuture<T> write = start.get();
-        ChannelFutureListener cancel = _ -> write.cancel(false);
-        channel.closeFuture().addListener(cancel);
+        loop.execute(() -> onAbandoned(() -> write.cancel(false)));
         try {
             return write.join();
         } catch (CancellationException e) {
             throw hungUp();
-        } finally {
-            channel.closeFuture().removeListener(cancel);
         }
     }
 
