@@ -75,3 +75,25 @@ to span two blocks.
 
 Asking each group once, in `Segments`, would lose an ask that comes before its replica is loaded. So the log still asks every time, and a replica
 whose checkpoint is queued ignores it (83b482e). `StorageTest` has the case: the old code runs out of memory on it.
+
+## A failed fsync, and the last block
+
+Two ways to lose an acknowledged write were found by reading. After a failed fsync Linux marks the pages clean, so a restarted
+process read the block back whole, appended behind it, and left a hole for the next power cut. And a bad last block was always taken
+for a torn write, which on a lone server could be an acknowledged one. The simulated disk had neither fault; now it has both.
+
+| For the failed block | Why, or why not |
+|---|---|
+| Cut it off and write it again | It may as well have been acknowledged, and the power can go between the two steps. |
+| Overwrite it in place | The disk interface only appends, and a torn overwrite is again a lost write. |
+| Repeat it in a new segment | Needs a new record, and recovery would have to read segments out of order. |
+| **Copy the last segment, sync, rename** | No new format. It writes up to 40 MB at each start, and also moves the segment off a bad sector. |
+
+| For the last block | Why, or why not |
+|---|---|
+| Acknowledge after a following block | The two share a sector, and a file that is cut short loses both. |
+| Write the log twice, with both fsyncs at once | Repairs as well as detects, but doubles the bytes, and leaves snapshots with one copy anyway. |
+| **A mark in a file of its own, synced after the block** | A second fsync, only for blocks that hold a lone voter's records. It also shows a segment that is gone. |
+
+Damage at the end must outlive a second crash, or the copy would make the log look clean before every group has recorded that it is
+incomplete. So the copy keeps a gap there, and ends in an empty block.

@@ -28,7 +28,7 @@ public final class Cluster {
     public static Cluster open(Host host, ClusterConfig config) throws IOException {
         ServerIdentity identity = ServerIdentity.open(host, config);
         SnapshotFiles snapshots = new SnapshotFiles(host);
-        LogRecovery recovery = LogRecovery.read(host.disk(), snapshots);
+        LogRecovery recovery = LogRecovery.read(host.disk(), snapshots, identity.hasPeers());
         NetworkRpc rpc = new NetworkRpc(host, config, identity);
         LocalReplicas replicas = new LocalReplicas(host, config, rpc, snapshots, recovery);
         rpc.onUnreachable(replicas::suspect);

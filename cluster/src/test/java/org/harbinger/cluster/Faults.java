@@ -28,10 +28,12 @@ final class Faults {
         BAD_NETWORK,
         SLOW_DISK,
         FULL_DISK,
+        FAILING_SYNCS,
         BUSY_CPU,
         WIPE,
         OLD_DISK,
-        DAMAGE
+        DAMAGE,
+        READ_ERROR
     }
 
     private final TestCluster cluster;
@@ -91,10 +93,15 @@ final class Faults {
                         () -> machine.disk().slow(SimDisk.USUAL_SYNC));
             case FULL_DISK ->
                 during(() -> machine.disk().setFull(true), () -> machine.disk().setFull(false));
+            case FAILING_SYNCS ->
+                during(
+                        () -> machine.disk().setFailingSyncs(true),
+                        () -> machine.disk().setFailingSyncs(false));
             case BUSY_CPU -> during(() -> machine.lag(Duration.ofMillis(20)), () -> machine.lag(Duration.ZERO));
             case WIPE -> spoil(name, machine.disk()::wipe);
             case OLD_DISK -> spoil(name, () -> machine.disk().restore(anyImage(name)));
             case DAMAGE -> spoil(name, machine.disk()::damage);
+            case READ_ERROR -> spoil(name, () -> machine.disk().makeUnreadable(""));
         }
     }
 

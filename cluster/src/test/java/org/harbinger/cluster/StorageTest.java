@@ -15,12 +15,14 @@ import org.harbinger.cluster.ClusterException.Reason;
 import org.harbinger.runtime.AppendFile;
 import org.harbinger.runtime.Disk;
 import org.harbinger.runtime.Host;
+import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StorageTest {
     private static final long GROUP = 1;
+    private static final String FIRST_SEGMENT = "log-000000000001";
 
     private final TestCluster cluster = new TestCluster(3);
 
@@ -134,6 +136,107 @@ class StorageTest {
         assertThat(cluster.read("a", GROUP)).isBetween(1L, 8L);
     }
 
+    @Test
+    void aBlockWhoseSyncFailedIsWrittenAgainAfterARestart() {
+        cluster.create(GROUP, "a");
+        cluster.write("a", GROUP, 7);
+        cluster.machine("a").disk().setFailingSyncs(true);
+        CompletableFuture<ByteString> unsynced = cluster.replica("a", GROUP).propose(Register.write(8, 0));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(unsynced).isNotDone();
+        cluster.crash("a");
+        cluster.machine("a").disk().setFailingSyncs(false);
+        cluster.boot("a");
+        cluster.write("a", GROUP, 9);
+
+        cluster.machine("a").losePower();
+        cluster.boot("a");
+
+        assertThat(cluster.read("a", GROUP)).isEqualTo(9);
+    }
+
+    /** The power goes at every stage of the start, and of the writes and marks that follow. */
+    @Test
+    void aLoneReplicaNeverTakesALossOfPowerForDamage() {
+        cluster.create(GROUP, "a");
+        for (int value = 1; value <= 200; value++) {
+            cluster.write("a", GROUP, value);
+            cluster.replica("a", GROUP).propose(Register.write(value, 0));
+            for (int cut = 0; cut < 2; cut++) {
+                cluster.simulation.runFor(Duration.ofNanos(value * 25_000L));
+                cluster.machine("a").losePower();
+                cluster.boot("a");
+            }
+            assertThat(cluster.read("a", GROUP)).isEqualTo(value);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"flipped", "zeroed", "cut"})
+    void aLoneReplicaNoticesThatItsLastWriteIsGone(String how) throws IOException {
+        cluster.create(GROUP, "a");
+        cluster.write("a", GROUP, 7);
+        int before = read(cluster.host("a").disk(), FIRST_SEGMENT).length;
+        cluster.write("a", GROUP, 8);
+        rewrite("a", "log-", bytes -> switch (how) {
+            case "flipped" -> flip(bytes, bytes.length - 1);
+            case "zeroed" -> Arrays.copyOf(Arrays.copyOf(bytes, before), bytes.length);
+            default -> Arrays.copyOf(bytes, before);
+        });
+        for (int micros = 0; micros < 5_000; micros += 250) {
+            cluster.simulation.runFor(Duration.ofNanos(micros * 1_000L));
+            cluster.machine("a").losePower();
+            cluster.boot("a");
+        }
+
+        cluster.assertStuck(GROUP);
+        assertThat(cluster.replica("a", GROUP).status().waiting()).contains("missing or damaged");
+        cluster.await(cluster.on("a").recover(GROUP, List.of("a"), ByteString.EMPTY));
+        cluster.crash("a");
+        cluster.boot("a");
+        assertThat(cluster.read("a", GROUP)).isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLoneReplicaNoticesAMissingSegment(int fromEnd) throws IOException {
+        Disk disk = cluster.host("a").disk();
+        cluster.create(2, "a");
+        cluster.create(GROUP, "a");
+        for (int value = 1; segmentsOn(disk).size() < 3; value++) {
+            cluster.write("a", GROUP, value);
+        }
+        cluster.write("a", GROUP, 1_000);
+        disk.delete(segmentsOn(disk).get(3 - fromEnd));
+        cluster.crash("a");
+        cluster.boot("a");
+
+        cluster.assertStuck(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log-", "snapshot-", "server"})
+    void anUnreadableFileIsRepaired(String prefix) {
+        cluster.create(GROUP, "a", "b", "c");
+        writeUntilSnapshot();
+        cluster.crash("b");
+        assertThat(cluster.machine("b").disk().makeUnreadable(prefix)).isPresent();
+        cluster.boot("b");
+
+        assertThat(cluster.read("b", GROUP)).isEqualTo(50);
+    }
+
+    @Test
+    void anOnlyCopyThatCannotBeReadIsNamedAndLeftAlone() {
+        TestCluster lone = new TestCluster(1);
+        lone.create(GROUP, "a");
+        lone.crash("a");
+        lone.machine("a").disk().makeUnreadable("log-");
+
+        assertThatThrownBy(() -> lone.boot("a"))
+                .hasMessageContaining(FIRST_SEGMENT + " in the data folder cannot be read (Input/output error)");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"log-", "snapshot-", "server"})
     void aDamagedFileIsRepaired(String prefix) throws IOException {
@@ -178,14 +281,30 @@ class StorageTest {
     }
 
     private static byte[] flipMiddle(byte[] bytes) {
-        bytes[bytes.length / 2] ^= 1;
+        return flip(bytes, bytes.length / 2);
+    }
+
+    private static byte[] flip(byte[] bytes, int index) {
+        bytes[index] ^= 1;
         return bytes;
+    }
+
+    private static List<String> segmentsOn(Disk disk) throws IOException {
+        return disk.list().stream().filter(name -> name.startsWith("log-")).toList();
+    }
+
+    private static byte[] read(Disk disk, String name) throws IOException {
+        try (InputStream in = disk.read(name)) {
+            return in.readAllBytes();
+        }
     }
 
     /** Changes a file, and restarts its server. */
     private void rewrite(String server, String prefix, Function<byte[], byte[]> change) throws IOException {
         rewrite(cluster.host(server).disk(), prefix, change);
         cluster.crash(server);
+        SimDisk disk = cluster.machine(server).disk();
+        disk.restore(disk.copy()); // The change is to the platter, so no loss of power undoes it.
         cluster.boot(server);
     }
 
@@ -194,9 +313,8 @@ class StorageTest {
                 .filter(file -> file.startsWith(prefix))
                 .findFirst()
                 .orElseThrow();
-        try (InputStream in = disk.read(name);
-                AppendFile file = disk.append(name)) {
-            byte[] changed = change.apply(in.readAllBytes());
+        try (AppendFile file = disk.append(name)) {
+            byte[] changed = change.apply(read(disk, name));
             file.truncate(0);
             file.write(changed);
         }

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -22,9 +23,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A {@link Disk} in a folder, which it locks against other processes and marks as one cluster's. */
 public final class FileDisk implements Disk, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
     private static final Pattern NAME = Pattern.compile("[\\w-][\\w.-]*");
     private static final String LOCK_FILE = ".lock";
     private static final String CLUSTER_FILE = ".cluster";
@@ -130,15 +134,25 @@ public final class FileDisk implements Disk, Closeable {
     private void claimFor(String clusterId) throws IOException {
         Path marker = folder.resolve(CLUSTER_FILE);
         // A copy that was cut short by a power loss is empty, or all zeros. It names no owner.
-        String owner = Files.exists(marker)
-                ? Files.readString(marker, StandardCharsets.ISO_8859_1).trim()
-                : "";
+        String owner = Files.exists(marker) ? readOwner(marker) : "";
         if (owner.isEmpty()) {
             PrivateFiles.write(marker, clusterId + "\n");
             PrivateFiles.syncFolder(folder.resolve(".."));
         } else if (!owner.equals(clusterId)) {
             throw new IOException("the data folder " + folder + " belongs to another cluster (" + owner
                     + "); these credentials are for " + clusterId);
+        }
+    }
+
+    private static String readOwner(Path marker) throws IOException {
+        try {
+            return Files.readString(marker, StandardCharsets.ISO_8859_1).trim();
+        } catch (AccessDeniedException notOurs) {
+            throw notOurs;
+        } catch (IOException damaged) {
+            LOG.warn("{} cannot be read, and is written anew: {}", marker, damaged.getMessage());
+            Files.delete(marker);
+            return "";
         }
     }
 

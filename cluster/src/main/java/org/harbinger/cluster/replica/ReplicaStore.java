@@ -147,7 +147,8 @@ final class ReplicaStore implements RaftStore {
     }
 
     private void write(LogRecord.Builder record) {
-        lastTicket = replica.server.log().append(record.setGroup(replica.id()).build());
+        boolean soleCopy = replica.core.state.votingMemberCount() == 1;
+        lastTicket = replica.server.log().append(record.setGroup(replica.id()).build(), soleCopy);
     }
 
     private void remove(int from, int to) {

@@ -2,6 +2,7 @@ package org.harbinger.cluster.replica;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.Rpc;
@@ -9,12 +10,15 @@ import org.harbinger.cluster.store.SnapshotFiles;
 import org.harbinger.cluster.wire.ChunkRequest;
 import org.harbinger.cluster.wire.SnapshotInfo;
 import org.harbinger.runtime.Host;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies snapshot files between servers. The receiver pulls one chunk after another, so it alone sets the rate, over
  * all of its copies together. Thread-safe.
  */
 final class SnapshotCopier {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotCopier.class);
     private static final int MAX_COPIES = 4;
     private static final int MAX_TRIES = 4;
     private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(2);
@@ -70,6 +74,9 @@ final class SnapshotCopier {
             try {
                 chunk.complete(files.readChunk(request.getFile(), request.getOffset()));
             } catch (IOException unreadable) {
+                if (!(unreadable instanceof NoSuchFileException)) {
+                    LOG.warn("{} cannot be read, and is written anew: {}", request.getFile(), unreadable.getMessage());
+                }
                 chunk.complete(ByteString.EMPTY);
             }
         });

@@ -1,8 +1,8 @@
 package org.harbinger.cluster.store;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Reads the shared log at a start.
  *
  * <p>Bad bytes at the very end are a torn write, which nobody was told of, and are cut off. Bad bytes with an intact
- * block after them are damage. Any group may have had a record there, so each keeps what it had up to that point and
+ * block or a {@link SyncMarks mark} after them are damage, as are a read error and a missing segment. Any group may have had a record there, so each keeps what it had up to that point and
  * ignores what follows until its next checkpoint. A replica that ends so, or whose snapshot is damaged, is marked
  * incomplete, and its peers repair it.
  */
@@ -52,22 +52,24 @@ public final class LogRecovery {
     private final List<Checkpoint> replicas = new ArrayList<>();
     private final Segments segments = new Segments();
     private long lastSegment = 1;
-    private int intactBytes;
+    private byte[] lastBytes = new byte[0];
     private boolean damaged;
 
     private LogRecovery() {}
 
     /** Reads and checks everything, and clears away snapshot files that no replica uses. Blocks. */
-    public static LogRecovery read(Disk disk, SnapshotFiles snapshots) throws IOException {
+    public static LogRecovery read(Disk disk, SnapshotFiles snapshots, boolean hasPeers) throws IOException {
         LogRecovery recovery = new LogRecovery();
         List<Long> numbers = Segments.on(disk);
         for (long segment : numbers) {
-            try (InputStream in = disk.read(Segments.name(segment))) {
-                recovery.readSegment(segment, in.readAllBytes(), segment == numbers.getLast());
+            if (segment != numbers.getFirst() && segment != recovery.lastSegment + 1) {
+                recovery.noteDamage(segment - 1, 0);
             }
+            FileContents contents = FileContents.read(disk, Segments.name(segment), hasPeers);
+            recovery.readSegment(segment, contents, SyncMarks.read(disk, segment), segment == numbers.getLast());
         }
         for (Replay replay : recovery.replays.values()) {
-            recovery.replicas.add(finish(replay, snapshots));
+            recovery.replicas.add(finish(replay, snapshots, hasPeers));
         }
         recovery.replays.clear();
         snapshots.keepOnly(
@@ -93,14 +95,17 @@ public final class LogRecovery {
         return lastSegment;
     }
 
-    /** Where the last segment's last intact block ends. */
-    int intactBytes() {
-        return intactBytes;
+    /** Hands over what the last segment must hold from now on: no torn write, but a gap where there is damage. */
+    byte[] takeLastSegment() {
+        byte[] taken = lastBytes;
+        lastBytes = new byte[0];
+        return taken;
     }
 
-    private void readSegment(long segment, byte[] bytes, boolean last) throws IOException {
+    private void readSegment(long segment, FileContents contents, int markedBytes, boolean last) throws IOException {
+        byte[] bytes = contents.bytes();
         lastSegment = segment;
-        intactBytes = 0;
+        int intactBytes = 0;
         segments.resize(segment, bytes.length);
         int offset = 0;
         while (offset < bytes.length) {
@@ -110,7 +115,7 @@ public final class LogRecovery {
                 continue;
             }
             if (offset > intactBytes) {
-                noteDamage(segment);
+                noteDamage(segment, intactBytes);
             }
             LogBlock block = LogBlock.parser().parseFrom(bytes, offset + Blocks.HEADER_BYTES, length);
             for (LogRecord record : block.getRecordsList()) {
@@ -120,13 +125,23 @@ public final class LogRecovery {
             offset += Blocks.HEADER_BYTES + length;
             intactBytes = offset;
         }
-        if (!last && intactBytes < bytes.length) {
-            noteDamage(segment);
+        boolean endIsLost = contents.unreadable()
+                || intactBytes < markedBytes
+                || (!last && intactBytes < Math.max(1, bytes.length));
+        if (endIsLost) {
+            noteDamage(segment, intactBytes);
+        }
+        if (last) {
+            // The gap keeps the damage known until each group has a checkpoint that says that it is incomplete.
+            lastBytes = Arrays.copyOf(bytes, endIsLost ? Math.max(intactBytes + 1, markedBytes) : intactBytes);
         }
     }
 
-    private void noteDamage(long segment) {
-        LOG.warn("{} is damaged at byte {}; peers will repair what was lost", Segments.name(segment), intactBytes);
+    private void noteDamage(long segment, int offset) {
+        LOG.warn(
+                "{} is damaged or missing from byte {}; other replicas must make that good",
+                Segments.name(segment),
+                offset);
         damaged = true;
         replays.values().forEach(replay -> replay.broken = true);
     }
@@ -148,11 +163,17 @@ public final class LogRecovery {
         }
     }
 
-    private static Checkpoint finish(Replay replay, SnapshotFiles snapshots) throws IOException {
+    private static Checkpoint finish(Replay replay, SnapshotFiles snapshots, boolean hasPeers) throws IOException {
         ReplicaState state = replay.state;
-        if (!snapshots.isIntact(state.getSnapshot())) {
+        boolean intact = false;
+        try {
+            intact = snapshots.isIntact(state.getSnapshot());
+        } catch (IOException failure) {
+            FileContents.passOver(state.getSnapshot().getFile(), failure, hasPeers);
+        }
+        if (!intact) {
             LOG.warn(
-                    "{} is damaged or missing; peers will replace it",
+                    "{} is damaged or missing; other replicas must make that good",
                     state.getSnapshot().getFile());
             return Checkpoints.empty(state.getCharter(), state.getMemberId(), true);
         }

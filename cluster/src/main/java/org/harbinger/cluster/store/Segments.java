@@ -15,6 +15,7 @@ import org.harbinger.runtime.Disk;
  */
 final class Segments {
     private static final String PREFIX = "log-";
+    private static final String MARKS_PREFIX = "synced-";
     private static final int SLACK_SEGMENTS = 4;
 
     /** Where a group's last checkpoint is, and how much it has written from there on. */
@@ -30,10 +31,17 @@ final class Segments {
         return String.format(Locale.ROOT, "%s%012d", PREFIX, segment);
     }
 
+    static String marksName(long segment) {
+        return String.format(Locale.ROOT, "%s%012d", MARKS_PREFIX, segment);
+    }
+
+    /** The segments that are on a disk, or whose {@link SyncMarks} are. */
     static List<Long> on(Disk disk) throws IOException {
         return disk.list().stream()
-                .filter(name -> name.matches(PREFIX + "[0-9]{12}"))
-                .map(name -> Long.parseLong(name.substring(PREFIX.length())))
+                .filter(name -> name.matches("(" + PREFIX + "|" + MARKS_PREFIX + ")[0-9]{12}"))
+                .map(name -> Long.parseLong(name.substring(name.indexOf('-') + 1)))
+                .distinct()
+                .sorted()
                 .toList();
     }
 
@@ -62,6 +70,7 @@ final class Segments {
             firstNeeded = Math.min(firstNeeded, hold.segment);
         }
         while (sizes.firstKey() < firstNeeded) {
+            disk.delete(marksName(sizes.firstKey()));
             disk.delete(name(sizes.firstKey()));
             sizes.pollFirstEntry();
         }

@@ -1,7 +1,6 @@
 package org.harbinger.cluster.store;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
@@ -59,12 +58,10 @@ public final class ServerIdentity {
     }
 
     private static @Nullable ServerFile read(Host host) throws IOException {
-        try (InputStream in = host.disk().read(FILE)) {
-            byte[] bytes = in.readAllBytes();
-            int length = Blocks.payloadLength(bytes, 0, 0);
-            if (length >= 0) {
-                return ServerFile.parser().parseFrom(bytes, Blocks.HEADER_BYTES, length);
-            }
+        byte[] bytes = FileContents.read(host.disk(), FILE, true).bytes();
+        int length = Blocks.payloadLength(bytes, 0, 0);
+        if (length >= 0) {
+            return ServerFile.parser().parseFrom(bytes, Blocks.HEADER_BYTES, length);
         }
         LOG.warn("The file '{}' in the data folder is damaged, and is written anew", FILE);
         return null;
@@ -72,6 +69,11 @@ public final class ServerIdentity {
 
     public SortedMap<String, String> addresses() {
         return addresses;
+    }
+
+    /** Whether any other server is known, which could have copies of what this one holds. */
+    public boolean hasPeers() {
+        return addresses.keySet().stream().anyMatch(server -> !server.equals(config.server()));
     }
 
     public synchronized void learn(Map<String, String> hostPortByServer) {

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.harbinger.cluster.wire.LogBlock;
@@ -22,15 +23,26 @@ import org.slf4j.LoggerFactory;
  * <p>Records queue up while an fsync runs, and go out together as the next block. A block is written only when the one
  * before is durable, so a crash can tear only the last, and anything else that fails its checksum is damage. A block
  * that cannot be written is tried again, from its start, until it can: nothing that was queued is lost or reordered.
+ *
+ * <p>After a failed fsync Linux goes on showing the bytes, and a later fsync succeeds without saving them (Rebello et
+ * al., "Can Applications Recover from fsync Failures?", ATC 2020). So a failed block is written again, never just synced
+ * again, and a start, which cannot know how the last process ended, first replaces the last segment with a copy.
  */
 public final class SharedLog {
     /** The ticket that stands for everything found on the disk, which may not have been synced before the restart. */
     public static final long RECOVERED = 1;
 
     private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
+    private static final String DRAFT = "log.new";
     private static final int BLOCK_BYTES = 8 << 20;
     private static final long BACKLOG_BYTES = 128 << 20;
     private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** Writes something and syncs it, from the start each time that it is called. Runs under the writer's lock. */
+    @FunctionalInterface
+    private interface Write {
+        CompletableFuture<Void> begin() throws IOException;
+    }
 
     private final Host host;
     private final int segmentBytes;
@@ -40,6 +52,7 @@ public final class SharedLog {
     private final Queue<LogRecord> queue = new ArrayDeque<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private long lastTicket = RECOVERED;
+    private long lastSoleTicket;
     private boolean writing = true;
 
     // Guarded by the writer's lock, which appending never waits for.
@@ -61,12 +74,20 @@ public final class SharedLog {
         this.askForCheckpoint = askForCheckpoint;
         this.segments = recovery.segments();
         this.segment = recovery.lastSegment();
-        this.offset = recovery.intactBytes();
-        host.diskWriter().execute(() -> write(LogBlock.getDefaultInstance(), RECOVERED));
+        byte[] found = recovery.takeLastSegment();
+        host.diskWriter()
+                .execute(() -> persist(() -> replaceSegment(found), () -> {
+                    written(LogBlock.getDefaultInstance(), found.length + Blocks.HEADER_BYTES);
+                    publish(RECOVERED);
+                }));
     }
 
-    /** Queues a record, which is durable once {@link #durableTicket} has reached the result. */
-    public long append(LogRecord record) {
+    /**
+     * Queues a record, which is durable once {@link #durableTicket} has reached the result.
+     *
+     * @param soleCopy whether no other server need hold it, so that it also waits for {@link SyncMarks a mark}
+     */
+    public long append(LogRecord record, boolean soleCopy) {
         int sizeBytes = record.getSerializedSize();
         synchronized (this) {
             queue.add(record);
@@ -75,7 +96,9 @@ public final class SharedLog {
                 writing = true;
                 host.diskWriter().execute(this::writeNext);
             }
-            return ++lastTicket;
+            lastTicket++;
+            lastSoleTicket = soleCopy ? lastTicket : lastSoleTicket;
+            return lastTicket;
         }
     }
 
@@ -115,6 +138,7 @@ public final class SharedLog {
     private void writeNext() {
         LogBlock.Builder block = LogBlock.newBuilder();
         long ticket;
+        boolean marked;
         synchronized (this) {
             long sizeBytes = 0;
             while (sizeBytes < BLOCK_BYTES && !queue.isEmpty()) {
@@ -124,44 +148,69 @@ public final class SharedLog {
             }
             queuedBytes.addAndGet(-sizeBytes);
             ticket = lastTicket - queue.size();
+            marked = lastSoleTicket > durableTicket;
         }
-        write(block.build(), ticket);
+        write(block.build(), ticket, marked);
     }
 
-    private void write(LogBlock block, long ticket) {
+    private void write(LogBlock block, long ticket, boolean marked) {
+        int sizeBytes = Blocks.HEADER_BYTES + block.getSerializedSize();
+        Runnable finish = () -> {
+            written(block, sizeBytes);
+            publish(ticket);
+        };
+        Write mark = () -> SyncMarks.write(host.disk(), segment, offset + sizeBytes);
+        persist(() -> appendBlock(block), marked ? () -> persist(mark, finish) : finish);
+    }
+
+    private CompletableFuture<Void> appendBlock(LogBlock block) throws IOException {
+        if (file == null) {
+            file = host.disk().append(Segments.name(segment));
+            file.truncate(offset);
+        }
+        file.write(Blocks.encode(block, segment, offset));
+        return file.sync();
+    }
+
+    /** The copy ends in an empty block, so that no gap in it can pass for a torn write. */
+    private CompletableFuture<Void> replaceSegment(byte[] contents) throws IOException {
+        String name = Segments.name(segment);
+        host.disk().delete(DRAFT);
+        try (AppendFile draft = host.disk().append(DRAFT)) {
+            draft.write(contents);
+            draft.write(Blocks.encode(LogBlock.getDefaultInstance(), segment, contents.length));
+            return draft.sync().thenCompose(_ -> host.disk().rename(DRAFT, name));
+        }
+    }
+
+    /** Tries {@code write} until it succeeds, and then runs {@code next}. */
+    private void persist(Write write, Runnable next) {
         synchronized (writer) {
             if (closed) {
                 return;
             }
             try {
-                if (file == null) {
-                    file = host.disk().append(Segments.name(segment));
-                    file.truncate(offset);
-                }
-                byte[] bytes = Blocks.encode(block, segment, offset);
-                file.write(bytes);
-                file.sync().whenComplete((_, failure) -> synced(block, bytes.length, ticket, failure));
+                write.begin().whenComplete((_, failure) -> synced(write, next, failure));
             } catch (IOException failure) {
-                retry(block, ticket, failure);
+                retry(write, next, failure);
             }
         }
     }
 
     /** Runs in a future, where an exception would go unseen and leave the log waiting for ever. */
-    private void synced(LogBlock block, int sizeBytes, long ticket, @Nullable Throwable failure) {
+    private void synced(Write write, Runnable next, @Nullable Throwable failure) {
         try {
             if (failure == null) {
-                written(block, sizeBytes);
-                publish(ticket);
+                next.run();
             } else {
-                retry(block, ticket, failure);
+                retry(write, next, failure);
             }
         } catch (RuntimeException | Error bug) {
             host.halt("the log's writer failed", bug);
         }
     }
 
-    private void retry(LogBlock block, long ticket, Throwable failure) {
+    private void retry(Write write, Runnable next, Throwable failure) {
         if (!stalled) {
             LOG.error("The log cannot be written, so this server refuses writes until it can: {}", failure.toString());
         }
@@ -169,7 +218,7 @@ public final class SharedLog {
         synchronized (writer) {
             closeFile();
         }
-        host.loops().getFirst().schedule(RETRY_NANOS, () -> host.diskWriter().execute(() -> write(block, ticket)));
+        host.loops().getFirst().schedule(RETRY_NANOS, () -> host.diskWriter().execute(() -> persist(write, next)));
     }
 
     private void written(LogBlock block, int sizeBytes) {

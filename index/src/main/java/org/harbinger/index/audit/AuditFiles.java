@@ -90,8 +90,8 @@ final class AuditFiles {
                 .build();
     }
 
-    /** Parses only the blocks whose bytes hold the id. Returns false at the first block that is torn or damaged. */
-    private boolean read(String name, String id, AuditBlock.Builder found) throws IOException {
+    /** Parses only the blocks whose bytes hold the id. Returns false at the first block that is torn or unreadable. */
+    private boolean read(String name, String id, AuditBlock.Builder found) {
         String idField = Close.newBuilder().setId(id).build().toByteString().toString(StandardCharsets.ISO_8859_1);
         try (InputStream in = host.disk().read(name)) {
             for (byte[] head = in.readNBytes(8); head.length == 8; head = in.readNBytes(8)) {
@@ -106,6 +106,8 @@ final class AuditFiles {
                             .forEach(record -> found.addRecords(withAge(record, isOfThisRun(name))));
                 }
             }
+        } catch (IOException damaged) {
+            return false;
         }
         return true;
     }

@@ -34,8 +34,10 @@ final class MapFile {
                     && header.getInt() == Checksum.crc32c(body)) {
                 return Topology.EMPTY.with(Delta.parseFrom(body));
             }
+            LOG.warn("{} is damaged, so the map will be fetched again", NAME);
+        } catch (IOException unreadable) {
+            LOG.warn("{} cannot be read, so the map will be fetched again: {}", NAME, unreadable.getMessage());
         }
-        LOG.warn("{} is damaged, so the map will be fetched again", NAME);
         return Topology.EMPTY;
     }
 

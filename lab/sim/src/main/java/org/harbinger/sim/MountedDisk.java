@@ -117,6 +117,11 @@ final class MountedDisk implements Disk {
             if (closed) {
                 return CompletableFuture.failedFuture(new IOException("the file is closed"));
             }
+            if (disk.isFailingSyncs()) {
+                file.failSync();
+                return finishLater(() -> {})
+                        .thenCompose(_ -> CompletableFuture.failedFuture(new IOException("Input/output error")));
+            }
             Runnable contentSync = file.beginSync();
             return finishLater(() -> {
                 contentSync.run();

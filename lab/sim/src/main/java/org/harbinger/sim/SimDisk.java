@@ -34,6 +34,7 @@ public final class SimDisk {
     private long nameChanges;
     private long maxSyncNanos = USUAL_SYNC.toNanos();
     private boolean full;
+    private boolean failingSyncs;
 
     SimDisk(RandomGenerator random) {
         this.random = random;
@@ -49,16 +50,31 @@ public final class SimDisk {
         full = isFull;
     }
 
+    /** While syncs fail, the bytes that they should have saved stay readable until the power goes, and no longer. */
+    public void setFailingSyncs(boolean failing) {
+        failingSyncs = failing;
+    }
+
     /** Flips one bit of one file, and names the file unless all are empty. */
     public Optional<String> damage() {
+        return spoil("", file -> file.flipBit(random));
+    }
+
+    /** Makes reads fail from some point of one file whose name begins so, and names it unless there is none. */
+    public Optional<String> makeUnreadable(String prefix) {
+        return spoil(prefix, file -> file.makeUnreadable(random));
+    }
+
+    private Optional<String> spoil(String prefix, Consumer<SimFile> harm) {
         List<Map.Entry<String, SimFile>> candidates = files.entrySet().stream()
-                .filter(file -> file.getValue().size() > 0)
+                .filter(file ->
+                        file.getKey().startsWith(prefix) && file.getValue().size() > 0)
                 .toList();
         if (candidates.isEmpty()) {
             return Optional.empty();
         }
         Map.Entry<String, SimFile> victim = candidates.get(random.nextInt(candidates.size()));
-        victim.getValue().flipBit(random);
+        harm.accept(victim.getValue());
         return Optional.of(victim.getKey());
     }
 
@@ -100,6 +116,10 @@ public final class SimDisk {
     Runnable beginNameSync() {
         long changesThen = nameChanges;
         return () -> syncNamesUpTo(changesThen);
+    }
+
+    boolean isFailingSyncs() {
+        return failingSyncs;
     }
 
     long drawSyncNanos() {

@@ -1,9 +1,12 @@
 package org.harbinger.sim;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +23,11 @@ final class SimFile {
     /** The synced bytes that an unsynced truncation cut off, and may bring back. They follow {@link #syncedSize}. */
     private byte[] cutOff = NOTHING;
 
+    /** The bytes that a failed sync dropped. They can still be read, but no later sync saves them. */
+    private final BitSet dropped = new BitSet();
+
+    private int unreadableFrom = Integer.MAX_VALUE;
+
     private final List<Sync> syncsUnderWay = new ArrayList<>();
 
     /** A sync that has begun. A truncation during it takes bytes out of its reach. */
@@ -33,7 +41,20 @@ final class SimFile {
     }
 
     InputStream read() {
-        return new ByteArrayInputStream(bytes, 0, size);
+        if (unreadableFrom >= size) {
+            return new ByteArrayInputStream(bytes, 0, size);
+        }
+        return new SequenceInputStream(new ByteArrayInputStream(bytes, 0, unreadableFrom), new InputStream() {
+            @Override
+            public int read() throws IOException {
+                throw new IOException("Input/output error");
+            }
+
+            @Override
+            public int read(byte[] into, int offset, int length) throws IOException {
+                return read();
+            }
+        });
     }
 
     void append(byte[] source, int offset, int length) {
@@ -52,6 +73,8 @@ final class SimFile {
             syncedSize = newSize;
         }
         if (newSize < size) {
+            dropped.clear(newSize, size);
+            unreadableFrom = newSize <= unreadableFrom ? Integer.MAX_VALUE : unreadableFrom;
             size = newSize;
             for (Sync sync : syncsUnderWay) {
                 sync.size = Math.min(sync.size, newSize);
@@ -74,8 +97,15 @@ final class SimFile {
         };
     }
 
+    /** Fails a sync as Linux does, which marks the pages clean without having written them. */
+    void failSync() {
+        dropped.set(syncedSize, size);
+    }
+
     /** Keeps the synced bytes and a prefix of the rest, whose last sector may be zeros or noise. */
     void losePower(RandomGenerator random) {
+        dropped.stream().forEach(index -> bytes[index] = 0);
+        dropped.clear();
         if (cutOff.length > 0 && random.nextBoolean()) {
             size = syncedSize;
             append(cutOff, 0, cutOff.length);
@@ -93,6 +123,10 @@ final class SimFile {
 
     void flipBit(RandomGenerator random) {
         bytes[random.nextInt(size)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    }
+
+    void makeUnreadable(RandomGenerator random) {
+        unreadableFrom = random.nextInt(size);
     }
 
     /** Gives back the room that was kept for growth. A file that is opened again keeps a little from then on. */
