@@ -33,7 +33,8 @@ export function duration(ms) {
 
 /** @param {number | null} probability rounded down, so that a forecast never reads as certain */
 export function chance(probability) {
-  return probability === null ? "" : `${Math.min(99, Math.floor(probability * 100 + 1e-9))}%`;
+  if (probability === null) return "";
+  return probability < 0.01 ? "<1%" : `${Math.min(99, Math.floor(probability * 100 + 1e-9))}%`;
 }
 
 /** @param {unknown} error */

@@ -135,8 +135,8 @@ final class SearchCommand implements Callable<Integer> {
                                         : ""),
                         Float.isNaN(rows.probability(row))
                                 ? ""
-                                : String.format(Locale.ROOT, "%.2f", rows.probability(row)),
-                        rows.hasReading(row) ? (float) rows.value(row) : "",
+                                : String.format(Locale.ROOT, "%.4f", rows.probability(row)),
+                        rows.hasReading(row) ? rows.value(row) : "",
                         rows.hasReading(row) ? Math.max(0, nowMillis - rows.takenAtMillis(row)) / 1000 : ""));
         table.print();
     }

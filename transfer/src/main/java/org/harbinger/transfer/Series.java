@@ -1,12 +1,12 @@
 package org.harbinger.transfer;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Precision;
 import org.harbinger.core.forecast.History;
 
 /** One sensor's readings, in the order of the file. */
@@ -26,27 +26,41 @@ final class Series {
 
     void refuseAll(String id, String cause, ImportReport report) {
         for (int row = 0; row < lines.size(); row++) {
-            report.refuse(lines.getLong(row), id, cause, "");
+            if (!Double.isNaN(values.getDouble(row))) {
+                report.refuse(lines.getLong(row), id, cause, "");
+            }
         }
     }
 
-    /** Puts the readings in time order, without fault codes and repeats. Empty if none is left. */
+    /** Puts the rows in time order, without repeats. A fault code or NaN starts a gap. Empty if no reading is left. */
     Optional<Usable> clean(String id, Kind kind, ImportReport report) {
         int[] order = IntStream.range(0, lines.size()).toArray();
         IntArrays.stableSort(order, (a, b) -> Long.compare(timesMillis.getLong(a), timesMillis.getLong(b)));
         LongArrayList keptMillis = new LongArrayList(order.length);
-        FloatArrayList keptValues = new FloatArrayList(order.length);
+        DoubleArrayList keptValues = new DoubleArrayList(order.length);
+        int readings = 0;
         int last = -1;
         for (int row : order) {
-            double value = values.getDouble(row);
+            double value = Precision.asWritten(values.getDouble(row));
             long line = lines.getLong(row);
-            if (!kind.accepts(value) || Float.isInfinite((float) value)) {
-                report.refuse(line, id, "value is not one that " + kind.name() + " can read", Double.toString(value));
-            } else if (last < 0 || timesMillis.getLong(last) != timesMillis.getLong(row)) {
+            boolean sameTime = !keptMillis.isEmpty() && keptMillis.topLong() == timesMillis.getLong(row);
+            if (!kind.accepts(value)) {
+                if (!Double.isNaN(value)) {
+                    report.refuse(
+                            line, id, "value is not one that " + kind.name() + " can read", Double.toString(value));
+                }
+                if (!sameTime && last >= 0) {
+                    keptMillis.add(timesMillis.getLong(row));
+                    keptValues.add(Double.NaN);
+                }
+            } else if (!sameTime || Double.isNaN(keptValues.topDouble())) {
+                keptMillis.size(keptMillis.size() - (sameTime ? 1 : 0));
+                keptValues.size(keptMillis.size());
                 keptMillis.add(timesMillis.getLong(row));
-                keptValues.add((float) value);
+                keptValues.add(value);
+                readings++;
                 last = row;
-            } else if (value != values.getDouble(last)) {
+            } else if (value != keptValues.topDouble()) {
                 report.refuse(
                         line,
                         id,
@@ -58,7 +72,7 @@ final class Series {
             return Optional.empty();
         }
         long spanMillis = timesMillis.getLong(last) - keptMillis.getLong(0);
-        History history = History.ofSamples(keptMillis.toLongArray(), keptValues.toFloatArray());
-        return Optional.of(new Usable(id, kind, lines.getLong(0), keptMillis.size(), spanMillis, history));
+        History history = History.ofSamples(keptMillis.toLongArray(), keptValues.toDoubleArray());
+        return Optional.of(new Usable(id, kind, lines.getLong(0), readings, spanMillis, history));
     }
 }

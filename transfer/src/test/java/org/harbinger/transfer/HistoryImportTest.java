@@ -44,10 +44,10 @@ class HistoryImportTest {
         assertThat(desk.loadHistory(HEADER + newestFirst).summary()).contains("48 readings of 1 sensors, 0 refused");
 
         long[] timesMillis = new long[48];
-        float[] values = new float[48];
+        double[] values = new double[48];
         for (int hour = 0; hour < 48; hour++) {
             timesMillis[hour] = (START_SECONDS + hour * 3600L) * 1000;
-            values[hour] = hour % 24 - 0.25f;
+            values[hour] = hour % 24 - 0.25;
         }
         Fitter fitter = Fitter.of(Kind.AIR_MONITOR, desk.registry.kindModel("air-monitor"));
         assertThat(desk.registry.models.keySet()).containsExactly("air-monitor", "a");

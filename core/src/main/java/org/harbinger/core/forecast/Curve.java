@@ -26,7 +26,7 @@ final class Curve {
     static final int CENTRE = SCALE + PARTS;
 
     private static final float LEVELS = 12;
-    private static final float LARGEST = 127 / LEVELS;
+    static final float LARGEST = 127 / LEVELS;
     /** A continuous reading counts as an interval of this many units each way, so that rounding makes no spikes. */
     private static final float BLUR = 0.1f;
     /** Distances beyond about this many units count by their logarithm, which makes the tails fall as a power. */

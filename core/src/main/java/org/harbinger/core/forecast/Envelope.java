@@ -7,8 +7,8 @@ import org.harbinger.api.Refusal;
 
 /** The frame of each stored forecast format: a letter, a version, the family, the content, and a CRC32C of those. */
 enum Envelope {
-    /** Version 2 packed two states tighter, and added the texture and spikiness of a continuous value. */
-    SENSOR_MODEL('S', 2, "model"),
+    /** In version 2, a last reading that came from history had been narrowed to a float. */
+    SENSOR_MODEL('S', 3, "model"),
     /** Version 2 added the rhythm, and inputs to the network. */
     KIND_MODEL('K', 2, "kind model"),
     /** Version 2 added the start and the rim of a storm, and version 3 holds a kind model of version 2. */

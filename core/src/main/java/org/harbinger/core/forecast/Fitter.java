@@ -87,18 +87,32 @@ public final class Fitter {
         History history = recorded.validFor(kind);
         SensorModel model = new SensorModel(kind);
         long lastMillis = history.lastSampleMillis();
-        if (lastMillis != History.NONE) {
-            model.profile.fit(
-                    history, kindModel.rhythm(), lastMillis - Profile.FIT_MILLIS, lastMillis + 1, lastMillis + 1);
-            History.Cursor cursor = history.cursor(lastMillis - Profile.DAY_MILLIS);
-            long timeMillis = cursor.seek(lastMillis - Profile.DAY_MILLIS);
-            while (timeMillis < lastMillis) {
-                model.observe(cursor.value(), timeMillis);
-                timeMillis = Profile.nextSample(kind, cursor, timeMillis);
-            }
-            cursor = history.cursor(lastMillis);
-            model.observe(cursor.value(), lastMillis);
+        if (lastMillis == History.NONE) {
+            return model.encode();
+        }
+        // A sensor that has stuck is judged by the habits that it had before.
+        long changeMillis = history.lastChangeMillis();
+        if (lastMillis - changeMillis > Profile.LONGEST_PAIR_MILLIS) {
+            fit(model, history, changeMillis, lastMillis);
+        }
+        if (!model.isStuck()) {
+            fit(model, history, lastMillis, lastMillis);
         }
         return model.encode();
+    }
+
+    private void fit(SensorModel model, History history, long habitsEndMillis, long lastMillis) {
+        model.clear();
+        model.profile.fit(
+                history, kindModel.rhythm(), habitsEndMillis - Profile.FIT_MILLIS, habitsEndMillis + 1, lastMillis + 1);
+        long fromMillis =
+                Math.max(lastMillis - Profile.FIT_MILLIS, Math.min(lastMillis - Profile.DAY_MILLIS, habitsEndMillis));
+        History.Cursor cursor = history.cursor(fromMillis);
+        long timeMillis = cursor.seek(fromMillis);
+        while (timeMillis < lastMillis) {
+            model.observe(cursor.value(), timeMillis);
+            timeMillis = Profile.nextSample(kind, cursor, timeMillis);
+        }
+        model.observe(history.cursor(lastMillis).value(), lastMillis);
     }
 }

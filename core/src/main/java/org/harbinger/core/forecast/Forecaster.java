@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Their probabilities may differ slightly, since each makes a curve with the network as it is when first asked.
  */
 public final class Forecaster implements ShardSearch.Odds {
+    /** No forecast is nearer than this to 0 or 1. It is the last digit that an answer shows. */
+    public static final float LEAST_DOUBT = 1e-4f;
+
     /** What is known of a storm changes fast, so forecasts under one are kept only this long. */
     private static final int STORM_LINE_SECONDS = 3;
 
@@ -25,6 +28,7 @@ public final class Forecaster implements ShardSearch.Odds {
     private final SensorTable table;
     private final ModelRows rows;
     private final EdgeCache cache = new EdgeCache();
+    private final Latest latest = new Latest();
     private final Learner learner;
     private final StormWatch watch;
     private final Sentinels sentinels;
@@ -109,6 +113,7 @@ public final class Forecaster implements ShardSearch.Odds {
 
     private void store(Desk desk, int slot, SensorModel model) {
         desk.store(slot, model);
+        latest.set(slot, model.track.lastMillis, model.isStuck());
         cache.forget(slot);
     }
 
@@ -194,8 +199,13 @@ public final class Forecaster implements ShardSearch.Odds {
         int second = EdgeCache.secondOf(nowMillis);
         for (int i = from; i < to; i++) {
             float chance = needsLow ? atLeast(low, slots[i], lowEdge, second, nowMillis) : 1;
-            out[i] = needsHigh ? Math.max(0, chance - atLeast(high, slots[i], highEdge, second, nowMillis)) : chance;
+            out[i] = doubted(needsHigh ? chance - atLeast(high, slots[i], highEdge, second, nowMillis) : chance);
         }
+    }
+
+    /** NaN stays NaN. */
+    private static float doubted(float chance) {
+        return chance < LEAST_DOUBT ? LEAST_DOUBT : chance > 1 - LEAST_DOUBT ? 1 - LEAST_DOUBT : chance;
     }
 
     private float atLeast(long @Nullable [] entries, int slot, double edge, int second, long nowMillis) {
@@ -256,7 +266,7 @@ public final class Forecaster implements ShardSearch.Odds {
 
     private float inRange(Desk desk, int slot, Range range, long ageMillis) {
         float fromLow = atLeast(desk, slot, lowEdge(range), ageMillis);
-        return Math.max(0, fromLow - atLeast(desk, slot, highEdge(range), ageMillis));
+        return doubted(fromLow - atLeast(desk, slot, highEdge(range), ageMillis));
     }
 
     /** The least value in the range. */
@@ -281,13 +291,36 @@ public final class Forecaster implements ShardSearch.Odds {
         }
     }
 
-    /** When the newest reading that the model knows was taken, history included, or {@link Long#MIN_VALUE}. */
+    /** When the newest reading was taken, history included, or {@link Long#MIN_VALUE}. One array read, on any thread. */
     public long lastReadMillis(int slot) {
+        return latest.millis(slot);
+    }
+
+    /**
+     * Whether the sensor has kept to one value far longer than its habits allow. Its forecast then says what it will
+     * read, and nothing of the world. One array read, on any thread.
+     */
+    public boolean isStuck(int slot) {
+        return latest.isStuck(slot);
+    }
+
+    /** From the first to the last of the readings in a row that had the sensor's present value, less its outages. */
+    public long heldMillis(int slot) {
         Desk desk = rows.deskOf(slot);
         synchronized (desk) {
-            desk.loadLast(slot);
-            return desk.track.lastMillis;
+            desk.load(slot);
+            return (long) (1000.0 * desk.track.heldSeconds);
         }
+    }
+
+    /** What a reading of this sensor would teach about others, as the number of their reads that it is worth. */
+    public float sharedWorth(int slot, long nowMillis) {
+        return 0;
+    }
+
+    /** From 0 to 1: how far what neighbours share has moved or widened the forecasts around a sensor. */
+    public float disturbance(int slot) {
+        return inStorm(slot) ? 1 : surprise(slot);
     }
 
     /** Whether a confirmed storm is over the sensor's district, or left it within the last few minutes. */

@@ -17,18 +17,18 @@ public final class History {
     private static final long NEVER_REPEATED = Long.MAX_VALUE / 4;
 
     private final long[] timesMillis;
-    private final float[] values;
+    private final double[] values;
     private final long periodMillis;
     private final long endMillis;
 
     /** The last row is repeated up to {@code endMillis}. */
-    public History(long[] timesMillis, float[] values, long periodMillis, long endMillis) {
+    public History(long[] timesMillis, double[] values, long periodMillis, long endMillis) {
         Refusal.require(timesMillis.length == values.length, "history", "needs one time for each value");
         Refusal.require(periodMillis > 0, "history", "needs a positive sampling period");
         for (int row = 0; row < values.length; row++) {
             Refusal.require(row == 0 || timesMillis[row - 1] < timesMillis[row], "history", "needs rising times");
             Refusal.require(timesMillis[row] >= 0, "history", "has a time before 1970");
-            Refusal.require(!Float.isInfinite(values[row]), "history", "has an infinite value");
+            Refusal.require(!Double.isInfinite(values[row]), "history", "has an infinite value");
         }
         Refusal.require(
                 values.length == 0 || timesMillis[values.length - 1] <= endMillis,
@@ -41,9 +41,47 @@ public final class History {
     }
 
     /** A history in which each row is one reading, at any spacing. */
-    public static History ofSamples(long[] timesMillis, float[] values) {
+    public static History ofSamples(long[] timesMillis, double[] values) {
         long endMillis = timesMillis.length == 0 ? 0 : timesMillis[timesMillis.length - 1];
         return new History(timesMillis, values, NEVER_REPEATED, endMillis);
+    }
+
+    int rows() {
+        return values.length;
+    }
+
+    long timeMillis(int row) {
+        return timesMillis[row];
+    }
+
+    double value(int row) {
+        return values[row];
+    }
+
+    /** What a poll would have seen, up to {@code lastPollMillis}, if each row's value held until the next row. */
+    History held(long pollMillis, long lastPollMillis) {
+        long[] seenMillis = new long[values.length];
+        double[] seen = new double[values.length];
+        int rows = 0;
+        for (int row = 0; row < values.length; row++) {
+            long atMillis = lastPollMillis - (lastPollMillis - timesMillis[row]) / pollMillis * pollMillis;
+            rows -= rows > 0 && seenMillis[rows - 1] == atMillis ? 1 : 0;
+            seenMillis[rows] = atMillis;
+            seen[rows++] = values[row];
+        }
+        return new History(Arrays.copyOf(seenMillis, rows), Arrays.copyOf(seen, rows), pollMillis, lastPollMillis);
+    }
+
+    /** When the samples began to have the value of the last one, gaps aside. There must be a sample. */
+    long lastChangeMillis() {
+        int first = -1;
+        for (int row = values.length - 1; row >= 0; row--) {
+            if (first >= 0 && !Double.isNaN(values[row]) && values[row] != values[first]) {
+                break;
+            }
+            first = Double.isNaN(values[row]) ? first : row;
+        }
+        return timesMillis[first];
     }
 
     long startMillis() {
@@ -56,11 +94,11 @@ public final class History {
 
     /** This history with a gap in place of each value that the kind cannot read. */
     History validFor(Kind kind) {
-        float[] valid = null;
+        double[] valid = null;
         for (int row = 0; row < values.length; row++) {
-            if (!Float.isNaN(values[row]) && !kind.accepts(values[row])) {
+            if (!Double.isNaN(values[row]) && !kind.accepts(values[row])) {
                 valid = valid == null ? values.clone() : valid;
-                valid[row] = Float.NaN;
+                valid[row] = Double.NaN;
             }
         }
         return valid == null ? this : new History(timesMillis, valid, periodMillis, endMillis);
@@ -69,7 +107,7 @@ public final class History {
     /** The time of the last sample, or {@link #NONE}. */
     long lastSampleMillis() {
         for (int row = values.length - 1; row >= 0; row--) {
-            if (!Float.isNaN(values[row])) {
+            if (!Double.isNaN(values[row])) {
                 return rowEndMillis(row) - (rowEndMillis(row) - timesMillis[row]) % periodMillis;
             }
         }
@@ -101,7 +139,7 @@ public final class History {
         long seek(long timeMillis) {
             for (; row < values.length; row++) {
                 long rowEnd = rowEndMillis(row);
-                if (timeMillis <= rowEnd && !Float.isNaN(values[row])) {
+                if (timeMillis <= rowEnd && !Double.isNaN(values[row])) {
                     long periods = Math.ceilDiv(Math.max(0, timeMillis - timesMillis[row]), periodMillis);
                     long sample = timesMillis[row] + periods * periodMillis;
                     if (sample <= rowEnd) {
@@ -121,7 +159,7 @@ public final class History {
             return seek(Math.max(nowMillis + 1, rowEnd - periodMillis + 1));
         }
 
-        float value() {
+        double value() {
             return values[row];
         }
     }

@@ -93,6 +93,17 @@ final class Predictor {
         }
         kindModel.network().run(units);
         curve.correct(units[units.length - 1]);
+        if (kind.family() == Family.CONTINUOUS && profile.speed() == 0 && track.heldSeconds > 0) {
+            expectToStay();
+        }
+    }
+
+    /** A value that has never moved is like nothing in training. It is as likely as not to last as long again. */
+    private void expectToStay() {
+        for (int knot = 0; knot < Curve.KNOTS; knot++) {
+            float logOdds = Maths.log(1000 * track.heldSeconds / (curve.ageMillisAt(knot) + 1));
+            curve.parameters[knot * curve.width] = Maths.limit(logOdds, Curve.LARGEST);
+        }
     }
 
     private void add(float input) {

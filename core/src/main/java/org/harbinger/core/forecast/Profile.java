@@ -28,7 +28,7 @@ final class Profile {
     private static final int PERIOD_MILLIS = (int) (DAY_MILLIS / PERIODS);
 
     /** Two readings further apart than this cannot be pinned on a period. */
-    private static final long LONGEST_PAIR_MILLIS = 2 * HOUR_MILLIS;
+    static final long LONGEST_PAIR_MILLIS = 2 * HOUR_MILLIS;
     /** Evidence is capped at two weeks of steps, so that habits can change. */
     private static final float MOST_EXPOSURE = 14 * 144;
     /** Each period starts with this many steps at the overall rate. */
@@ -99,8 +99,8 @@ final class Profile {
         History.Cursor cursor = history.cursor(fromMillis);
         long before = cursor.seek(fromMillis);
         while (before < toMillis) {
-            float from = cursor.value();
-            highest = Math.max(highest, from);
+            double from = cursor.value();
+            highest = Math.max(highest, Maths.narrow(from));
             long after = nextSample(kind, cursor, before);
             if (after < toMillis && after - before <= LONGEST_PAIR_MILLIS) {
                 float steps = exposureOf(after - before, 0);
@@ -208,6 +208,23 @@ final class Profile {
 
     float rateAt(int direction, long timeMillis) {
         return rate(direction) * Maths.exp(logRatioAt(direction, timeMillis));
+    }
+
+    /** About how often two readings this far apart differ, if the first is {@code value}. It errs on the low side. */
+    float chanceOfChange(double value, long gapMillis) {
+        float perStep = 0;
+        for (int direction = UP; direction <= DOWN; direction++) {
+            if (canMove(direction, value)) {
+                perStep += switch (kind.family()) {
+                    case TWO_STATE -> rate[direction];
+                    case COUNT -> rate[direction] / (2 + 2 * rate[direction]);
+                    case CONTINUOUS -> spikiness.leastShareMoving(speed());
+                };
+            }
+        }
+        float mixingRate = kind.family() == Family.TWO_STATE ? rate[UP] + rate[DOWN] : perStep;
+        float steps = (float) gapMillis / STEP_MILLIS;
+        return perStep == 0 ? 0 : perStep / mixingRate * (1 - Maths.exp(-mixingRate * steps));
     }
 
     /** How many steps of evidence lie behind a rate. */

@@ -3,6 +3,7 @@ package org.harbinger.core.forecast;
 import java.nio.ByteBuffer;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Precision;
 
 /** A working copy of all that is known about one sensor. It does not depend on the kind's network. */
 final class SensorModel {
@@ -64,8 +65,10 @@ final class SensorModel {
         boolean paired = !track.isEmpty() && timeMillis - track.lastMillis >= 1000;
         double before = track.value;
         long gapMillis = track.ageMillis(timeMillis);
+        // A sensor that may be stuck must not teach that it is a still one, or it would never seem stuck.
+        boolean suspect = value == before && skippedChanges() > mostSkipped() / 4;
         observe(value, timeMillis);
-        if (paired) {
+        if (paired && !suspect) {
             profile.learn(before, value, gapMillis, timeMillis, rhythm);
         }
     }
@@ -91,6 +94,24 @@ final class SensorModel {
             calmValue = kind.family() == Family.TWO_STATE ? after : Maths.narrow(moved);
         }
         track.calmValue = calmValue;
+    }
+
+    /** Whether its readings have kept to one value far longer than its habits allow. */
+    boolean isStuck() {
+        return skippedChanges() > mostSkipped();
+    }
+
+    /** Chance alone would allow far fewer, but streets and docks do fall quiet for a night or a weekend. */
+    private float mostSkipped() {
+        return kind.family() == Family.CONTINUOUS ? 20 : 50;
+    }
+
+    /** How many of the readings that had its present value would usually have had another. */
+    private float skippedChanges() {
+        float meanGapSeconds = (track.gapSeconds[0] + track.gapSeconds[1] + track.gapSeconds[2]) / Track.LAGS;
+        long gapMillis = Math.clamp((long) (1000 * meanGapSeconds), Profile.STEP_MILLIS, Profile.LONGEST_PAIR_MILLIS);
+        float readings = 1000 * track.heldSeconds / gapMillis;
+        return readings == 0 ? 0 : readings * profile.chanceOfChange(track.value, gapMillis);
     }
 
     /** The end of the kind's range in a direction. */
@@ -130,6 +151,9 @@ final class SensorModel {
         Envelope.SENSOR_MODEL.require(in.remaining() == bytes(kind, stored), "has the wrong length");
         clear();
         read(in, stored);
+        if (Envelope.versionOf(bytes) < 3) {
+            track.value = Precision.asWritten(track.value);
+        }
     }
 
     private void read(ByteBuffer in, Packing stored) {

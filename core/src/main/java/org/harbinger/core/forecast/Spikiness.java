@@ -28,6 +28,11 @@ final class Spikiness {
         meanRoot = 0.65 * Math.sqrt(speed);
     }
 
+    /** The share of steps with any movement in a direction is at least this, by the Cauchy-Schwarz inequality. */
+    float leastShareMoving(float speed) {
+        return speed > 0 ? (float) Math.min(0.5, meanRoot * meanRoot / speed) : 0;
+    }
+
     /** Gives a network's inputs, from the mean speed in each direction and the size of a recent movement. */
     void describe(float speed, float unit, Texture.Inputs inputs) {
         float least = 0.01f * unit;

@@ -27,7 +27,7 @@ final class Track {
     final float[] gapSeconds = new float[LAGS];
     /** The changes over those gaps. */
     final float[] steps = new float[LAGS];
-    /** From the first to the last reading that had this value. */
+    /** From the first to the last reading that had this value, less the outages between them. */
     float heldSeconds;
     /** The gap in which the value last changed, then how long each of the two values before it lasted. */
     final float[] earlierSeconds = new float[EARLIER];
@@ -160,7 +160,7 @@ final class Track {
             earlierSeconds[0] = gap;
             heldSeconds = 0;
         } else {
-            heldSeconds += gap;
+            heldSeconds += Math.min(gap, Profile.LONGEST_PAIR_MILLIS / 1000f);
         }
     }
 

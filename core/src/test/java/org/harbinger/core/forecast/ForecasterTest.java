@@ -3,11 +3,13 @@ package org.harbinger.core.forecast;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
+import static org.harbinger.core.forecast.Forecaster.LEAST_DOUBT;
 import static org.harbinger.core.forecast.Town.DAY;
 import static org.harbinger.core.forecast.Town.HOUR;
 import static org.harbinger.core.forecast.Town.MINUTE;
 import static org.harbinger.core.forecast.Town.START;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 class ForecasterTest {
     static final List<Kind> FAMILIES = List.of(Kind.PARKING_BAY, Kind.BIKE_DOCK, Kind.AIR_MONITOR);
+    private static final float SURE = 1 - LEAST_DOUBT;
 
     @ParameterizedTest
     @FieldSource("FAMILIES")
@@ -35,17 +38,17 @@ class ForecasterTest {
             assertThat(town.forecaster.probability(0, range, START)).isNaN();
         }
         town.read(0);
-        assertThat(town.probabilities(Range.atLeast(-1e9))).containsExactly(1);
+        assertThat(town.probabilities(Range.atLeast(-1e9))).containsExactly(SURE);
     }
 
     @Test
-    void aFreshReadingIsCertainRightUpToAStrictBound() {
+    void aFreshReadingIsAllButCertainRightUpToAStrictBound() {
         Town town = new Town(Kind.AIR_MONITOR, 1);
         town.forecaster.learn(0, 12.1, START);
-        assertThat(town.probabilities(Range.atMost(12.1))).containsExactly(1);
-        assertThat(town.probabilities(Range.atMost(Math.nextDown(12.1)))).containsExactly(0);
-        assertThat(town.probabilities(Range.atLeast(12.1))).containsExactly(1);
-        assertThat(town.probabilities(Range.atLeast(Math.nextUp(12.1)))).containsExactly(0);
+        assertThat(town.probabilities(Range.atMost(12.1))).containsExactly(SURE);
+        assertThat(town.probabilities(Range.atMost(Math.nextDown(12.1)))).containsExactly(LEAST_DOUBT);
+        assertThat(town.probabilities(Range.atLeast(12.1))).containsExactly(SURE);
+        assertThat(town.probabilities(Range.atLeast(Math.nextUp(12.1)))).containsExactly(LEAST_DOUBT);
     }
 
     @ParameterizedTest
@@ -63,7 +66,7 @@ class ForecasterTest {
                 float[] stated = town.probabilities(range);
                 for (int slot = 0; slot < town.size; slot++) {
                     assertThat(stated[slot])
-                            .isBetween(0f, 1f)
+                            .isBetween(LEAST_DOUBT, SURE)
                             .isCloseTo(town.forecaster.probability(slot, range, town.now), within(0.01f));
                     sums[slot] += stated[slot];
                 }
@@ -86,9 +89,57 @@ class ForecasterTest {
             // Long runs of one sign raise storms.
             town.forecaster.learn(slot, reading / 200 % 2 == 0 ? size : -size, town.now);
             assertThat(town.forecaster.probability(slot, Range.atLeast(1), town.now + MINUTE))
-                    .isBetween(0f, 1f);
+                    .isBetween(LEAST_DOUBT, SURE);
             Forecaster.validateModel(town.kind, town.forecaster.exportModel(slot));
         }
+    }
+
+    @Test
+    void aHistoryThatLiesOnAnEdgeIsOnItsClosedSide() {
+        Town town = new Town(Kind.AIR_MONITOR, 1);
+        History history = new History(new long[] {START - 7 * DAY}, new double[] {35.4}, MINUTE, START - 5 * MINUTE);
+        Fitter fitter = Fitter.train(town.kind, List.of(), Fitter.Effort.QUICK, 1);
+        SensorModel narrowed = SensorModel.decode(town.kind, fitter.fitSensor(history));
+        narrowed.track.value = (float) 35.4;
+        byte[] released = narrowed.encode();
+        released[1] = 2;
+        released = Envelope.seal(ByteBuffer.wrap(released).position(released.length - Integer.BYTES));
+        for (byte[] model : List.of(fitter.fitSensor(history), released)) {
+            town.forecaster.importModel(0, model);
+            assertThat(town.probabilities(Range.atMost(35.4))[0]).isGreaterThan(0.9f);
+            assertThat(town.probabilities(Range.atLeast(Math.nextUp(35.4)))[0]).isLessThan(0.1f);
+            assertThat(town.forecaster.lastReadMillis(0)).isEqualTo(START - 5 * MINUTE);
+            assertThat(town.forecaster.isStuck(0)).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @FieldSource("FAMILIES")
+    void aSensorIsStuckFromLongAfterItStopsUntilItMoves(Kind kind) {
+        Town town = new Town(kind, 20);
+        town.liveliness = 4;
+        town.loadHistory(2);
+        town.weather = (slot, calm) -> slot == 0 ? 1 : calm;
+        town.run(3 * HOUR, 2);
+        assertThat(IntStream.range(0, town.size).filter(town.forecaster::isStuck))
+                .isEmpty();
+        town.run(5 * DAY, 2);
+        assertThat(IntStream.range(0, town.size).filter(town.restored()::isStuck))
+                .containsExactly(0);
+        assertThat(town.forecaster.heldMillis(0)).isGreaterThan(4 * DAY);
+        town.forecaster.learn(0, 0, town.now + MINUTE);
+        assertThat(town.forecaster.isStuck(0)).isFalse();
+    }
+
+    @ParameterizedTest
+    @FieldSource("FAMILIES")
+    void aSensorThatStuckDuringItsHistoryIsStuckFromTheUpload(Kind kind) {
+        Town town = new Town(kind, 10);
+        town.liveliness = 4;
+        town.weather = (slot, calm) -> slot == 0 && town.now > START + 2 * DAY ? 1 : calm;
+        town.loadHistory(7);
+        assertThat(IntStream.range(0, town.size).filter(town.forecaster::isStuck))
+                .containsExactly(0);
     }
 
     @Test
@@ -96,7 +147,7 @@ class ForecasterTest {
         Town town = new Town(Kind.BIKE_DOCK, 1);
         town.table.update(0, new Sensor("s0", "bike-dock", "g", 45, 7, "", 10, 30, false), 2);
         town.forecaster.learn(0, 10, START - HOUR);
-        assertThat(town.probabilities(Range.atLeast(11))).containsExactly(0);
+        assertThat(town.probabilities(Range.atLeast(11))).containsExactly(LEAST_DOUBT);
         assertThat(town.probabilities(Range.atLeast(10))[0]).isBetween(0.2f, 0.9f);
     }
 
@@ -106,7 +157,7 @@ class ForecasterTest {
         town.forecaster.learn(0, 1, START + 2 * HOUR);
         assertThat(town.probabilities(Range.atLeast(1))[0]).isLessThan(0.9f);
         town.forecaster.learn(0, 0, START);
-        assertThat(town.probabilities(Range.atLeast(1))).containsExactly(0);
+        assertThat(town.probabilities(Range.atLeast(1))).containsExactly(LEAST_DOUBT);
     }
 
     @ParameterizedTest
@@ -139,7 +190,7 @@ class ForecasterTest {
         Town town = new Town(Kind.PARKING_BAY, 1);
         Fitter fitter = Fitter.train(town.kind, List.of(), Fitter.Effort.QUICK, 1);
         byte[] neverChanges =
-                fitter.fitSensor(new History(new long[] {START - 7 * DAY}, new float[] {1}, MINUTE, START - HOUR));
+                fitter.fitSensor(new History(new long[] {START - 7 * DAY}, new double[] {1}, MINUTE, START - HOUR));
         town.forecaster.learn(0, 1, START);
         assertThat(town.forecaster.probability(0, Range.atLeast(1), START + HOUR))
                 .isLessThan(0.7f);
@@ -150,7 +201,7 @@ class ForecasterTest {
         town.forecaster.learn(0, 0, START + MINUTE);
         town.forecaster.uploadModel(0, neverChanges);
         assertThat(town.forecaster.probability(0, Range.atLeast(1), START + MINUTE))
-                .isZero();
+                .isEqualTo(LEAST_DOUBT);
     }
 
     @ParameterizedTest
@@ -221,7 +272,7 @@ class ForecasterTest {
         try {
             for (int reading = 0; reading < 20_000; reading++) {
                 town.forecaster.learn(0, reading % 2, START);
-                assertThat(town.probabilities(Range.atLeast(1))[0]).isEqualTo((float) (reading % 2));
+                assertThat(town.probabilities(Range.atLeast(1))[0]).isEqualTo(reading % 2 == 0 ? LEAST_DOUBT : SURE);
             }
         } finally {
             done.set(true);

@@ -120,9 +120,9 @@ class LearningTest {
         long[] times = IntStream.range(0, 3000)
                 .mapToLong(row -> START + 2 * MINUTE * row)
                 .toArray();
-        float[] values = new float[times.length];
-        IntStream.range(0, times.length).forEach(row -> values[row] = (float) Math.floor(row / 50.0) % 7);
-        float[] changes = new float[times.length / 50];
+        double[] values = new double[times.length];
+        IntStream.range(0, times.length).forEach(row -> values[row] = Math.floor(row / 50.0) % 7);
+        double[] changes = new double[times.length / 50];
         IntStream.range(0, changes.length).forEach(row -> changes[row] = values[50 * row]);
         long[] changeTimes = IntStream.range(0, changes.length)
                 .mapToLong(row -> times[50 * row])
@@ -136,13 +136,13 @@ class LearningTest {
     void faultCodesInAHistoryAreGapsAndDisorderIsRefused() {
         Town town = new Town(Kind.AIR_MONITOR, 2);
         List<History> histories = List.of(
-                History.ofSamples(new long[] {START - MINUTE, START}, new float[] {7, -999}),
-                History.ofSamples(new long[] {START}, new float[] {-999}));
+                History.ofSamples(new long[] {START - MINUTE, START}, new double[] {7, -999}),
+                History.ofSamples(new long[] {START}, new double[] {-999}));
         Fitter fitter = Fitter.train(town.kind, histories, Fitter.Effort.QUICK, 1);
         IntStream.range(0, 2).forEach(slot -> town.forecaster.uploadModel(slot, fitter.fitSensor(histories.get(slot))));
         assertThat(town.probabilities(new Range(5, 9))[0]).isGreaterThan(0.9f);
         assertThat(town.probabilities(new Range(5, 9))[1]).isNaN();
-        assertThatThrownBy(() -> History.ofSamples(new long[] {2, 1}, new float[2]))
+        assertThatThrownBy(() -> History.ofSamples(new long[] {2, 1}, new double[2]))
                 .hasMessageContaining("rising");
     }
 }

@@ -55,7 +55,7 @@ class RhythmTest {
                 .map(row -> START + 2 * MINUTE * row)
                 .toArray();
         return Stream.generate(() -> {
-                    float[] values = new float[times.length];
+                    double[] values = new double[times.length];
                     for (int row = 1; row < values.length; row++) {
                         boolean changed = random.nextDouble() < changes.applyAsDouble(times[row] - MINUTE - START);
                         values[row] = changed ? 1 - values[row - 1] : values[row - 1];

@@ -36,7 +36,7 @@ class SpikinessTest {
         long[] times = LongStream.range(0, ROWS)
                 .map(row -> START + row * Profile.STEP_MILLIS)
                 .toArray();
-        float[] values = new float[ROWS];
+        double[] values = new double[ROWS];
         SensorModel learnt = new SensorModel(Kind.RIVER_GAUGE);
         for (int row = 0; row < ROWS; row++) {
             values[row] = row == 0 ? 0 : values[row - 1] + (float) changes.applyAsDouble(row);

@@ -106,7 +106,7 @@ final class Town {
     }
 
     private History poll(int slot, long[] times) {
-        float[] values = new float[times.length];
+        double[] values = new double[times.length];
         for (int row = 0; row < times.length; row++) {
             now = times[row];
             values[row] = (float) truth(slot);

@@ -115,10 +115,10 @@ public final class CityModels {
         var polled = new org.harbinger.field.world.History();
         world.truth().history(sensor, polled);
         long[] timesMillis = new long[polled.rows()];
-        float[] values = new float[polled.rows()];
+        double[] values = new double[polled.rows()];
         for (int row = 0; row < values.length; row++) {
             timesMillis[row] = timeline.unixMillis(polled.timeMillis(row));
-            values[row] = (float) polled.value(row);
+            values[row] = polled.value(row);
         }
         return new History(timesMillis, values, POLL_PERIOD_MILLIS, timeline.unixMillis(polled.endMillis()));
     }
