@@ -23,6 +23,11 @@
     </dependency>
     <dependency>
       <groupId>org.harbinger</groupId>
+      <artifactId>harbinger-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.harbinger</groupId>
       <artifactId>harbinger-field</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -42,6 +42,9 @@ public sealed interface Event {
         }
     }
 
+    /** So many lone sensors of each continuous or count kind leap past every asked edge, each at a moment of its own. */
+    record Jump(long atMillis, int sensors, long overMillis, long lastsMillis) implements Event {}
+
     /** The query rate is multiplied for a while. */
     record Surge(long atMillis, double times, long lastsMillis) implements Event {}
 
@@ -71,6 +74,7 @@ public sealed interface Event {
 
     enum Target {
         BUSIEST_INDEX,
+        FULLEST_INDEX,
         ANY_INDEX,
         ALL_INDEX,
         ANY_GATEWAY

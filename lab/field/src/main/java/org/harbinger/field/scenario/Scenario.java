@@ -1,9 +1,14 @@
 package org.harbinger.field.scenario;
 
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +30,9 @@ public record Scenario(
 
     /** How long a run on the virtual clock is under load before measuring starts. History ends where it begins. */
     public static final long WARM_UP_MILLIS = 3_600_000;
+
+    /** The budget of a sensor whose battery is not weak. */
+    public static final int FULL_READS_PER_HOUR = 30;
 
     /** Reads a file. An {@link IllegalArgumentException} names the file, the key and what is wrong with it. */
     public static Scenario read(Path file) {
@@ -64,7 +72,44 @@ public record Scenario(
         return city.mix().stream().map(KindShare::kind).toList();
     }
 
-    public record CitySpec(int sensors, int gateways, double widthMeters, int centres, List<KindShare> mix) {}
+    /** The lowest and highest edges that the mix asks of a kind; the count is zero if it asks nothing. */
+    public DoubleSummaryStatistics askedEdges(String kind) {
+        return traffic.queries().stream()
+                .filter(line -> line.kind().equals(kind))
+                .flatMap(line -> Stream.concat(line.min().stream(), line.max().stream()))
+                .mapToDouble(Double::doubleValue)
+                .summaryStatistics();
+    }
+
+    /**
+     * The sensors, and what they are like.
+     *
+     * @param recordedDays for some kinds, the date of the recording on which measuring starts
+     * @param reporting for some kinds, the share of sensors that can be armed
+     */
+    public record CitySpec(
+            int sensors,
+            int gateways,
+            double widthMeters,
+            int centres,
+            List<KindShare> mix,
+            Likeness truth,
+            Map<String, LocalDate> recordedDays,
+            WeakBatteries weakBatteries,
+            Map<String, Double> reporting) {}
+
+    /** Which sensors move alike. */
+    public enum Likeness {
+        /** Neighbours replay unrelated traces, and the copies of a continuous trace move within five minutes. */
+        IN_STEP,
+        /** No sensor's surprise says anything about another's. */
+        INDEPENDENT,
+        /** Neighbours replay sources that were neighbours, on the same day. */
+        NEIGHBOURS
+    }
+
+    /** A share of the sensors has a lower budget. */
+    public record WeakBatteries(double share, int readsPerHour) {}
 
     public record KindShare(String kind, double share) {}
 
@@ -78,6 +123,7 @@ public record Scenario(
      * city; an empty option means the API's default.
      *
      * @param mode "reliable", "top" or "count"
+     * @param app the app that sends it, with a key of its own
      */
     public record QuerySpec(
             double share,
@@ -88,5 +134,7 @@ public record Scenario(
             String mode,
             OptionalInt limit,
             OptionalInt waitMillis,
-            OptionalDouble confidence) {}
+            OptionalDouble confidence,
+            OptionalInt maxAgeSeconds,
+            Optional<String> app) {}
 }

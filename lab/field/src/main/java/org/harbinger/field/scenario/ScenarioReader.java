@@ -3,18 +3,25 @@ package org.harbinger.field.scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import org.harbinger.field.scenario.Scenario.CitySpec;
 import org.harbinger.field.scenario.Scenario.KindShare;
+import org.harbinger.field.scenario.Scenario.Likeness;
 import org.harbinger.field.scenario.Scenario.QuerySpec;
 import org.harbinger.field.scenario.Scenario.RadioSpec;
 import org.harbinger.field.scenario.Scenario.TrafficSpec;
+import org.harbinger.field.scenario.Scenario.WeakBatteries;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -86,7 +93,16 @@ final class ScenarioReader {
     }
 
     private static CitySpec city(Section city) {
-        city.allowing("sensors", "gateways", "width_km", "centres", "mix");
+        city.allowing(
+                "sensors",
+                "gateways",
+                "width_km",
+                "centres",
+                "mix",
+                "truth",
+                "recorded_day",
+                "weak_batteries",
+                "reporting");
         Section mix = city.section("mix");
         List<KindShare> shares =
                 mix.keys().stream().map(kind -> kindShare(mix, kind)).toList();
@@ -95,12 +111,39 @@ final class ScenarioReader {
             throw city.error("mix", "may name at most " + MOST_KINDS + " kinds");
         }
         int sensors = city.count("sensors", 1, MOST_SENSORS);
+        Likeness truth = city.has("truth") ? city.constant("truth", Likeness.values()) : Likeness.IN_STEP;
+        if (city.has("recorded_day") && truth != Likeness.NEIGHBOURS) {
+            throw city.error("recorded_day", "needs truth: neighbours");
+        }
         return new CitySpec(
                 sensors,
                 city.count("gateways", 1, sensors),
                 city.number("width_km", 0.01, MOST_METERS / 1000) * 1000,
                 city.count("centres", 1, 100_000),
-                shares);
+                shares,
+                truth,
+                byKind(city, "recorded_day", mix.keys(), Section::date),
+                weakBatteries(city),
+                byKind(city, "reporting", mix.keys(), (shareOf, kind) -> shareOf.number(kind, 0, 1)));
+    }
+
+    private static <T> Map<String, T> byKind(
+            Section city, String key, List<String> kinds, BiFunction<Section, String, T> value) {
+        Map<String, T> values = new TreeMap<>();
+        if (city.has(key)) {
+            Section section = city.section(key).allowing(kinds.toArray(String[]::new));
+            section.keys().forEach(kind -> values.put(kind, value.apply(section, kind)));
+        }
+        return Collections.unmodifiableMap(values);
+    }
+
+    private static WeakBatteries weakBatteries(Section city) {
+        if (!city.has("weak_batteries")) {
+            return new WeakBatteries(0, Scenario.FULL_READS_PER_HOUR);
+        }
+        Section weak = city.section("weak_batteries").allowing("share", "reads_per_hour");
+        return new WeakBatteries(
+                weak.number("share", 0, 1), weak.count("reads_per_hour", 1, Scenario.FULL_READS_PER_HOUR));
     }
 
     private static KindShare kindShare(Section mix, String kind) {
@@ -135,7 +178,18 @@ final class ScenarioReader {
     }
 
     private static QuerySpec query(Section query, List<String> kinds) {
-        query.allowing("share", "kind", "radius_m", "min", "max", "mode", "limit", "wait_ms", "confidence");
+        query.allowing(
+                "share",
+                "kind",
+                "radius_m",
+                "min",
+                "max",
+                "mode",
+                "limit",
+                "wait_ms",
+                "confidence",
+                "max_age_s",
+                "app");
         List<Double> min = query.numbers("min", -MOST_VALUE, MOST_VALUE);
         List<Double> max = query.numbers("max", -MOST_VALUE, MOST_VALUE);
         OptionalDouble highestMin =
@@ -151,11 +205,13 @@ final class ScenarioReader {
                 query.has("mode") ? query.oneOf("mode", List.of("reliable", "top", "count")) : "reliable",
                 query.optionalCount("limit", 1, 10_000),
                 query.optionalCount("wait_ms", 0, 4_000),
-                query.optionalNumber("confidence", 0.5, 1));
+                query.optionalNumber("confidence", 0.5, 1),
+                query.optionalCount("max_age_s", 1, 86_400),
+                query.has("app") ? Optional.of(query.text("app")) : Optional.empty());
     }
 
     private static Event event(Section event, int sensors, List<String> kinds) {
-        event.allowing("at", "storm", "herd", "surge", "register", "move", "reregister", "split", "fault");
+        event.allowing("at", "storm", "jump", "herd", "surge", "register", "move", "reregister", "split", "fault");
         long at = event.millis("at");
         List<String> types =
                 event.keys().stream().filter(key -> !key.equals("at")).toList();
@@ -167,6 +223,11 @@ final class ScenarioReader {
             case "storm" -> {
                 body.allowing("sensors", "over", "lasts");
                 yield new Event.Storm(
+                        at, body.count("sensors", 1, sensors), body.millis("over"), body.positiveMillis("lasts"));
+            }
+            case "jump" -> {
+                body.allowing("sensors", "over", "lasts");
+                yield new Event.Jump(
                         at, body.count("sensors", 1, sensors), body.millis("over"), body.positiveMillis("lasts"));
             }
             case "surge" -> {

@@ -1,6 +1,8 @@
 package org.harbinger.field.scenario;
 
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -118,6 +120,14 @@ final class Section {
             return Durations.parseMillis(text);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(pathOf(key) + ": " + e.getMessage(), e);
+        }
+    }
+
+    LocalDate date(String key) {
+        try {
+            return LocalDate.parse(text(key));
+        } catch (DateTimeParseException e) {
+            throw error(key, "must be a date, such as \"2022-01-09\"");
         }
     }
 

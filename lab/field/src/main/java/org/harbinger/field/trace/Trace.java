@@ -2,6 +2,7 @@ package org.harbinger.field.trace;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one source sensor recorded, as a step function over a cycle of whole weeks. Row 0 is at position zero, a value
@@ -11,6 +12,7 @@ public final class Trace {
     public static final int WEEK_SECONDS = 7 * 86_400;
 
     private final String name;
+    private final @Nullable Place place;
     private final Cycle cycle;
     private final int capacity;
     private final int[] seconds;
@@ -25,10 +27,17 @@ public final class Trace {
     /**
      * The stretch of local time that the traces of one set cover.
      *
-     * @param startOfWeekSeconds the local time at position zero, counted from Monday 00:00
+     * @param firstLocalSecond the local time at position zero, counted from 1 January 1970
      * @param periodSeconds how often the source was sampled
      */
-    public record Cycle(int startOfWeekSeconds, int weeks, int periodSeconds) {
+    public record Cycle(long firstLocalSecond, int weeks, int periodSeconds) {
+        private static final int THURSDAY_SECONDS = 3 * 86_400;
+
+        /** The local time at position zero, counted from Monday 00:00. */
+        public int startOfWeekSeconds() {
+            return Math.floorMod(firstLocalSecond + THURSDAY_SECONDS, WEEK_SECONDS);
+        }
+
         public int seconds() {
             return weeks * WEEK_SECONDS;
         }
@@ -38,7 +47,11 @@ public final class Trace {
         }
     }
 
+    /** Where a source stood. */
+    public record Place(double lat, double lon) {}
+
     private Trace(Builder rows, Cycle cycle) {
+        this.place = rows.place;
         this.name = rows.name;
         this.capacity = rows.capacity;
         this.cycle = cycle;
@@ -58,6 +71,11 @@ public final class Trace {
 
     public String name() {
         return name;
+    }
+
+    /** Null if the source does not say. */
+    public @Nullable Place place() {
+        return place;
     }
 
     public Cycle cycle() {
@@ -104,12 +122,14 @@ public final class Trace {
     static final class Builder {
         private final String name;
         private final int capacity;
+        private final @Nullable Place place;
         private final IntArrayList seconds = IntArrayList.of(0);
         private final DoubleArrayList values = DoubleArrayList.of(Double.NaN);
         private double highest;
         private Nature nature = Nature.TWO_STATE;
 
-        Builder(String name, int capacity) {
+        Builder(String name, int capacity, @Nullable Place place) {
+            this.place = place;
             this.name = name;
             this.capacity = capacity;
         }

@@ -16,6 +16,8 @@ final class TraceGenerator {
     private static final int HOUR = 3_600;
     private static final int DAY = 24 * HOUR;
 
+    private static final int FIRST_MONDAY_SECONDS = 4 * DAY;
+
     private final SplittableRandom random;
     private final Trace.Cycle cycle;
     private int outageStart;
@@ -23,7 +25,7 @@ final class TraceGenerator {
 
     private TraceGenerator(SplittableRandom random, int periodSeconds) {
         this.random = random;
-        this.cycle = new Trace.Cycle(0, WEEKS, periodSeconds);
+        this.cycle = new Trace.Cycle(FIRST_MONDAY_SECONDS, WEEKS, periodSeconds);
     }
 
     static List<Trace> generate(String kind, long seed) {
@@ -50,7 +52,7 @@ final class TraceGenerator {
 
     /** Errands, stays that run up to the street's limit, and cars left overnight. */
     private Trace bay(String name) {
-        Trace.Builder trace = new Trace.Builder(name, 0);
+        Trace.Builder trace = new Trace.Builder(name, 0, null);
         double busiestWaitSeconds = logNormal(900, 0.9);
         int limitSeconds = HOUR << random.nextInt(3);
         double evening = random.nextDouble();
@@ -72,7 +74,7 @@ final class TraceGenerator {
     /** Commuters drain it in one rush hour and fill it in the other; weather scales each day; a truck evens it out. */
     private Trace dock(String name) {
         int capacity = random.nextInt(15, 56);
-        Trace.Builder trace = new Trace.Builder(name, capacity);
+        Trace.Builder trace = new Trace.Builder(name, capacity, null);
         double ridesPerSecond = logNormal(5.0 / HOUR, 0.6);
         double homeward = random.nextDouble();
         double weather = 1;
@@ -97,7 +99,7 @@ final class TraceGenerator {
 
     /** Air masses on three time scales, traffic and evening fires, brief plumes, and the instrument's own noise. */
     private Trace air(String name) {
-        Trace.Builder trace = new Trace.Builder(name, 0);
+        Trace.Builder trace = new Trace.Builder(name, 0, null);
         double usual = logNormal(6, 0.35);
         double[] days = knots(2 * DAY);
         double[] hours = knots(5 * HOUR);
@@ -115,7 +117,7 @@ final class TraceGenerator {
 
     /** Showers of very uneven size run off through two quick stores in a row and a slow one. */
     private Trace river(String name) {
-        Trace.Builder trace = new Trace.Builder(name, 0);
+        Trace.Builder trace = new Trace.Builder(name, 0, null);
         double drainedShare = cycle.periodSeconds() / (random.nextDouble(3, 12) * HOUR);
         double rain = 0;
         int rainEnds = 0;

@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Reads one recorded set: source.json, sensors.csv and readings.csv.gz. Times become local, so that weeks repeat. */
 final class TraceReader {
-    private static final int THURSDAY_SECONDS = 3 * 86_400;
+
     private static final int MOST_WEEKS = 520;
 
     /** A recording that misses a whole week by no more than this still counts the week. */
@@ -88,8 +88,8 @@ final class TraceReader {
         if (weeks == 0) {
             sensors.values().forEach(sensor -> sensor.add((int) spanSeconds + periodSeconds, Double.NaN));
         }
-        int startOfWeek = Math.floorMod(firstLocalSecond + THURSDAY_SECONDS, Trace.WEEK_SECONDS);
-        Trace.Cycle cycle = new Trace.Cycle(startOfWeek, Math.max(1, weeks), periodSeconds);
+
+        Trace.Cycle cycle = new Trace.Cycle(firstLocalSecond, Math.max(1, weeks), periodSeconds);
         return sensors.entrySet().stream()
                 .filter(sensor -> lastTimes.containsKey(sensor.getKey()))
                 .map(sensor -> sensor.getValue().build(cycle))
@@ -99,7 +99,10 @@ final class TraceReader {
     private void addSensor(CsvRecord row) {
         String name = row.getField(0);
         int capacity = row.getField(3).isEmpty() ? 0 : (int) number(row, 3, "capacity");
-        if (sensors.putIfAbsent(name, new Trace.Builder(name, capacity)) != null) {
+        Trace.Place place = row.getField(1).isEmpty() || row.getField(2).isEmpty()
+                ? null
+                : new Trace.Place(number(row, 1, "lat"), number(row, 2, "lon"));
+        if (sensors.putIfAbsent(name, new Trace.Builder(name, capacity, place)) != null) {
             throw new IllegalArgumentException("sensor '" + name + "' is listed twice");
         }
     }

@@ -24,6 +24,7 @@ public final class City {
     private final Scenario scenario;
     private final List<String> kindNames;
     private final Luck luck;
+    private final Luck devices;
     private final Density density;
     private final Districts districts;
     private final float[] east;
@@ -38,6 +39,7 @@ public final class City {
         this.scenario = scenario;
         this.kindNames = scenario.kinds();
         this.luck = new Luck(scenario.seed()).about("city");
+        this.devices = luck.about("devices");
         SplittableRandom random = luck.stream(0, 0);
         this.density = new Density(scenario.city(), random);
         int sensors = firstRegisteredBy(scenario.events(Event.Register.class).size());
@@ -92,6 +94,16 @@ public final class City {
         return kindNames.get(kinds[sensor]);
     }
 
+    /** The most contacts that the sensor allows in any hour. */
+    public int readsPerHour(int sensor) {
+        return hasWeakBattery(sensor) ? scenario.city().weakBatteries().readsPerHour() : Scenario.FULL_READS_PER_HOUR;
+    }
+
+    /** Whether the sensor can be armed. */
+    public boolean reports(int sensor) {
+        return devices.unit(sensor, 1) < scenario.city().reporting().getOrDefault(kindName(sensor), 0.0);
+    }
+
     public double lat(int sensor) {
         return degrees(MIDDLE_LAT, north[sensor] / METERS_PER_DEGREE_NORTH);
     }
@@ -135,6 +147,16 @@ public final class City {
             spot = spot(density.draw(random));
         } while (spot.gateway() == leaving && gateways() > 1);
         return spot;
+    }
+
+    boolean hasWeakBattery(int sensor) {
+        return devices.unit(sensor, 0) < scenario.city().weakBatteries().share();
+    }
+
+    boolean isWithin(int sensor, Spot spot, double meters) {
+        double eastward = (spot.lon() - MIDDLE_LON) * METERS_PER_DEGREE_EAST - east[sensor];
+        double northward = (spot.lat() - MIDDLE_LAT) * METERS_PER_DEGREE_NORTH - north[sensor];
+        return eastward * eastward + northward * northward <= meters * meters;
     }
 
     float eastMeters(int sensor) {

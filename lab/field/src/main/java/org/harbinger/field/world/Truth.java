@@ -1,7 +1,10 @@
 package org.harbinger.field.world;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
@@ -11,16 +14,10 @@ import org.harbinger.field.trace.Traces;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What every sensor really reads, at any time. Each replays a source trace of its kind at the same weekday and local
- * time, with a shift and a scale of its own, and makes each recorded change at a moment of its own within the sampling
- * period before it. Twelve bytes a sensor.
+ * What every sensor really reads, at any time. Each replays a {@linkplain Copies copy} of a source trace, and makes each
+ * recorded change at a moment of its own within the sampling period before it. Storms and jumps are laid over that.
  */
 public final class Truth {
-    private static final int FORTNIGHT_SECONDS = 2 * Trace.WEEK_SECONDS;
-    private static final int MOST_SHIFT_SECONDS = 1_800;
-    private static final int MOST_CONTINUOUS_SHIFT_SECONDS = 300;
-    private static final double MOST_SCALE = 1.25;
-
     private final Scenario scenario;
     private final City city;
     private final Nature[] natures;
@@ -28,10 +25,8 @@ public final class Truth {
     private final Luck moments;
     private final Luck polls;
 
-    // A dead sensor has no source.
-    private final @Nullable Trace[] sources;
-    private final int[] startSeconds;
-    private final float[] scales;
+    private final Copies copies;
+    private Int2ObjectMap<Jump> jumps = new Int2ObjectOpenHashMap<>();
 
     public Truth(Scenario scenario, City city, Traces traces) {
         Luck luck = new Luck(scenario.seed()).about("truth");
@@ -44,26 +39,13 @@ public final class Truth {
         this.storms = IntStream.range(0, events.size())
                 .mapToObj(n -> new Storm(events.get(n), city, luck.about("storm " + n)))
                 .toArray(Storm[]::new);
-        this.sources = new Trace[city.sensors()];
-        this.startSeconds = new int[city.sensors()];
-        this.scales = new float[city.sensors()];
-        SplittableRandom random = luck.stream(0, 0);
-        for (int sensor = 0; sensor < city.sensors(); sensor++) {
-            List<Trace> choices = traces.kinds().get(city.kind(sensor)).sources();
-            Trace source = choices.get(random.nextInt(choices.size()));
-            boolean continuous = nature(sensor).isContinuous();
-            sources[sensor] = random.nextDouble() < scenario.radio().deadSensors() ? null : source;
-            startSeconds[sensor] = firstStartSecond(source.cycle())
-                    + FORTNIGHT_SECONDS
-                            * random.nextInt(Math.max(1, source.cycle().weeks() / 2))
-                    + random.nextInt(continuous ? MOST_CONTINUOUS_SHIFT_SECONDS : MOST_SHIFT_SECONDS);
-            scales[sensor] = continuous ? (float) StrictMath.pow(MOST_SCALE, random.nextDouble(-1, 1)) : 1;
-        }
+        this.copies = new Copies(scenario, city, traces, luck.stream(0, 0));
+        this.jumps = Jumps.plan(scenario, city, this, luck.about("jumps"));
     }
 
-    /** The sensor's value, storms included. NaN during a gap, and always for a dead sensor. */
+    /** The sensor's value, storms and jumps included. NaN during a gap, and always for a dead sensor. */
     public double value(int sensor, long timeMillis) {
-        Trace source = sources[sensor];
+        Trace source = copies.source(sensor);
         if (source == null) {
             return Double.NaN;
         }
@@ -80,16 +62,17 @@ public final class Truth {
                 value = rounded(storm.disturb(sensor, timeMillis, nature(sensor), value, source.size()));
             }
         }
-        return value;
+        Jump jump = jumps.isEmpty() ? null : jumps.get(sensor);
+        return jump != null && jump.isActive(timeMillis) ? rounded(jump.disturb(value)) : value;
     }
 
     public boolean isDead(int sensor) {
-        return sources[sensor] == null;
+        return copies.source(sensor) == null;
     }
 
     /** Whether the sensor came back from a gap in its trace within the last {@code windowMillis}. */
     public boolean returnedFromGap(int sensor, long timeMillis, long windowMillis) {
-        Trace source = sources[sensor];
+        Trace source = copies.source(sensor);
         if (source == null) {
             return false;
         }
@@ -108,13 +91,25 @@ public final class Truth {
 
     /** The capacity to register: the one that the source states, or 0 if it states none. */
     public int capacity(int sensor) {
-        Trace source = sources[sensor];
+        Trace source = copies.source(sensor);
         return source == null ? 0 : source.capacity();
     }
 
     /** Puts an unplanned storm in place of all others. Only this process knows of it, so no run with one is scored. */
     public void startStorm(Event.Storm event) {
         storms = new Storm[] {new Storm(event, city, moments.about("storm at " + event.atMillis()))};
+    }
+
+    /** The scenario's jumps, in order of time. */
+    public List<Jump> jumps() {
+        return jumps.values().stream()
+                .sorted(Comparator.comparingLong(Jump::atMillis).thenComparingInt(Jump::sensor))
+                .toList();
+    }
+
+    /** Null if the sensor never jumps. */
+    public @Nullable Jump jumpOf(int sensor) {
+        return jumps.get(sensor);
     }
 
     /** The scenario's storms, in order of time. */
@@ -131,11 +126,11 @@ public final class Truth {
         long period = History.POLL_PERIOD_MILLIS;
         long lastPoll = -Scenario.WARM_UP_MILLIS - (long) (polls.unit(sensor, 1) * (double) period);
         out.reset(lastPoll);
-        Trace source = sources[sensor];
+        Trace source = copies.source(sensor);
         if (source == null) {
             return;
         }
-        long firstPoll = lastPoll - (Math.floorDiv(historyMillis(source.cycle()), period) - 1) * period;
+        long firstPoll = lastPoll - (Math.floorDiv(copies.historyMillis(sensor, source.cycle()), period) - 1) * period;
         long position = position(sensor, source, firstPoll);
         long cycleStart = firstPoll - position;
         long poll = Long.MIN_VALUE;
@@ -159,22 +154,8 @@ public final class Truth {
         }
     }
 
-    private long historyMillis(Trace.Cycle cycle) {
-        long betweenCopies = Math.min(cycle.seconds(), FORTNIGHT_SECONDS) * 1000L;
-        long shifts = (MOST_SHIFT_SECONDS + cycle.periodSeconds()) * 1000L;
-        long unmeasured = betweenCopies - scenario.durationMillis() - Scenario.WARM_UP_MILLIS - shifts;
-        return Math.min(scenario.historyMillis(), unmeasured);
-    }
-
-    /** The first position with the scenario's weekday and time that has the whole history before it. */
-    private int firstStartSecond(Trace.Cycle cycle) {
-        long history = Math.min(scenario.historyMillis() / 1000, FORTNIGHT_SECONDS);
-        long wanted = scenario.startOfWeekMillis() / 1000 - cycle.startOfWeekSeconds();
-        return (int) (history + Math.floorMod(wanted - history, Trace.WEEK_SECONDS));
-    }
-
     private long position(int sensor, Trace source, long timeMillis) {
-        long position = startSeconds[sensor] * 1000L + timeMillis;
+        long position = copies.startMillis(sensor) + timeMillis;
         long length = source.cycle().millis();
         return position >= 0 && position < length ? position : Math.floorMod(position, length);
     }
@@ -189,12 +170,17 @@ public final class Truth {
         return recorded - (long) (moments.unit(sensor, row) * (double) window);
     }
 
-    private Nature nature(int sensor) {
+    /** The most that a live sensor's count can be. */
+    double size(int sensor) {
+        return Objects.requireNonNull(copies.source(sensor)).size();
+    }
+
+    Nature nature(int sensor) {
         return natures[city.kind(sensor)];
     }
 
     private double scaled(int sensor, double recorded) {
-        float scale = scales[sensor];
+        float scale = copies.scale(sensor);
         return scale == 1 ? recorded : rounded(recorded * scale);
     }
 

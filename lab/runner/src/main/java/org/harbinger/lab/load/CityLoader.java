@@ -111,7 +111,7 @@ public final class CityLoader {
                 spot.lon(),
                 "",
                 world.truth().capacity(sensor),
-                Sensor.MAX_READS_PER_HOUR,
+                city.readsPerHour(sensor),
                 false);
     }
 

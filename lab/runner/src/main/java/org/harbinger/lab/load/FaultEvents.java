@@ -1,6 +1,7 @@
 package org.harbinger.lab.load;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,7 +22,7 @@ final class FaultEvents {
     private static final long RECOVERY_MILLIS = 15_000;
 
     private static final long OLD_DISK_MILLIS = 15 * 60_000;
-    /** The busiest server is looked up this long ahead, since a status can take two seconds. */
+    /** The busiest or fullest server is looked up this long ahead, since a status can take two seconds. */
     private static final long LOOK_AHEAD_MILLIS = 3000;
 
     private final World world;
@@ -50,7 +51,7 @@ final class FaultEvents {
             if (fault.action() == Action.OLD_DISK && fault.target() != Event.Target.ANY_GATEWAY) {
                 steps.add(schedule.at(fault.atMillis() - OLD_DISK_MILLIS).thenRun(() -> machines.copyDisks(fault)));
             }
-            if (fault.target() == Event.Target.BUSIEST_INDEX) {
+            if (fault.target() == Event.Target.BUSIEST_INDEX || fault.target() == Event.Target.FULLEST_INDEX) {
                 // Without a fresh status the last one serves.
                 schedule.at(fault.atMillis() - LOOK_AHEAD_MILLIS)
                         .thenCompose(_ -> schedule.cluster().status())
@@ -90,7 +91,7 @@ final class FaultEvents {
                 : List.of(
                         fault.target() == Event.Target.ANY_INDEX
                                 ? sound.get(random.nextInt(sound.size()))
-                                : busiest(sound));
+                                : leading(sound, fault.target()));
         // The cluster must get over the loss of a server for good as quickly as over a restart.
         long endMillis = fault.lastsMillis().isEmpty() ? fault.atMillis() : endMillis(fault);
         log(fault, targets.size() == 1 ? targets.getFirst() : "all", endMillis);
@@ -102,12 +103,13 @@ final class FaultEvents {
         });
     }
 
-    /** The server that leads the shards with the most queries, and among equals the most sensors. */
-    private String busiest(List<String> servers) {
-        return servers.stream()
-                .max(Comparator.<String>comparingDouble(server -> led(server, GroupStatus::queriesPerSecond))
-                        .thenComparingDouble(server -> led(server, group -> (double) group.sensors())))
-                .orElseThrow();
+    /** The fullest server leads the most sensors. The busiest leads the most queries, and among equals is the fullest. */
+    private String leading(List<String> servers, Event.Target target) {
+        Comparator<String> bySensors =
+                Comparator.comparingDouble(server -> led(server, group -> (double) group.sensors()));
+        Comparator<String> byQueries = Comparator.comparingDouble(server -> led(server, GroupStatus::queriesPerSecond));
+        return Collections.max(
+                servers, target == Event.Target.FULLEST_INDEX ? bySensors : byQueries.thenComparing(bySensors));
     }
 
     private double led(String server, ToDoubleFunction<GroupStatus> measure) {

@@ -54,7 +54,7 @@ final class RegistryEvents {
                     spread(event, again.overMillis(), busy.pick(again.sensors()), this::reregister);
                 case Event.Split split ->
                     at(split.atMillis(), () -> Retry.untilDone(cluster, () -> cluster.splitBusiest(split.shards())));
-                case Event.Storm _, Event.Herd _, Event.Surge _, Event.Fault _ -> {}
+                case Event.Storm _, Event.Jump _, Event.Herd _, Event.Surge _, Event.Fault _ -> {}
             }
         }
         return CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new)).thenApply(_ -> ended);

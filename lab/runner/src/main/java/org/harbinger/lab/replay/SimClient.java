@@ -3,6 +3,7 @@ package org.harbinger.lab.replay;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,6 +18,7 @@ import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.Registry;
+import org.harbinger.index.map.ApiKey;
 import org.harbinger.lab.load.ClusterUnderTest;
 import org.harbinger.lab.traffic.Request;
 import org.harbinger.runtime.Clock;
@@ -74,7 +76,11 @@ public final class SimClient implements ClusterUnderTest {
 
     @Override
     public CompletableFuture<Answer> search(Request request, Query page) {
-        return new SimSearch(rig, page, random.nextInt(rig.servers().size()))
+        return new SimSearch(
+                        rig,
+                        page,
+                        Objects.requireNonNullElse(request.app(), ApiKey.ANONYMOUS),
+                        random.nextInt(rig.servers().size()))
                 .start()
                 .whenComplete((answer, failure) -> {
                     if (failure != null || !answer.complete()) {

@@ -6,7 +6,6 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
-import org.harbinger.index.map.ApiKey;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
@@ -23,12 +22,14 @@ final class SimSearch {
 
     private final Rig rig;
     private final Query query;
+    private final String app;
     private final int firstServer;
     private final CompletableFuture<Answer> result = new CompletableFuture<>();
     private int tries;
     private int failures;
 
-    SimSearch(Rig rig, Query query, int firstServer) {
+    SimSearch(Rig rig, Query query, String app, int firstServer) {
+        this.app = app;
         this.rig = rig;
         this.query = query;
         this.firstServer = firstServer;
@@ -64,7 +65,7 @@ final class SimSearch {
     private CompletableFuture<Answer> serve(SimServer.Life life, Loop loop, long sentNanos) {
         Clock clock = life.host().clock();
         long arrivedNanos = clock.monotonicNanos();
-        return life.node().search(query, ApiKey.ANONYMOUS, loop).thenApply(found -> {
+        return life.node().search(query, app, loop).thenApply(found -> {
             Answer answer = found.demoteExpired(query, clock.monotonicNanos());
             Rows rows = answer.rows();
             for (int row = 0; row < rows.size(); row++) {

@@ -8,6 +8,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.WireNames;
 import org.harbinger.field.scenario.Scenario.QuerySpec;
+import org.jspecify.annotations.Nullable;
 
 /** Draws queries from a scenario's mix. */
 final class Mix {
@@ -31,7 +32,10 @@ final class Mix {
         }
     }
 
-    Query draw(int place, RandomGenerator random) {
+    /** A query, and the app that sends it if its line names one. */
+    record Drawn(Query query, @Nullable String app) {}
+
+    Drawn draw(int place, RandomGenerator random) {
         int index = Places.drawIndex(cumulativeShares, random);
         QuerySpec line = lines.get(index);
         Area area = line.radiusMeters().isEmpty()
@@ -41,9 +45,12 @@ final class Mix {
                 pick(line.min(), Double.NEGATIVE_INFINITY, random), pick(line.max(), Double.POSITIVE_INFINITY, random));
         Query plain = Query.of(line.kind(), area, range, modes.get(index));
         double confidence = line.confidence().orElse(plain.confidence());
-        return plain.withWaitMillis(line.waitMillis().orElse(plain.waitMillis()))
+        Query query = plain.withWaitMillis(line.waitMillis().orElse(plain.waitMillis()))
                 .withLimit(line.limit().orElse(plain.limit()))
-                .withThresholds(confidence, Math.min(confidence, plain.rejectBelow()));
+                .withThresholds(confidence, Math.min(confidence, plain.rejectBelow()))
+                .withMaxAgeSeconds(
+                        line.maxAgeSeconds().isPresent() ? line.maxAgeSeconds().getAsInt() : null);
+        return new Drawn(query, line.app().orElse(null));
     }
 
     /** Asks for the nearest five verified matches, with the kind, area and range of {@code model}. */

@@ -1,6 +1,7 @@
 package org.harbinger.lab.traffic;
 
 import org.harbinger.api.Query;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One query that the traffic plans to send.
@@ -8,8 +9,21 @@ import org.harbinger.api.Query;
  * @param atNanos when it is due, from the start of measuring; negative in the warm-up
  * @param leastAsked whether its place is in the least-asked half
  * @param sampled whether its client is in the seeded sample that is checked and scored in full
+ * @param app the app whose key it carries; null for none
  */
-public record Request(long atNanos, int client, Query query, Origin origin, boolean leastAsked, boolean sampled) {
+public record Request(
+        long atNanos,
+        int client,
+        Query query,
+        Origin origin,
+        boolean leastAsked,
+        boolean sampled,
+        @Nullable String app) {
+    /** A request without a key. */
+    public Request(long atNanos, int client, Query query, Origin origin, boolean leastAsked, boolean sampled) {
+        this(atNanos, client, query, origin, leastAsked, sampled, null);
+    }
+
     /** Where a request comes from. The order is stored, so add at the end. */
     public enum Origin {
         MIX,

@@ -18,6 +18,7 @@ import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
 import org.harbinger.lab.traffic.Request.Origin;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scenario's requests in order of time: the mix with its surges, the verification queries and the herds. They
@@ -133,11 +134,11 @@ public final class Traffic implements Iterator<Request> {
 
         abstract Request request();
 
-        Request from(Query query, Origin origin, int place) {
+        Request from(Query query, Origin origin, int place, @Nullable String app) {
             int ownClients = Math.ceilDiv(scenario.traffic().clients() - slot.index(), slot.count());
             int client = slot.index() + slot.count() * random.nextInt(ownClients);
             boolean leastAsked = query.area() instanceof Area.Circle && places.isLeastAsked(place);
-            return new Request(dueNanos, client, query, origin, leastAsked, client < sampledClients);
+            return new Request(dueNanos, client, query, origin, leastAsked, client < sampledClients, app);
         }
     }
 
@@ -178,16 +179,17 @@ public final class Traffic implements Iterator<Request> {
         Request request() {
             if (origin == Origin.VERIFICATION) {
                 int place = places.drawLeastAsked(random);
-                return from(Mix.verification(mix.draw(place, random)), origin, place);
+                return from(Mix.verification(mix.draw(place, random).query()), origin, place, null);
             }
             int place = places.draw(random);
-            Query query = mix.draw(place, random);
+            Mix.Drawn drawn = mix.draw(place, random);
+            Query query = drawn.query();
             boolean listsCity = query.mode() == Mode.RELIABLE && query.area() instanceof Area.Everywhere;
             if (listsCity && slot.index() == 0 && dueNanos >= nextCensusNanos) {
                 nextCensusNanos = dueNanos + CENSUS_GAP_NANOS;
-                return from(query, Origin.CENSUS, place);
+                return from(query, Origin.CENSUS, place, drawn.app());
             }
-            return from(query, origin, place);
+            return from(query, origin, place, drawn.app());
         }
     }
 
@@ -227,7 +229,7 @@ public final class Traffic implements Iterator<Request> {
             Area area = places.circleNear(place, herd.jitterMeters(), herd.radiusMeters(), random);
             Range range = new Range(
                     herd.min().orElse(Double.NEGATIVE_INFINITY), herd.max().orElse(Double.POSITIVE_INFINITY));
-            return from(Query.of(herd.kind(), area, range, Mode.RELIABLE), Origin.HERD, place);
+            return from(Query.of(herd.kind(), area, range, Mode.RELIABLE), Origin.HERD, place, null);
         }
     }
 }

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -24,9 +26,11 @@ import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.NettyLoop;
 import org.harbinger.runtime.RealHost;
+import org.harbinger.server.Secrets;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Format;
 import org.harbinger.wire.Json;
+import org.harbinger.wire.Url;
 
 /** A real cluster, reached through the Java client. Each of a scenario's clients has a session of its own. */
 public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
@@ -37,10 +41,20 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     private final LongAdder answerBytes = new LongAdder();
     private final HarbingerClient client;
     private final Operator operator;
+    private final Map<String, CompletableFuture<Session>> apps = new ConcurrentHashMap<>();
+    private final List<HarbingerClient> appClients = new CopyOnWriteArrayList<>();
+    private final Function<String, HarbingerClient> clientWithKey;
+    private final String token;
 
     public HttpCluster(List<String> urls, String token, Format format, int threads) {
         client = HarbingerClient.to(urls).format(format).threads(threads).build();
         operator = client.operator(token);
+        clientWithKey = secret -> HarbingerClient.to(urls)
+                .format(format)
+                .threads(1)
+                .apiKey(secret)
+                .build();
+        this.token = token;
     }
 
     /** Makes {@link #await} fail, now and from now on. */
@@ -80,9 +94,30 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
 
     @Override
     public CompletableFuture<Answer> search(Request request, Query page) {
+        if (request.app() != null) {
+            return apps.computeIfAbsent(request.app(), this::enrol)
+                    .thenCompose(session -> search(session, request, page));
+        }
+        return search(sessions.computeIfAbsent(request.client(), _ -> client.newSession()), request, page);
+    }
+
+    /** Gives an app a key. The secret follows from the token, so that every part of a load arrives at the same. */
+    private CompletableFuture<Session> enrol(String app) {
+        String secret = Secrets.hash(token + " " + app);
+        return operator.call(
+                        "PUT",
+                        "/v1/keys/" + Url.encode(app),
+                        Map.of("queries_per_s", 1_000_000, "secret_hash", Secrets.hash(secret)))
+                .thenApply(_ -> {
+                    HarbingerClient own = clientWithKey.apply(secret);
+                    appClients.add(own);
+                    return own.newSession();
+                });
+    }
+
+    private CompletableFuture<Answer> search(Session session, Request request, Query page) {
         CompletableFuture<Answer> asSent = new CompletableFuture<>();
-        return sessions.computeIfAbsent(request.client(), _ -> client.newSession())
-                .search(page, arrival -> {
+        return session.search(page, arrival -> {
                     answerBytes.add(arrival.bytes());
                     asSent.complete(request.isJudged() ? copy(arrival.answer()) : arrival.answer());
                 })
@@ -143,6 +178,7 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     @Override
     public void close() {
         client.close();
+        appClients.forEach(HarbingerClient::close);
         thread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
