@@ -183,7 +183,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     put:
       tags: [Kinds and gateways]
-      summary: Add a kind, or change its unit or max_age_s
+      summary: Add a kind, or change anything but its family
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}
@@ -492,14 +492,18 @@ components:
         capacity: {type: integer, description: "The most that a count can reach; 0 if unknown"}
         reads_per_hour: {type: integer, minimum: 1, maximum: 30}
         paused: {type: boolean}
+        out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
+        reports: {type: boolean, description: "It can be armed to report a crossing"}
     SensorChange:
       type: object
       properties:
         reads_per_hour: {type: integer, minimum: 1, maximum: 30}
         paused: {type: boolean}
+        out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
+        reports: {type: boolean, description: "It can be armed to report a crossing"}
     SensorState:
       type: object
-      required: [id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, version, reading, reads_left, misses, model_version]
+      required: [id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, out_of_service, reports, version, reading, reads_left, misses, model_version]
       properties:
         id: {type: string}
         kind: {type: string}
@@ -510,6 +514,8 @@ components:
         capacity: {type: integer}
         reads_per_hour: {type: integer, minimum: 1, maximum: 30}
         paused: {type: boolean}
+        out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
+        reports: {type: boolean, description: "It can be armed to report a crossing"}
         version: {type: integer}
         reading: {anyOf: [{$ref: "#/components/schemas/Reading"}, {type: "null"}]}
         reads_left: {type: integer, description: "Contacts that its budget allows right now"}
@@ -538,7 +544,7 @@ components:
         gateway: {type: string}
         purpose: {enum: [query, verify, ahead, audit, learn, sentinel, retry]}
         app: {type: [string, "null"], description: "The key whose query first asked for it, or (anonymous) or (operator). Null if no query waited."}
-        result: {enum: [reading, stale-reading, no-reply, unknown], description: "unknown if the probe is still out, or its outcome was lost"}
+        result: {enum: [reading, stale-reading, no-reply, out-of-service, unknown], description: "unknown if the probe is still out, or its outcome was lost"}
         value: {type: [number, "null"]}
     Ids:
       type: object
@@ -595,6 +601,7 @@ components:
         min: {type: number, description: "A reading outside min to max counts as no reply"}
         max: {type: number}
         max_age_s: {type: [integer, "null"], minimum: 1, maximum: 31536000, description: "How old a sensor's last reading may be, for it to be predicted or rejected. Leave it out for the default; a reply has the one in force."}
+        fault_codes: {type: array, maxItems: 32, items: {type: number}, description: "Values in the range that count as no reply. Leave it out for the usual ones."}
     Kinds:
       type: object
       required: [kinds]

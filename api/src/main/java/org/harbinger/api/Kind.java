@@ -1,14 +1,17 @@
 package org.harbinger.api;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A kind of sensor. A reading outside {@code min} to {@code max} is a fault code, and counts as no reply.
+ * A kind of sensor. A value outside {@code min} to {@code max}, or among the fault codes, counts as no reply.
  *
  * @param maxAgeSeconds how old a sensor's own last reading may be, for it to be predicted or rejected; null for the
  *     default. A kind that is read from a server has the one in force.
+ * @param faultCodes values inside the range that stand for a fault; null for those that devices commonly send
  */
 public record Kind(
         String name,
@@ -16,11 +19,16 @@ public record Kind(
         Family family,
         double min,
         double max,
-        @Nullable Integer maxAgeSeconds) {
+        @Nullable Integer maxAgeSeconds,
+        @Nullable List<Double> faultCodes) {
     /** The poll that just keeps to a sensor's budget. The default ages go with it. */
     public static final int FASTEST_POLL_SECONDS = 121;
 
     public static final int LONGEST_MAX_AGE_SECONDS = 365 * 86_400;
+
+    private static final int MOST_FAULT_CODES = 32;
+    /** Bikes get parked beside a full dock, so a count may pass its capacity: by as much again, and this many. */
+    private static final int OVERFLOW = 10;
 
     private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9-]{0,39}");
 
@@ -43,14 +51,39 @@ public record Kind(
         if (maxAgeSeconds != null) {
             requireMaxAge(maxAgeSeconds);
         }
+        faultCodes = faultCodes != null
+                ? List.copyOf(faultCodes)
+                : usualFaultCodes(name)
+                        .filter(code -> min <= code && code <= max)
+                        .boxed()
+                        .toList();
+        Refusal.require(
+                faultCodes.size() <= MOST_FAULT_CODES && faultCodes.stream().allMatch(Double::isFinite),
+                "fault_codes",
+                "must be at most " + MOST_FAULT_CODES + " numbers");
+    }
+
+    private static DoubleStream usualFaultCodes(String name) {
+        DoubleStream own = switch (name) {
+            case "air-monitor" -> DoubleStream.of(-1, 6553.5);
+            case "bike-dock" -> DoubleStream.of(255, 999);
+            default -> DoubleStream.empty();
+        };
+        return DoubleStream.concat(
+                own, DoubleStream.of(-32_768, -9999, -999, -99.99, -99.9, -99, 9999, 32_767, 65_535));
+    }
+
+    @Override
+    public List<Double> faultCodes() {
+        return Objects.requireNonNull(faultCodes);
     }
 
     public Kind(String name, String unit, Family family, double min, double max) {
-        this(name, unit, family, min, max, null);
+        this(name, unit, family, min, max, null, null);
     }
 
     public Kind withMaxAgeSeconds(@Nullable Integer maxAgeSeconds) {
-        return new Kind(name, unit, family, min, max, maxAgeSeconds);
+        return new Kind(name, unit, family, min, max, maxAgeSeconds, faultCodes);
     }
 
     /** The {@code max_age_s} in force. A slower {@code quality_poll_s} raises the default in proportion. */
@@ -74,7 +107,17 @@ public record Kind(
                 "must be from 1 to " + LONGEST_MAX_AGE_SECONDS);
     }
 
-    /** Whether a sensor of this kind can really read {@code value}. */
+    /** Whether a sensor with this capacity, or 0 if that is unknown, measured {@code value} and is not showing a fault. */
+    public boolean accepts(double value, int capacity) {
+        for (double code : faultCodes()) {
+            if ((float) code == (float) value) { // Devices often hold a code as a float.
+                return false;
+            }
+        }
+        return accepts(value) && (family != Family.COUNT || capacity == 0 || value <= 2L * capacity + OVERFLOW);
+    }
+
+    /** Whether {@code value} is in the range, and whole if it must be. */
     public boolean accepts(double value) {
         return min <= value && value <= max && (family == Family.CONTINUOUS || value == Math.rint(value));
     }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param capacity the most that a count can reach; 0 if unknown
  * @param readsPerHour its budget: the most contacts in any hour
  * @param paused whether it is left alone; it stays in answers, by forecast
+ * @param outOfService whether it is left alone and matches nothing
+ * @param reports whether it can be armed, to report when its value crosses an edge
  */
 public record Sensor(
         String id,
@@ -19,7 +21,9 @@ public record Sensor(
         String name,
         int capacity,
         int readsPerHour,
-        boolean paused)
+        boolean paused,
+        boolean outOfService,
+        boolean reports)
         implements SensorWrite {
     public static final int MAX_READS_PER_HOUR = 30;
 
@@ -34,8 +38,26 @@ public record Sensor(
                 readsPerHour >= 1 && readsPerHour <= MAX_READS_PER_HOUR, "reads_per_hour", "must be from 1 to 30");
     }
 
+    /** A sensor that is in service and cannot be armed. */
+    public Sensor(
+            String id,
+            String kind,
+            String gateway,
+            double lat,
+            double lon,
+            String name,
+            int capacity,
+            int readsPerHour,
+            boolean paused) {
+        this(id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, false, false);
+    }
+
     public static Sensor of(String id, String kind, String gateway, double lat, double lon) {
         return new Sensor(id, kind, gateway, lat, lon, "", 0, MAX_READS_PER_HOUR, false);
+    }
+
+    public Sensor withReports(boolean canReport) {
+        return new Sensor(id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, outOfService, canReport);
     }
 
     @Override

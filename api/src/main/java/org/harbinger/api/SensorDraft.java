@@ -17,8 +17,24 @@ public record SensorDraft(
         @Nullable String name,
         @Nullable Integer capacity,
         @Nullable Integer readsPerHour,
-        @Nullable Boolean paused)
+        @Nullable Boolean paused,
+        @Nullable Boolean outOfService,
+        @Nullable Boolean reports)
         implements SensorWrite {
+
+    /** A draft that says nothing of service or reports. */
+    public SensorDraft(
+            String id,
+            String kind,
+            String gateway,
+            double lat,
+            double lon,
+            @Nullable String name,
+            @Nullable Integer capacity,
+            @Nullable Integer readsPerHour,
+            @Nullable Boolean paused) {
+        this(id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, null, null);
+    }
 
     /** Returns this draft, or throws a {@link Refusal} that names a field which no sensor may have. */
     public SensorDraft checked() {
@@ -38,6 +54,8 @@ public record SensorDraft(
                 requireNonNullElse(name, base.name()),
                 requireNonNullElse(capacity, base.capacity()),
                 requireNonNullElse(readsPerHour, base.readsPerHour()),
-                requireNonNullElse(paused, base.paused()));
+                requireNonNullElse(paused, base.paused()),
+                requireNonNullElse(outOfService, base.outOfService()),
+                requireNonNullElse(reports, base.reports()));
     }
 }

@@ -1,5 +1,6 @@
 package org.harbinger.cli;
 
+import java.util.List;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.WireNames;
@@ -23,12 +24,13 @@ final class KindsCommand implements Runnable {
                         "family",
                         "min",
                         "max",
-                        "max_age_s")
+                        "max_age_s",
+                        "fault_codes")
                 .print();
     }
 
     @Command(
-            description = "Adds a kind, or changes its unit or how old its readings may be.",
+            description = "Adds a kind, or changes anything but its family.",
             footer = "  harbinger kinds put noise --unit dB --family continuous --min 0 --max 140")
     void put(
             @Parameters(paramLabel = "KIND") String name,
@@ -48,8 +50,16 @@ final class KindsCommand implements Runnable {
                             paramLabel = "SECONDS",
                             description = "A sensor whose last reading is older is read, or else is unchecked.")
                     @Nullable
-                    Integer maxAgeSeconds) {
-        Kind kind = new Kind(name, unit, WireNames.parse(Family.class, "--family", family), min, max, maxAgeSeconds);
+                    Integer maxAgeSeconds,
+            @Option(
+                            names = "--fault-codes",
+                            split = ",",
+                            paramLabel = "VALUE",
+                            description = "Values that are no reading. By default, the usual ones such as 9999.")
+                    @Nullable
+                    List<Double> faultCodes) {
+        Kind kind = new Kind(
+                name, unit, WireNames.parse(Family.class, "--family", family), min, max, maxAgeSeconds, faultCodes);
         cluster.asOperator(operator -> operator.putKind(kind).join());
         System.out.println("Saved " + name + ".");
     }

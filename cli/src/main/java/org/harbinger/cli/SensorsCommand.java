@@ -38,8 +38,15 @@ final class SensorsCommand {
             @Option(names = "--name", paramLabel = "TEXT") @Nullable String name,
             @Option(names = "--capacity", paramLabel = "N", description = "The most that a count can reach, if known.")
                     @Nullable
-                    Integer capacity) {
-        SensorDraft sensor = new SensorDraft(id, kind, gateway, lat, lon, name, capacity, null, null).checked();
+                    Integer capacity,
+            @Option(
+                            names = "--reports",
+                            negatable = true,
+                            description = "Whether it can be armed to report a crossing.")
+                    @Nullable
+                    Boolean reports) {
+        SensorDraft sensor =
+                new SensorDraft(id, kind, gateway, lat, lon, name, capacity, null, null, null, reports).checked();
         report(cluster.call("PUT", pathOf(id), sensor));
     }
 
@@ -53,6 +60,19 @@ final class SensorsCommand {
     @Command(description = "Undoes a pause.", footer = "  harbinger sensors resume d17")
     void resume(@Parameters(paramLabel = "ID") String id) {
         report(cluster.call("PATCH", pathOf(id), Map.of("paused", false)));
+    }
+
+    @Command(
+            name = "out-of-service",
+            description = "Makes a sensor match no search, and stops its reads.",
+            footer = "  harbinger sensors out-of-service d17")
+    void outOfService(@Parameters(paramLabel = "ID") String id) {
+        report(cluster.call("PATCH", pathOf(id), Map.of("out_of_service", true)));
+    }
+
+    @Command(name = "in-service", description = "Undoes out-of-service.", footer = "  harbinger sensors in-service d17")
+    void inService(@Parameters(paramLabel = "ID") String id) {
+        report(cluster.call("PATCH", pathOf(id), Map.of("out_of_service", false)));
     }
 
     @Command(description = "Sets a sensor's reads an hour, from 1 to 30.", footer = "  harbinger sensors budget d17 6")

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.harbinger.protocol.Radio;
+import org.harbinger.protocol.wire.Result;
 import org.harbinger.runtime.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
 /** Reaches real devices. Each transmission is one request, on a virtual thread of its own. */
 public final class DeviceRadio implements Radio, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DeviceRadio.class);
+    private static final long OLD_MILLIS = 3_600_000;
 
     private final Map<String, URI> devices;
     private final Duration patience;
@@ -50,6 +52,9 @@ public final class DeviceRadio implements Radio, AutoCloseable {
                     .orElse(Reply.NONE);
             if (reply.equals(Reply.NONE)) {
                 LOG.info("No usable reply from {}", sensor);
+            } else if (reply.result() == Result.RESULT_STALE_READING
+                    && reply.ageMillis().orElse(Long.MAX_VALUE) > OLD_MILLIS) {
+                LOG.info("The reply from {} holds a time that is over an hour old, or that cannot be read", sensor);
             }
             return reply;
         } catch (IOException | InterruptedException | IllegalArgumentException e) {

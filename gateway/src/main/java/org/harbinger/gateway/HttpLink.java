@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -42,7 +43,11 @@ final class HttpLink implements DeviceLink {
             .build();
 
     HttpLink(EventLoopGroup loops) throws IOException {
-        bootstrap = new Bootstrap().group(loops).channel(Transport.socketChannel());
+        // After an ordinary close TCP goes on resending for minutes, and the request could arrive long after its
+        // outcome
+        // was reported. Without lingering, a close or the death of this process discards what has not been delivered.
+        bootstrap =
+                new Bootstrap().group(loops).channel(Transport.socketChannel()).option(ChannelOption.SO_LINGER, 0);
     }
 
     @Override

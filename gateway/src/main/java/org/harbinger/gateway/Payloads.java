@@ -1,26 +1,25 @@
 package org.harbinger.gateway;
 
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.OptionalLong;
 import org.harbinger.protocol.Radio.Reply;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Reads what a device answered: a number or a boolean, or a JSON object with a {@code value} and perhaps the
- * {@code time} at which it was measured. A value with no time is taken to be measured on request.
+ * Reads what a device answered: a number or a boolean, or a JSON object with a {@code value} and {@link Remarks} on it.
+ * A value that nothing dates is taken to be measured on request.
  */
 final class Payloads {
     static final int MAX_BYTES = 1024;
 
     /** A device's clock may be this far ahead before its times mean nothing. */
     private static final long SKEW_MILLIS = 5_000;
-    /** Unix times above this are in milliseconds: it is 1973 in those, and 5138 in seconds. */
-    private static final double FIRST_MILLIS = 1e11;
 
-    private static final JsonMapper JSON = new JsonMapper();
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+            .build();
 
     private Payloads() {}
 
@@ -32,36 +31,33 @@ final class Payloads {
         } catch (JacksonException _) {
             return Reply.NONE;
         }
+        Remarks remarks = new Remarks(root, receivedMillis);
+        if (remarks.outOfService()) {
+            return Reply.OUT_OF_SERVICE;
+        }
         JsonNode given = root.isObject() ? root.path("value") : root;
         double value = given.isBoolean()
                 ? (given.booleanValue() ? 1 : 0)
                 : given.isNumber() ? given.numberValue().doubleValue() : Double.NaN;
-        if (!Double.isFinite(value)) {
+        if (!Double.isFinite(value) || remarks.faulty()) {
             return Reply.NONE;
         }
-        if (!root.has("time")) {
+        Reply reply = dated(value, remarks.takenMillis(), cachedMillis, sentMillis, receivedMillis);
+        return given.isBoolean() ? reply.asBoolean() : reply;
+    }
+
+    private static Reply dated(
+            double value, OptionalLong taken, OptionalLong cachedMillis, long sentMillis, long receivedMillis) {
+        if (taken.isEmpty()) {
             return cachedMillis.isPresent() ? Reply.aged(value, cachedMillis.getAsLong()) : Reply.fresh(value);
         }
-        long takenMillis = unixMillis(root.path("time"));
-        if (takenMillis <= 0 || takenMillis > receivedMillis + SKEW_MILLIS) {
+        long takenMillis = taken.getAsLong();
+        if (takenMillis <= Remarks.UNREADABLE || takenMillis > receivedMillis + SKEW_MILLIS) {
             return Reply.stale(value);
         }
         boolean onRequest = cachedMillis.isEmpty() && sentMillis <= takenMillis && takenMillis <= receivedMillis;
-        return onRequest ? Reply.fresh(value) : Reply.aged(value, Math.max(0, sentMillis - takenMillis));
-    }
-
-    /** 0 for anything but a Unix time or an RFC 3339 time with its offset. */
-    private static long unixMillis(JsonNode time) {
-        if (time.isNumber()) {
-            double number = time.numberValue().doubleValue();
-            return (long) (number < FIRST_MILLIS ? number * 1000 : number);
-        }
-        try {
-            return time.isString()
-                    ? OffsetDateTime.parse(time.stringValue()).toInstant().toEpochMilli()
-                    : 0;
-        } catch (DateTimeParseException | ArithmeticException _) {
-            return 0;
-        }
+        return onRequest
+                ? Reply.fresh(value)
+                : Reply.aged(value, Math.max(cachedMillis.orElse(0), sentMillis - takenMillis));
     }
 }

@@ -1,10 +1,12 @@
 package org.harbinger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.netty.channel.EventLoopGroup;
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.DatagramPacket;
@@ -13,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -157,6 +160,24 @@ class DeviceRadioTest {
                 .isEqualTo(Reply.NONE);
     }
 
+    /** The device's window is too small for the request, so its end is still with the gateway's TCP at the timeout. */
+    @Test
+    void anHttpRequestCannotReachADeviceAfterItWasReportedUnanswered() throws Exception {
+        try (ServerSocket device = new ServerSocket()) {
+            device.setReceiveBufferSize(1024);
+            device.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            String url = "http://127.0.0.1:" + device.getLocalPort() + "/" + "x".repeat(10_000);
+            assertThat(read(url, Duration.ofSeconds(1))).isEqualTo(Reply.NONE);
+
+            ByteArrayOutputStream heard = new ByteArrayOutputStream();
+            try (Socket socket = device.accept()) {
+                assertThatThrownBy(() -> socket.getInputStream().transferTo(heard))
+                        .isInstanceOf(SocketException.class);
+            }
+            assertThat(heard.toString(StandardCharsets.US_ASCII)).doesNotContain("HTTP/1.1");
+        }
+    }
+
     private Reply readHttpBytes(String answer, boolean thenReset) throws Exception {
         try (ServerSocket device = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             FutureTask<Reply> reply = new FutureTask<>(() -> read("http://127.0.0.1:" + device.getLocalPort()));
@@ -180,8 +201,11 @@ class DeviceRadioTest {
     }
 
     private Reply read(String url) throws IOException {
-        try (DeviceRadio radio =
-                new DeviceRadio(Map.of("s", URI.create(url)), Duration.ofSeconds(4), loops, RealHost.CLOCK)) {
+        return read(url, Duration.ofSeconds(4));
+    }
+
+    private Reply read(String url, Duration patience) throws IOException {
+        try (DeviceRadio radio = new DeviceRadio(Map.of("s", URI.create(url)), patience, loops, RealHost.CLOCK)) {
             CompletableFuture<Reply> reply = new CompletableFuture<>();
             radio.transmit("s", 1, reply::complete);
             return reply.join();

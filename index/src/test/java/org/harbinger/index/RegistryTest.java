@@ -194,7 +194,7 @@ class RegistryTest {
         cluster.await(registry.put(Sensor.of("dock", KIND, "south", -37.8, 144.9)));
         Registered moved = cluster.await(registry.get("dock"));
         assertThat(moved.modelVersion()).isEqualTo(2);
-        assertThat(moved.reading().value()).isEqualTo(7);
+        assertThat(moved.reading()).as("a reading stays where it was taken").isNull();
     }
 
     @Test

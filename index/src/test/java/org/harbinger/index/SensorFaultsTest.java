@@ -4,14 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.harbinger.api.Area;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorDraft;
+import org.harbinger.core.ledger.Ledger;
 import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of sensors, gateways and clocks that similar systems have had, as an app and the sensor see them. */
@@ -69,6 +78,117 @@ class SensorFaultsTest {
 
         assertThat(heard()).isNotEmpty();
         assertThat(cluster.await(cluster.registry().get(dock.id())).reading()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "air-monitor, -1, false, false",
+        "air-monitor, 9999, false, false",
+        "air-monitor, 0, true, false",
+        "air-monitor, -0.5, false, true",
+        "river-gauge, -99, false, false",
+        "bike-dock, 255, false, false",
+        "bike-dock, 99, false, false",
+        "bike-dock, 24, false, true",
+        "parking-bay, 0, true, true"
+    })
+    void shouldTellAFaultCodeFromAReading(String kind, double value, boolean isBoolean, boolean real) {
+        Sensor sensor = new Sensor("s", kind, "north", 1, 1, "", 20, 30, false);
+        cluster.await(cluster.registry().put(sensor));
+        cluster.reply = isBoolean ? Reply.fresh(value).asBoolean() : Reply.fresh(value);
+        cluster.settle();
+        Query any = Query.of(kind, new Area.Circle(1, 1, 1), new Range(-100, 10_000), Mode.RELIABLE);
+
+        assertThat(cluster.search("s0", any.withThresholds(1, 0)).rows().label(0))
+                .isEqualTo(real ? Label.VERIFIED_MATCH : Label.UNCHECKED);
+        assertThat(cluster.transmissions).containsKey("s");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldDropAValueThatTheOperatorRulesOutByRangeOrByCode(boolean byRange) {
+        cluster.settle();
+        assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+        Kind docks =
+                new Kind(dock.kind(), "bikes", Family.COUNT, 0, byRange ? 6 : 50, null, byRange ? null : List.of(7.0));
+        cluster.await(cluster.admin().putKind(docks));
+        cluster.runSeconds(10);
+        int before = heard().size();
+
+        Rows rows = demand();
+        assertThat(heard()).hasSizeGreaterThan(before);
+        assertThat(rows.label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(rows.seq(0)).isZero();
+    }
+
+    @Test
+    void shouldNotMatchASensorThatSaysItIsOutOfServiceUntilItReadsAgain() {
+        cluster.settle();
+        assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+        cluster.reply = Reply.OUT_OF_SERVICE;
+        cluster.runSeconds(10);
+        demand();
+        assertNoMatch();
+
+        cluster.reply = Reply.fresh(7);
+        cluster.runSeconds(600);
+        assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    @Test
+    void shouldNeitherMatchNorReadASensorThatTheOperatorTookOutOfService() {
+        cluster.settle();
+        assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+        cluster.await(cluster.registry().put(draft(dock.lat(), dock.gateway(), null, true)));
+        assertNoMatch();
+        int before = heard().size();
+        cluster.runSeconds(600);
+        assertThat(demand().label(0)).isNotEqualTo(Label.VERIFIED_MATCH);
+        assertThat(heard()).hasSize(before);
+
+        cluster.await(cluster.registry().put(draft(dock.lat(), dock.gateway(), null, false)));
+        assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldLeaveAReadingBehindWhenItsSensorMoves(boolean stillOnItsWay) {
+        cluster.settle();
+        cluster.replyDelay = Duration.ofSeconds(stillOnItsWay ? 2 : 0);
+        demand();
+        long seq = heard().getLast().seq();
+        Sensor moved = draft(dock.lat() + 3, "south", null, null).over(dock);
+        cluster.await(cluster.registry().put(moved));
+        cluster.runSeconds(2);
+
+        Rows unread = cluster.search("s0", TestCluster.everything()).rows();
+        assertThat(unread.label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(unread.seq(0)).isZero();
+        assertThat(cluster.await(cluster.registry().get(dock.id())).readsLeft()).isLessThan(Ledger.BURST);
+
+        cluster.replyDelay = Duration.ZERO;
+        cluster.runSeconds(30);
+        assertThat(cluster.demand(moved).rows().seq(0)).isGreaterThan(seq);
+    }
+
+    @Test
+    void shouldKeepAReadingWhenAPlaceIsOnlyCorrected() {
+        cluster.settle();
+        long seq = demand().seq(0);
+        cluster.await(cluster.registry().put(draft(dock.lat() + 1e-5, dock.gateway(), null, null)));
+
+        assertThat(cluster.search("s0", TestCluster.everything()).rows().seq(0)).isEqualTo(seq);
+    }
+
+    private SensorDraft draft(double lat, String gateway, Integer capacity, Boolean outOfService) {
+        return new SensorDraft(
+                dock.id(), dock.kind(), gateway, lat, dock.lon(), null, capacity, null, null, outOfService, null);
+    }
+
+    private void assertNoMatch() {
+        assertThat(cluster.search("s0", TestCluster.nearby()).rows().label(0)).isEqualTo(Label.REJECTED);
+        Query top = Query.of(dock.kind(), TestCluster.nearby().area(), Range.atLeast(5), Mode.TOP);
+        assertThat(cluster.search("s0", top).rows().size()).isZero();
     }
 
     @Test

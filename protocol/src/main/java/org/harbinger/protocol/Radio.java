@@ -16,8 +16,18 @@ public interface Radio {
     void transmit(String sensor, long seq, Consumer<Reply> done);
 
     /** How a transmission ended. */
-    record Reply(Result result, double value, OptionalLong ageMillis) {
+    record Reply(Result result, double value, OptionalLong ageMillis, boolean isBoolean) {
         public static final Reply NONE = new Reply(Result.RESULT_NO_REPLY, 0, OptionalLong.empty());
+        public static final Reply OUT_OF_SERVICE = new Reply(Result.RESULT_OUT_OF_SERVICE, 0, OptionalLong.empty());
+
+        public Reply(Result result, double value, OptionalLong ageMillis) {
+            this(result, value, ageMillis, false);
+        }
+
+        /** The same, from a sensor that said true or false and not a number. */
+        public Reply asBoolean() {
+            return new Reply(result, value, ageMillis, true);
+        }
 
         /** The sensor took this reading after the request was transmitted. */
         public static Reply fresh(double value) {

@@ -164,7 +164,7 @@ public final class Relay implements Receiver {
     }
 
     private void report(Job job, Radio.Reply reply) {
-        Outcome.Builder outcome = finish(job, reply.result(), reply.value());
+        Outcome.Builder outcome = finish(job, reply.result(), reply.value()).setIsBoolean(reply.isBoolean());
         reply.ageMillis().ifPresent(outcome::setAgeMs);
         send(job.asker, Report.newBuilder().addOutcomes(outcome));
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bodies {
     private static final List<String> SENSOR_FIELDS =
-            List.of(("id kind gateway lat lon name capacity reads_per_hour paused"
+            List.of(("id kind gateway lat lon name capacity reads_per_hour paused out_of_service reports"
                             + " version reading reads_left misses model_version model")
                     .split(" "));
 
@@ -31,7 +31,9 @@ public final class Bodies {
                         fields.has("name") ? fields.text("name") : null,
                         fields.has("capacity") ? fields.integer("capacity", 0) : null,
                         fields.has("reads_per_hour") ? fields.integer("reads_per_hour", 0) : null,
-                        fields.has("paused") ? fields.flag("paused", false) : null)
+                        fields.optionalFlag("paused"),
+                        fields.optionalFlag("out_of_service"),
+                        fields.optionalFlag("reports"))
                 .checked();
     }
 
@@ -50,13 +52,14 @@ public final class Bodies {
     }
 
     public static Kind kind(Fields fields, String pathName) {
-        fields.allowOnly(List.of("name", "unit", "family", "min", "max", "max_age_s"));
+        fields.allowOnly(List.of("name", "unit", "family", "min", "max", "max_age_s", "fault_codes"));
         return new Kind(
                 fields.id("name", pathName),
                 fields.text("unit"),
                 WireNames.parse(Family.class, "family", fields.text("family")),
                 fields.number("min"),
                 fields.number("max"),
-                fields.has("max_age_s") ? fields.integer("max_age_s", 0) : null);
+                fields.has("max_age_s") ? fields.integer("max_age_s", 0) : null,
+                fields.has("fault_codes") ? fields.numbers("fault_codes") : null);
     }
 }

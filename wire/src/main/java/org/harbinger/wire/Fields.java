@@ -93,6 +93,17 @@ public final class Fields {
         return has(name) ? required(name).booleanValue() : fallback;
     }
 
+    public @Nullable Boolean optionalFlag(String name) {
+        return has(name) ? flag(name, false) : null;
+    }
+
+    public List<Double> numbers(String name) {
+        JsonNode array = required(name);
+        Refusal.require(
+                array.isArray() && array.valueStream().allMatch(JsonNode::isNumber), name, "must be a list of numbers");
+        return array.valueStream().map(node -> node.numberValue().doubleValue()).toList();
+    }
+
     public byte[] base64(String name) {
         try {
             return Base64.getDecoder().decode(text(name));

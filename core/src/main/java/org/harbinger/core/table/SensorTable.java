@@ -30,11 +30,23 @@ public final class SensorTable {
     /** A sensor that has a new owner, or soon will. Its reading may be out of date and is not shown. */
     public static final int FROZEN = 1 << 8;
     /** The operator paused it. */
-    public static final int PAUSED = 1 << 9;
+    public static final int MARKED_PAUSED = 1 << 9;
     /** A charge is open. */
     public static final int CHARGED = 1 << 10;
 
     static final int REMOVED = 1 << 11;
+
+    /** The operator took it out of service. */
+    public static final int MARKED_OUT = 1 << 12;
+    /** Its last answer was that it is out of service. */
+    public static final int ANSWERED_OUT = 1 << 13;
+    /** It can be armed. */
+    public static final int REPORTS = 1 << 14;
+
+    /** It may not be read. */
+    public static final int PAUSED = MARKED_PAUSED | MARKED_OUT;
+    /** It matches nothing. */
+    public static final int OUT_OF_SERVICE = MARKED_OUT | ANSWERED_OUT;
 
     private static final int MISSES_MASK = 0xFF;
     private static final int BUDGET_SHIFT = 16;
@@ -60,6 +72,7 @@ public final class SensorTable {
     private volatile Columns columns;
     private volatile View view = View.EMPTY;
     private volatile WeakReference<long[]> recentCells = new WeakReference<>(null);
+    private int flagsEverSet;
     private int slots;
 
     public SensorTable(int expectedSensors) {
@@ -118,10 +131,10 @@ public final class SensorTable {
         if (!sensor.name().isEmpty() || !names.isEmpty()) {
             names.compute(slot, (_, _) -> sensor.name().isEmpty() ? null : sensor.name());
         }
-        columns.setBits(
-                slot,
-                PAUSED | 0xFF << BUDGET_SHIFT,
-                (sensor.paused() ? PAUSED : 0) | sensor.readsPerHour() << BUDGET_SHIFT);
+        setFlag(slot, MARKED_PAUSED, sensor.paused());
+        setFlag(slot, MARKED_OUT, sensor.outOfService());
+        setFlag(slot, REPORTS, sensor.reports());
+        columns.setBits(slot, 0xFF << BUDGET_SHIFT, sensor.readsPerHour() << BUDGET_SHIFT);
     }
 
     /** Hides a slot from searches as of {@code change} and later. */
@@ -150,9 +163,16 @@ public final class SensorTable {
         columns.setReading(slot, value, seq, takenAtMillis, sentTickMillis);
     }
 
-    /** Sets or clears {@link #FROZEN} or {@link #CHARGED}. */
     public void setFlag(int slot, int flag, boolean on) {
+        if (on && (flagsEverSet & flag) != flag) {
+            flagsEverSet |= flag;
+        }
         columns.setBits(slot, flag, on ? flag : 0);
+    }
+
+    /** False if no slot has ever had any of {@code flags}, which spares a search from looking at each. */
+    public boolean mayHave(int flags) {
+        return (flagsEverSet & flags) != 0;
     }
 
     public void setMisses(int slot, int misses) {

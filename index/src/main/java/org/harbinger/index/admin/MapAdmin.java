@@ -206,9 +206,8 @@ public final class MapAdmin implements Admin {
             Layout layout = new Layout(topology, Map.of(), alive::contains);
             layout.addKind(kind);
             entries.addAll(layout.changes());
-        } else if (old.family() != kind.family() || old.min() != kind.min() || old.max() != kind.max()) {
-            throw conflict(
-                    "the family and range of " + kind.name() + " are fixed; add a new kind, and move sensors to it");
+        } else if (old.family() != kind.family()) {
+            throw conflict("the family of " + kind.name() + " is fixed; add a new kind, and move sensors to it");
         }
         return entries;
     }

@@ -17,6 +17,7 @@ public record Contact(
         /** The gateway had only an older value. */
         STALE_READING,
         NO_REPLY,
+        OUT_OF_SERVICE,
         /** Its outcome is not in yet, or was lost, so it may not have been transmitted. It is paid for all the same. */
         UNKNOWN
     }

@@ -97,6 +97,7 @@ final class MergedRecords {
             case ENDING_READING -> Contact.Result.READING;
             case ENDING_STALE_READING -> Contact.Result.STALE_READING;
             case ENDING_NO_REPLY -> Contact.Result.NO_REPLY;
+            case ENDING_OUT_OF_SERVICE -> Contact.Result.OUT_OF_SERVICE;
             default -> Contact.Result.UNKNOWN;
         };
         boolean answered = result == Contact.Result.READING || result == Contact.Result.STALE_READING;

@@ -30,7 +30,9 @@ final class Registrations {
                         .setName(sensor.name())
                         .setCapacity(sensor.capacity())
                         .setReadsPerHour(sensor.readsPerHour())
-                        .setPaused(sensor.paused()))
+                        .setPaused(sensor.paused())
+                        .setOutOfService(sensor.outOfService())
+                        .setReports(sensor.reports()))
                 .build();
     }
 
@@ -52,7 +54,9 @@ final class Registrations {
                         held.getName(),
                         held.getCapacity(),
                         held.getReadsPerHour(),
-                        held.getPaused()),
+                        held.getPaused(),
+                        held.getOutOfService(),
+                        held.getReports()),
                 held.getVersion(),
                 state.hasReading() ? new Reading(last.getValue(), last.getSeq(), last.getTakenAtMs()) : null,
                 detail.getReadsAvailable(),

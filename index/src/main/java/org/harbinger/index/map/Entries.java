@@ -71,6 +71,8 @@ public final class Entries {
                         .setFamily(kind.family().ordinal())
                         .setMin(kind.min())
                         .setMax(kind.max())
+                        .setHasFaultCodes(true)
+                        .addAllFaultCodes(kind.faultCodes())
                         .setMaxAgeS(Objects.requireNonNullElse(kind.maxAgeSeconds(), 0)))
                 .build();
     }
@@ -126,7 +128,8 @@ public final class Entries {
                 Family.values()[entry.getFamily()],
                 entry.getMin(),
                 entry.getMax(),
-                entry.getMaxAgeS() == 0 ? null : entry.getMaxAgeS());
+                entry.getMaxAgeS() == 0 ? null : entry.getMaxAgeS(),
+                entry.getHasFaultCodes() ? entry.getFaultCodesList() : null);
     }
 
     static ApiKey key(KeyEntry entry) {

@@ -12,8 +12,8 @@ import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.shard.KindSpecs;
 import org.harbinger.index.shard.wire.Command;
-import org.harbinger.index.shard.wire.KindSpec;
 import org.harbinger.index.shard.wire.Open;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,12 +40,7 @@ public final class GroupTasks {
                 .setOpen(Open.newBuilder()
                         .setFromCell(shard.getFromCell())
                         .setToCell(shard.getToCell())
-                        .setKind(KindSpec.newBuilder()
-                                .setName(kind.name())
-                                .setUnit(kind.unit())
-                                .setFamily(kind.family().ordinal())
-                                .setMin(kind.min())
-                                .setMax(kind.max())));
+                        .setKind(KindSpecs.of(kind, topology.version())));
     }
 
     /** Creates a directory partition, or a shard that starts empty. */

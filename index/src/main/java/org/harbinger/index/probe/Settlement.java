@@ -63,7 +63,8 @@ final class Settlement {
                         .setId(outcome.getSensor())
                         .setSeq(outcome.getSeq())
                         .setEnding(endingOf(outcome.getResult()))
-                        .setValue(outcome.getValue());
+                        .setValue(outcome.getValue())
+                        .setIsBoolean(outcome.getIsBoolean());
                 closes.accept(outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close);
             }
         }
@@ -105,6 +106,7 @@ final class Settlement {
             case RESULT_READING -> Ending.ENDING_READING;
             case RESULT_STALE_READING -> Ending.ENDING_STALE_READING;
             case RESULT_NO_REPLY, RESULT_UNKNOWN_SENSOR -> Ending.ENDING_NO_REPLY;
+            case RESULT_OUT_OF_SERVICE -> Ending.ENDING_OUT_OF_SERVICE;
             case RESULT_BUSY -> Ending.ENDING_NOT_SENT;
             case RESULT_EXPIRED, RESULT_UNSPECIFIED, UNRECOGNIZED -> Ending.ENDING_UNKNOWN;
         };

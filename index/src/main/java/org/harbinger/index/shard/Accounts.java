@@ -1,6 +1,8 @@
 package org.harbinger.index.shard;
 
 import java.util.List;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Charge;
@@ -113,7 +115,7 @@ public final class Accounts {
                     slot,
                     Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), table.readsPerHour(slot)));
         }
-        if (close.getEnding() == Ending.ENDING_UNKNOWN) {
+        if (close.getEnding() == Ending.ENDING_UNKNOWN || charge.getSuperseded()) {
             state.contents.planner().onLostOutcome(slot, charge.getChargedAtMs());
         } else if (close.getEnding() != Ending.ENDING_NOT_SENT) {
             learn(state, slot, close, charge);
@@ -134,15 +136,28 @@ public final class Accounts {
                 && 0 <= ageMillis
                 && ageMillis <= OLDEST_USEFUL_MILLIS
                 && charge.getChargedAtMs() - ageMillis > state.table.takenAtMillis(slot);
-        boolean usable = (fresh || dated) && contents.kind().accepts(close.getValue());
+        boolean usable = (fresh || dated) && isReading(state, slot, close);
         long atMillis = charge.getChargedAtMs() - (usable ? ageMillis : 0);
         contents.planner().onOutcome(slot, usable ? close.getValue() : Double.NaN, atMillis);
         if (usable) {
+            boolean verifies = fresh && !state.table.has(slot, SensorTable.MARKED_OUT);
             contents.forecaster().learn(slot, close.getValue(), atMillis);
-            state.table.setReading(slot, close.getValue(), close.getSeq(), atMillis, fresh ? charge.getTickMs() : 0);
+            state.table.setReading(slot, close.getValue(), close.getSeq(), atMillis, verifies ? charge.getTickMs() : 0);
             state.table.setMisses(slot, 0);
+            state.table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
         } else {
             state.table.setMisses(slot, state.table.misses(slot) + 1);
         }
+        if (close.getEnding() == Ending.ENDING_OUT_OF_SERVICE) {
+            state.table.setFlag(slot, SensorTable.ANSWERED_OUT, true);
+            state.unvouch(slot);
+        }
+    }
+
+    /** Whether a value is one that the sensor could have measured, and not a fault code. */
+    private static boolean isReading(ShardState state, int slot, Close close) {
+        Kind kind = state.contents.kind();
+        return kind.accepts(close.getValue(), state.table.capacity(slot))
+                && (!close.getIsBoolean() || kind.family() == Family.TWO_STATE);
     }
 }

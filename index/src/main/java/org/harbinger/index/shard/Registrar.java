@@ -1,10 +1,12 @@
 package org.harbinger.index.shard;
 
 import java.util.List;
+import org.harbinger.api.Area;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Depart;
@@ -27,6 +29,9 @@ final class Registrar {
     private static final RowResult OK = RowResult.getDefaultInstance();
     private static final RowResult WRONG_SHARD = status(RowStatus.ROW_STATUS_WRONG_SHARD);
     private static final RowResult NOT_FOUND = status(RowStatus.ROW_STATUS_NOT_FOUND);
+
+    /** A place that changes by less was only measured again. */
+    private static final double SAME_PLACE_METERS = 10;
 
     private final ShardState state;
     private final SensorTable table;
@@ -109,6 +114,9 @@ final class Registrar {
         } else {
             moveWithin(slot, row);
         }
+        if (row.getOutOfService()) {
+            state.unvouch(table.slotOf(row.getId()));
+        }
         return OK;
     }
 
@@ -122,15 +130,43 @@ final class Registrar {
             state.owe(slot, row.getCarried().getDebtMs(), change);
         }
         if (row.hasCarried()) {
+            forgetIfElsewhere(slot, row.getCarried());
             note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, point(row.getLat(), row.getLon()), null);
         }
     }
 
     private void moveWithin(int oldSlot, Registration row) {
-        Carried carried = state.rows().registration(oldSlot, true).getCarried();
+        Carried carried = carried(oldSlot);
         state.retire(oldSlot, change);
         int slot = state.install(row.toBuilder().setCarried(carried).build(), change, table.sentTickMillis(oldSlot));
         table.setFullAtMillis(slot, table.fullAtMillis(oldSlot));
+        forgetIfElsewhere(slot, carried);
+    }
+
+    private Carried carried(int slot) {
+        return state.rows().registration(slot, true).getCarried().toBuilder()
+                .setPlace(point(table.lat(slot), table.lon(slot)))
+                .build();
+    }
+
+    /** What a sensor said at another place, or as another kind, is no evidence here. Its budget and numbers carry on. */
+    private void forgetIfElsewhere(int slot, Carried carried) {
+        Point before = carried.getPlace();
+        Shape near = new Shape(new Area.Circle(before.getLat(), before.getLon(), SAME_PLACE_METERS));
+        boolean same = carried.hasPlace()
+                && carried.getKind().equals(state.kindSpec.getName())
+                && near.contains(table.lat(slot), table.lon(slot));
+        if (same) {
+            return;
+        }
+        state.openCharges.computeIfPresent(
+                table.id(slot),
+                (_, open) -> open.toBuilder().setSuperseded(true).build());
+        if (!carried.getModel().isEmpty()) {
+            state.forgetReadings(slot);
+            table.setMisses(slot, 0);
+            table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
+        }
     }
 
     private RowResult freeze(Leaver leaver) {
@@ -143,9 +179,7 @@ final class Registrar {
         }
         note(leaver.getId(), table.version(slot), Step.STEP_FROZEN, point(table.lat(slot), table.lon(slot)), null);
         table.setFlag(slot, SensorTable.FROZEN, true);
-        return RowResult.newBuilder()
-                .setCarried(state.rows().registration(slot, true).getCarried())
-                .build();
+        return RowResult.newBuilder().setCarried(carried(slot)).build();
     }
 
     private RowResult depart(Leaver leaver) {

@@ -36,7 +36,9 @@ record SensorRows(
                 .setName(table.name(slot))
                 .setCapacity(table.capacity(slot))
                 .setReadsPerHour(table.readsPerHour(slot))
-                .setPaused(table.has(slot, SensorTable.PAUSED));
+                .setPaused(table.has(slot, SensorTable.MARKED_PAUSED))
+                .setOutOfService(table.has(slot, SensorTable.MARKED_OUT))
+                .setReports(table.has(slot, SensorTable.REPORTS));
         if (!table.isLive(slot)) {
             return row;
         }
@@ -46,7 +48,8 @@ record SensorRows(
                 .setLastSeq(table.lastSeq(slot))
                 .setKind(kind)
                 .setModelVersion((int) modelVersions.get(slot))
-                .setMisses(table.misses(slot));
+                .setMisses(table.misses(slot))
+                .setAnsweredOut(table.has(slot, SensorTable.ANSWERED_OUT));
         OpenCharge open = openCharges.get(id);
         if (open != null) {
             carried.setOpenCharge(open);

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.harbinger.api.Kind;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.ReadPoint;
 import org.harbinger.cluster.StateMachine;
@@ -18,6 +19,7 @@ import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.search.Vouch;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.map.Topology;
 import org.harbinger.index.probe.Prober;
 import org.harbinger.index.search.wire.DemandNews;
 import org.harbinger.index.shard.wire.Applied;
@@ -25,6 +27,7 @@ import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.KindSpec;
+import org.harbinger.index.shard.wire.Open;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.RowResult;
@@ -248,7 +251,7 @@ public final class ShardMachine implements StateMachine {
         }
     }
 
-    /** Local housekeeping, which changes nothing that is replicated. */
+    /** Housekeeping, once a second. */
     private void tend() {
         ShardState current = state;
         if (current == null) {
@@ -257,6 +260,20 @@ public final class ShardMachine implements StateMachine {
         current.contents.movers().forgetOld(clock.monotonicNanos());
         shards.shareDemand(group, leading, current.contents.planner());
         tidying.tend(current);
+        if (leading) {
+            followKind(current, shards.topology());
+        }
+    }
+
+    /** Brings a change of the kind's range or fault codes from the map into the log. */
+    private void followKind(ShardState current, Topology map) {
+        Kind kind = map.kind(current.kindSpec.getName());
+        if (kind != null
+                && map.version() > current.kindSpec.getVersion()
+                && !kind.withMaxAgeSeconds(null).equals(current.contents.kind())) {
+            Open.Builder open = Open.newBuilder().setKind(KindSpecs.of(kind, map.version()));
+            var _ = group.propose(Command.newBuilder().setOpen(open).build().toByteString());
+        }
     }
 
     void hear(DemandNews news) {

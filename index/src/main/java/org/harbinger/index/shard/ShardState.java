@@ -5,11 +5,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.plan.Planner;
+import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.core.table.SensorTable;
@@ -56,12 +57,7 @@ public final class ShardState {
     /** An empty state with the header's range, time and shared models. */
     ShardState(StateHeader header, RandomGenerator random, long nowNanos) {
         kindSpec = header.getKind();
-        Kind kind = new Kind(
-                kindSpec.getName(),
-                kindSpec.getUnit(),
-                Family.values()[kindSpec.getFamily()],
-                kindSpec.getMin(),
-                kindSpec.getMax());
+        Kind kind = KindSpecs.kind(kindSpec);
         table = new SensorTable(header.getRows());
         modelVersions = new NarrowColumn(header.getRows());
         Forecaster forecaster = new Forecaster(kind, table);
@@ -75,7 +71,7 @@ public final class ShardState {
                 table,
                 forecaster,
                 new Planner(kind, table, forecaster, random),
-                new ShardSearch(table, forecaster),
+                new ShardSearch(table, new ServiceOdds(table, forecaster)),
                 new Movers());
         if (!header.getForecaster().isEmpty()) {
             forecaster.importShared(header.getForecaster().toByteArray());
@@ -146,6 +142,7 @@ public final class ShardState {
         }
         if (sameKind) {
             table.setMisses(slot, carried.getMisses());
+            table.setFlag(slot, SensorTable.ANSWERED_OUT, carried.getAnsweredOut());
             if (carried.hasReading()) {
                 LastReading reading = carried.getReading();
                 table.setReading(slot, reading.getValue(), reading.getSeq(), reading.getTakenAtMs(), sentTickMillis);
@@ -155,7 +152,22 @@ public final class ShardState {
         if (sameKind && !carried.getModel().isEmpty()) {
             contents.forecaster().importModel(slot, carried.getModel().toByteArray());
         }
+        if (table.seq(slot) != 0 && !contents.kind().accepts(table.value(slot), table.capacity(slot))) {
+            forgetReadings(slot);
+        }
         return slot;
+    }
+
+    /** Leaves a sensor with its habits and no evidence, so it is unchecked until it is read. */
+    void forgetReadings(int slot) {
+        Forecaster forecaster = contents.forecaster();
+        table.setReading(slot, Double.NaN, 0, 0, 0);
+        forecaster.importModel(slot, Habits.alone(contents.kind(), forecaster.exportModel(slot)));
+    }
+
+    /** Keeps a sensor's last reading from verifying anything. */
+    void unvouch(int slot) {
+        table.setReading(slot, table.value(slot), table.seq(slot), table.takenAtMillis(slot), 0);
     }
 
     /** Leaves a departure record in the slot. */
@@ -184,7 +196,9 @@ public final class ShardState {
                 row.getName(),
                 row.getCapacity(),
                 row.getReadsPerHour(),
-                row.getPaused());
+                row.getPaused(),
+                row.getOutOfService(),
+                row.getReports());
     }
 
     /** The sensors as they are, for use before the next change. */

@@ -99,6 +99,10 @@ public final class Shards {
         return host;
     }
 
+    Topology topology() {
+        return topology.get();
+    }
+
     Clock clock() {
         return clock;
     }

@@ -82,7 +82,7 @@ public final class SensorRoutes {
     }
 
     private Written change(Request request) {
-        Fields fields = request.fields().allowOnly(List.of("paused", "reads_per_hour"));
+        Fields fields = request.fields().allowOnly(List.of("paused", "reads_per_hour", "out_of_service", "reports"));
         UnaryOperator<Sensor> change = old -> new Sensor(
                 old.id(),
                 old.kind(),
@@ -92,7 +92,9 @@ public final class SensorRoutes {
                 old.name(),
                 old.capacity(),
                 fields.integer("reads_per_hour", old.readsPerHour()),
-                fields.flag("paused", old.paused()));
+                fields.flag("paused", old.paused()),
+                fields.flag("out_of_service", old.outOfService()),
+                fields.flag("reports", old.reports()));
         return written(idIn(request), request.write(() -> registry.change(idIn(request), change)));
     }
 

@@ -1,0 +1,163 @@
+package org.harbinger.gateway;
+
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What the other members of a device's reply say about its value: when it was measured, and whether the device works.
+ *
+ * <p>Vendors agree on no names, so a time is known by its look as well as by its key, at any depth, and the oldest
+ * counts. Every doubt goes against the value: to mistake a serial number for a date costs a reading, and the opposite
+ * mistake verifies an old one.
+ */
+final class Remarks {
+    /** Stands for a time that cannot be read. */
+    static final long UNREADABLE = 0;
+
+    // Keys are matched as lower-case words, joined by underscores.
+    private static final Pattern WORD_BREAK = Pattern.compile("(?<=[a-z0-9])(?=[A-Z])|[^A-Za-z0-9]+");
+    private static final Pattern TIME_KEY = Pattern.compile("(.*_)?(time|timestamp|datetime|date|epoch|ts|at|when"
+            + "|observed|measured|taken|reported|updated?|modified|sampled|recorded|seen)(_(s|ms|us|ns|utc|unix))?");
+    private static final Pattern AGE_KEY = Pattern.compile("(.*_)?(age|ago)(_(?<unit>\\w+))?");
+    private static final Pattern UNRELATED_KEY = Pattern.compile(
+            "(.*_)?(id|serial|sn|mac|imei|iccid|eui|firmware|fw"
+                    + "|version|build|installed|calibrated|calibration|boot|uptime|next|expires)(_.*)?|(up|response)_time.*|max_age.*");
+    private static final Pattern WORKING_KEY =
+            Pattern.compile("(is_)?(renting|installed|in_service|online|operational|enabled|active)");
+    private static final Pattern CLOSED = Pattern.compile(
+            "(is_)?(out_of_(service|order)|not_in_service|(in_)?maintenance|offline|closed|disabled|inactive)");
+    private static final Pattern SOUND_KEY = Pattern.compile("(is_)?(valid|ok|success)");
+    private static final Pattern FAULT =
+            Pattern.compile("(is_|has_)?(err|error|fault|faulty|failed|invalid|bad)(_code)?");
+    private static final Pattern OLD = Pattern.compile("(is_|from_)?(stale|cached?)");
+    private static final Pattern STATUS_KEY = Pattern.compile("(.*_)?(status|quality)");
+    private static final Pattern NO = Pattern.compile("false|0|no|none|ok|");
+
+    private static final Pattern NUMBER = Pattern.compile("\\d+(\\.\\d+)?");
+    private static final Pattern DATE_LIKE = Pattern.compile(
+            "\\d{4}[-/.]\\d\\d?[-/.]\\d|\\d[-/.]\\d\\d?[-/.]\\d{4}|\\d/\\d\\d?/\\d\\d|\\d:\\d\\d|\\d{8}T\\d|\\d{12}"
+                    + "|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[ ,.-]+\\d|\\bago\\b",
+            Pattern.CASE_INSENSITIVE);
+    /** Smaller numbers are not taken for times by their look. It is 2000 in seconds since 1970. */
+    private static final double LEAST_UNIX_SECONDS = 946_684_800;
+    /** A larger Unix time is in a finer unit: this is 1973 in milliseconds, and 5138 in seconds. */
+    private static final double MOST_UNIX_SECONDS = 1e11;
+
+    private final long nowMillis;
+    private OptionalLong takenMillis = OptionalLong.empty();
+    private boolean outOfService;
+    private boolean faulty;
+
+    Remarks(JsonNode reply, long nowMillis) {
+        this.nowMillis = nowMillis;
+        reply.forEachEntry((name, member) -> {
+            if (!name.equals("value")) {
+                noteState(words(name), member);
+                noteTimes(words(name), member);
+            }
+        });
+    }
+
+    /** Empty if nothing dates the value. */
+    OptionalLong takenMillis() {
+        return takenMillis;
+    }
+
+    boolean outOfService() {
+        return outOfService;
+    }
+
+    boolean faulty() {
+        return faulty;
+    }
+
+    private void noteState(String key, JsonNode member) {
+        if (member.isObject() && STATUS_KEY.matcher(key).matches()) {
+            member.forEachEntry((name, inner) -> noteState(words(name), inner));
+        }
+        if (member.isNull()) {
+            return;
+        }
+        String text = words(member.isValueNode() ? member.asString() : member.isEmpty() ? "" : "yes");
+        boolean no = NO.matcher(text).matches();
+        String claim = STATUS_KEY.matcher(key).matches() ? text : no ? "" : key;
+        boolean denied = no && !text.equals("ok");
+        outOfService |= CLOSED.matcher(claim).matches()
+                || (denied && WORKING_KEY.matcher(key).matches());
+        faulty |= FAULT.matcher(claim).matches()
+                || (denied && SOUND_KEY.matcher(key).matches());
+        if (OLD.matcher(claim).matches()) {
+            takenBy(UNREADABLE);
+        }
+    }
+
+    private void noteTimes(String key, JsonNode member) {
+        if (member.isContainer()) {
+            member.forEachEntry((name, inner) -> noteTimes(words(name), inner));
+            if (member.isArray()) {
+                member.forEach(inner -> noteTimes(key, inner));
+            }
+            return;
+        }
+        if (UNRELATED_KEY.matcher(key).matches()) {
+            return;
+        }
+        Matcher age = AGE_KEY.matcher(key);
+        if (age.matches()) {
+            long unitMillis = switch (String.valueOf(age.group("unit"))) {
+                case "ms", "millis" -> 1;
+                case "null", "s", "sec", "secs", "seconds" -> 1000;
+                default -> 0;
+            };
+            double number = numberIn(member);
+            takenBy(unitMillis > 0 && number >= 0 ? nowMillis - (long) (number * unitMillis) : UNREADABLE);
+        } else if (TIME_KEY.matcher(key).matches() || looksLikeTime(member)) {
+            takenBy(unixMillis(member));
+        }
+    }
+
+    private void takenBy(long millis) {
+        takenMillis = OptionalLong.of(Math.min(millis, takenMillis.orElse(millis)));
+    }
+
+    private static boolean looksLikeTime(JsonNode member) {
+        return numberIn(member) >= LEAST_UNIX_SECONDS
+                || (member.isString() && DATE_LIKE.matcher(member.stringValue()).find());
+    }
+
+    /** Reads a Unix time, in seconds or a finer unit, or an RFC 3339 time with its offset. */
+    private static long unixMillis(JsonNode time) {
+        double number = numberIn(time);
+        if (Double.isFinite(number)) {
+            double millis = number < MOST_UNIX_SECONDS ? number * 1000 : number;
+            while (millis >= MOST_UNIX_SECONDS * 1000) {
+                millis /= 1000;
+            }
+            return (long) millis;
+        }
+        try {
+            return OffsetDateTime.parse(time.asString("").replace(' ', 'T'))
+                    .toInstant()
+                    .toEpochMilli();
+        } catch (DateTimeParseException | ArithmeticException _) {
+            return UNREADABLE;
+        }
+    }
+
+    /** NaN unless it is a number, quoted or not. */
+    private static double numberIn(JsonNode member) {
+        if (member.isString() && NUMBER.matcher(member.stringValue()).matches()) {
+            return Double.parseDouble(member.stringValue());
+        }
+        return member.isNumber() ? member.numberValue().doubleValue() : Double.NaN;
+    }
+
+    private static String words(String name) {
+        return WORD_BREAK.matcher(name).replaceAll("_").toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,34 @@
+package org.harbinger.index.shard;
+
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.index.shard.wire.KindSpec;
+
+/** A kind as its shards keep it, so that every replica judges a value alike. */
+public final class KindSpecs {
+    private KindSpecs() {}
+
+    public static KindSpec of(Kind kind, long mapVersion) {
+        return KindSpec.newBuilder()
+                .setName(kind.name())
+                .setUnit(kind.unit())
+                .setFamily(kind.family().ordinal())
+                .setMin(kind.min())
+                .setMax(kind.max())
+                .setHasFaultCodes(true)
+                .addAllFaultCodes(kind.faultCodes())
+                .setVersion(mapVersion)
+                .build();
+    }
+
+    static Kind kind(KindSpec spec) {
+        return new Kind(
+                spec.getName(),
+                spec.getUnit(),
+                Family.values()[spec.getFamily()],
+                spec.getMin(),
+                spec.getMax(),
+                null,
+                spec.getHasFaultCodes() ? spec.getFaultCodesList() : null);
+    }
+}
