@@ -50,7 +50,8 @@ final class GatewayCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Refusal.require(timeoutMillis >= 1 && timeoutMillis <= 9000, "--timeout-ms", "must be from 1 to 9000");
-        try (RealHost host = RealHost.startWithoutDisk(1, Credentials.load(credentials, Role.GATEWAY));
+        try (RealHost host = RealHost.startWithoutDisk(
+                        1, Credentials.load(credentials, Role.GATEWAY, id).watched());
                 DeviceRadio radio = new DeviceRadio(
                         DeviceList.read(reading.source(devices)),
                         Duration.ofMillis(timeoutMillis),

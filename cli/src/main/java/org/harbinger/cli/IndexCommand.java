@@ -2,8 +2,12 @@ package org.harbinger.cli;
 
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -15,10 +19,13 @@ import org.harbinger.index.map.Settings;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.HostPort;
+import org.harbinger.runtime.PrivateFiles;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
 import org.harbinger.server.ApiServer;
 import org.harbinger.server.ClusterFolder;
+import org.harbinger.server.Https;
+import org.harbinger.server.Origins;
 import org.harbinger.server.Secrets;
 import org.harbinger.server.StandInToken;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +72,9 @@ public class IndexCommand implements Callable<Integer> {
     @Nullable
     String zone;
 
-    @Option(names = "--url", description = "Where apps reach this server, if that is not --http; shown by `status`.")
+    @Option(
+            names = "--url",
+            description = "Where apps reach this server; by default --http, with the host of --address for 0.0.0.0.")
     @Nullable
     String url;
 
@@ -79,6 +88,14 @@ public class IndexCommand implements Callable<Integer> {
     @Option(names = "--tls-key", paramLabel = "PEM", description = "The certificate's private key, in PKCS #8.")
     @Nullable
     Path tlsKey;
+
+    @Option(
+            names = "--allow-origin",
+            paramLabel = "ORIGIN",
+            split = ",",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description = "A site whose pages may call without a key, such as https://app.example.org; * for all.")
+    List<String> allowedOrigins = new ArrayList<>();
 
     @Option(
             names = "--create",
@@ -107,14 +124,16 @@ public class IndexCommand implements Callable<Integer> {
                 Objects.requireNonNull(name),
                 HostPort.parse(address).toString(),
                 Objects.requireNonNullElse(zone, ""),
-                Objects.requireNonNullElse(url, scheme + httpAddress),
+                Objects.requireNonNullElse(url, scheme + advertised(httpAddress)),
                 seeds);
 
-        RealHost real =
-                RealHost.start(threads, Credentials.load(credentials, Role.SERVER), Objects.requireNonNull(data));
+        Origins origins = new Origins(allowedOrigins);
+        Credentials own = Credentials.load(credentials, Role.SERVER, name).watched();
+        PrivateFiles.makeFolderPrivate(Objects.requireNonNull(data));
+        RealHost real = RealHost.start(threads, own, data);
         Host host = host(real);
         IndexNode node = IndexNode.start(host, config);
-        ApiServer api = new ApiServer(real, host.clock(), node, StandInToken.load(credentials));
+        ApiServer api = new ApiServer(real, host.clock(), node, new StandInToken(own), origins);
         int port = api.listen(httpAddress, tls);
         Runtime.getRuntime().addShutdownHook(new Thread(api::drain, "drain"));
         LoggerFactory.getLogger(IndexCommand.class)
@@ -130,6 +149,13 @@ public class IndexCommand implements Callable<Integer> {
         return real;
     }
 
+    /** A server that listens on every interface is known by the host of its {@code --address}. */
+    private HostPort advertised(HostPort listening) {
+        InetAddress bound = listening.resolve().getAddress();
+        boolean everywhere = bound != null && bound.isAnyLocalAddress();
+        return everywhere ? new HostPort(HostPort.parse(address).host(), listening.port()) : listening;
+    }
+
     private Founding founding() throws IOException {
         String tokenHash = Secrets.hash(ClusterFolder.token(credentials));
         return new Founding(tokenHash, Settings.DEFAULT.withShardSensors(shardSensors), directoryPartitions);
@@ -137,6 +163,6 @@ public class IndexCommand implements Callable<Integer> {
 
     private @Nullable SslContext tls() throws IOException {
         Refusal.require((tlsCertificates == null) == (tlsKey == null), "--tls-cert", "and --tls-key go together");
-        return tlsCertificates == null || tlsKey == null ? null : ApiServer.tls(tlsCertificates, tlsKey);
+        return tlsCertificates == null || tlsKey == null ? null : Https.load(tlsCertificates, tlsKey, Instant.now());
     }
 }

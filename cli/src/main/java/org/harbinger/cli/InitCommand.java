@@ -20,7 +20,8 @@ final class InitCommand implements Callable<Integer> {
         ClusterFolder.create(folder);
         System.out.printf("""
                 Created the cluster's credentials in %s.
-                  Each index server needs ca.pem and server.pem; each gateway, ca.pem and gateway.pem.
+                  On this machine, servers and gateways can use the folder as it is.
+                  Give any other its own with `harbinger credentials issue`, and keep authority.pem to yourself.
                   Start one of the servers with --create; it also needs operator.token.
                   For the operator's commands: export HARBINGER_TOKEN=$(cat %s)
                 """, folder, ClusterFolder.tokenFile(folder));

@@ -38,6 +38,7 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             InitCommand.class,
+            CredentialsCommand.class,
             IndexCommand.class,
             GatewayCommand.class,
             SearchCommand.class,

@@ -33,7 +33,7 @@ final class ReplaceTokenCommand implements Callable<Integer> {
     @Option(
             names = "--credentials",
             paramLabel = "DIR",
-            description = "If the token is lost: a folder with the cluster's server.pem, which stands in for it.")
+            description = "If the token is lost: the credentials of the server at --url, which stand in for it.")
     @Nullable
     Path credentials;
 

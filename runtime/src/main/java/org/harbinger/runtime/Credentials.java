@@ -3,107 +3,67 @@ package org.harbinger.runtime;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import java.io.File;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.Principal;
-import java.security.cert.CertificateFactory;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.Locale;
-import javax.net.ssl.SSLPeerUnverifiedException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * What a process needs to prove its role in one cluster, and to check its peers'.
+ * What a process needs to prove who it is in one cluster, and to check its peers. Thread-safe.
  *
- * <p>A credentials folder holds {@code ca.pem}, {@code server.pem} and {@code gateway.pem}. A machine needs the first
- * and the one for its role. Peers are trusted for their certificate's issuer and role, not for their host name.
+ * <p>Its folder holds {@code ca.pem}, and {@code server.pem} or {@code gateway.pem}; an {@link Issuer} writes them.
+ * Peers are trusted for their certificate, not for their host name. The files may be replaced while the process runs.
  */
 public final class Credentials {
-    private static final String AUTHORITY_FILE = "ca.pem";
+    private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
     private static final String PROTOCOL = "TLSv1.3";
 
-    private final String clusterId;
-    private final SslContext listening;
-    private final SslContext dialling;
+    private record Texts(String trust, String holder) {}
 
-    private Credentials(X509Certificate authority, File holder) throws IOException {
-        this.clusterId = authority.getSubjectX500Principal().getName().substring("CN=".length());
-        this.listening = SslContextBuilder.forServer(holder, holder)
-                .trustManager(authority)
-                .clientAuth(ClientAuth.REQUIRE)
-                .protocols(PROTOCOL)
-                .build();
-        this.dialling = SslContextBuilder.forClient()
-                .keyManager(holder, holder)
-                .trustManager(authority)
-                .endpointIdentificationAlgorithm(null)
-                .protocols(PROTOCOL)
-                .build();
+    private record Loaded(Texts texts, TrustList trust, Identity identity, SslContext listening, SslContext dialling) {}
+
+    private final Path folder;
+    private final Role role;
+    private volatile Loaded loaded;
+    private @Nullable Texts lastSeen;
+    private @Nullable String lastProblem;
+
+    private Credentials(Path folder, Role role) throws IOException {
+        this.folder = folder;
+        this.role = role;
+        this.loaded = parse(read());
     }
 
     /** Creates a new cluster's credentials in {@code folder}, readable by their owner only. Replaces none. */
     public static void create(Path folder) throws IOException {
-        if (existIn(folder)) {
-            throw new IOException(folder + " already holds a cluster's credentials");
-        }
-        PrivateFiles.createFolder(folder);
-        Authority authority = new Authority();
-        for (Role role : Role.values()) {
-            PrivateFiles.write(folder.resolve(fileOf(role)), authority.issue(role));
-        }
-        PrivateFiles.write(folder.resolve(AUTHORITY_FILE), authority.certificate());
+        new Issuer(folder).create();
     }
 
     public static boolean existIn(Path folder) {
-        return Files.exists(folder.resolve(AUTHORITY_FILE));
+        return Files.exists(folder.resolve(TrustList.FILE));
     }
 
     /** Reads the credentials for {@code role}, and checks that they belong together. */
     public static Credentials load(Path folder, Role role) throws IOException {
-        Path holderFile = folder.resolve(fileOf(role));
-        X509Certificate authority = readCertificate(folder.resolve(AUTHORITY_FILE));
-        X509Certificate holder = readCertificate(holderFile);
-        if (roleOf(holder.getSubjectX500Principal()) != role) {
-            throw new IOException(holderFile + " holds the certificate of another role");
-        }
-        try {
-            holder.verify(authority.getPublicKey());
-            return new Credentials(authority, holderFile.toFile());
-        } catch (GeneralSecurityException foreign) {
+        return new Credentials(folder, role);
+    }
+
+    /** Reads the credentials of the server or gateway called {@code name}, and refuses another's. */
+    public static Credentials load(Path folder, Role role, String name) throws IOException {
+        Credentials credentials = load(folder, role);
+        if (!credentials.loaded.identity.mayBe(name)) {
             throw new IOException(
-                    holderFile + " is not from the same cluster as " + AUTHORITY_FILE + " beside it", foreign);
-        } catch (IllegalArgumentException keyless) {
-            throw new IOException(holderFile + " holds no usable private key", keyless);
+                    credentials.holderFile() + " belongs to " + credentials.loaded.identity + ", not to " + name);
         }
-    }
-
-    /** A name that is the same for all credentials of one cluster, and for no other's. */
-    public String clusterId() {
-        return clusterId;
-    }
-
-    SslContext listening() {
-        return listening;
-    }
-
-    SslContext dialling() {
-        return dialling;
-    }
-
-    static String subjectOf(Role role) {
-        return "CN=harbinger-" + role.name().toLowerCase(Locale.ROOT);
-    }
-
-    static Role roleOf(Principal subject) throws SSLPeerUnverifiedException {
-        for (Role role : Role.values()) {
-            if (subjectOf(role).equals(subject.getName())) {
-                return role;
-            }
-        }
-        throw new SSLPeerUnverifiedException(subject + " is the certificate of neither a server nor a gateway");
+        return credentials;
     }
 
     /** The file in a credentials folder that holds the certificate and private key of {@code role}. */
@@ -111,14 +71,97 @@ public final class Credentials {
         return role.name().toLowerCase(Locale.ROOT) + ".pem";
     }
 
-    private static X509Certificate readCertificate(Path file) throws IOException {
-        if (!Files.isRegularFile(file)) {
-            throw new IOException(file + " is missing: copy it from the folder that `harbinger init` created");
+    /** A name that is the same for all credentials of one cluster, and for no other's. */
+    public String clusterId() {
+        return loaded.trust.clusterId();
+    }
+
+    /** Text that only the holder of this process's private key knows. Changing a copy's line endings keeps it. */
+    public String secret() {
+        return loaded.texts.holder.replaceAll("\\s", "");
+    }
+
+    /** Starts a thread that takes up replaced files until the process ends. */
+    public Credentials watched() {
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("credentials", true))
+                .scheduleWithFixedDelay(this::reload, 1, 1, TimeUnit.SECONDS);
+        return this;
+    }
+
+    /**
+     * Takes up files that were replaced, once two calls in a row have found the same: a copy may be under way. Files
+     * that cannot be used are reported once, and change nothing. Blocks.
+     */
+    synchronized void reload() {
+        try {
+            Texts found = read();
+            boolean settled = found.equals(lastSeen);
+            lastSeen = found;
+            if (settled && !found.equals(loaded.texts)) {
+                Loaded fresh = parse(found);
+                String name = loaded.identity.name();
+                if (!fresh.trust.clusterId().equals(clusterId()) || (name != null && !fresh.identity.mayBe(name))) {
+                    throw new IOException("they belong to another cluster, server or gateway");
+                }
+                loaded = fresh;
+                lastProblem = null;
+                LOG.info("Took up the new credentials in {}", folder);
+            }
+        } catch (IOException unusable) {
+            if (!unusable.toString().equals(lastProblem)) {
+                LOG.warn("Keeping the credentials in use, not those in {}: {}", folder, unusable.getMessage());
+            }
+            lastProblem = unusable.toString();
         }
-        try (InputStream in = Files.newInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
-        } catch (GeneralSecurityException malformed) {
-            throw new IOException(file + " is not a PEM certificate", malformed);
+    }
+
+    boolean stillAccepts(X509Certificate peer) {
+        return loaded.trust.stillAccepts(peer);
+    }
+
+    SslContext listening() {
+        return loaded.listening;
+    }
+
+    SslContext dialling() {
+        return loaded.dialling;
+    }
+
+    private Path holderFile() {
+        return folder.resolve(fileOf(role));
+    }
+
+    private Texts read() throws IOException {
+        return new Texts(Pem.textOf(folder.resolve(TrustList.FILE)), Pem.textOf(holderFile()));
+    }
+
+    private Loaded parse(Texts texts) throws IOException {
+        TrustList trust = TrustList.of(Pem.parse(folder.resolve(TrustList.FILE), texts.trust));
+        Pem holder = Pem.parse(holderFile(), texts.holder);
+        X509Certificate certificate = holder.certificate();
+        Identity identity = Identity.of(certificate);
+        require(identity.role() == role, "holds the certificate of another role");
+        require(trust.hasSigned(certificate), "is not from the same cluster as ca.pem, or its authority is retired");
+        require(!trust.isRevoked(certificate), "is revoked; get another from `harbinger credentials issue`");
+        require(!holder.keys().isEmpty(), "holds no usable private key");
+        PrivateKey key = holder.keys().getFirst();
+        SslContext listening = SslContextBuilder.forServer(key, certificate)
+                .trustManager(trust.authorities())
+                .clientAuth(ClientAuth.REQUIRE)
+                .protocols(PROTOCOL)
+                .build();
+        SslContext dialling = SslContextBuilder.forClient()
+                .keyManager(key, certificate)
+                .trustManager(trust.authorities())
+                .endpointIdentificationAlgorithm(null)
+                .protocols(PROTOCOL)
+                .build();
+        return new Loaded(texts, trust, identity, listening, dialling);
+    }
+
+    private void require(boolean holds, String otherwise) throws IOException {
+        if (!holds) {
+            throw new IOException(holderFile() + " " + otherwise);
         }
     }
 }

@@ -4,14 +4,19 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 
 /** Files and folders that only their owner may read. */
 public final class PrivateFiles {
+    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+
     private PrivateFiles() {}
 
     /** Creates {@code folder} and its parents where they are missing. */
@@ -19,8 +24,21 @@ public final class PrivateFiles {
         if (Files.exists(folder) && !Files.isDirectory(folder)) {
             throw new IOException(folder + " is a file, not a folder");
         }
-        Files.createDirectories(
-                folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+    }
+
+    /** Like {@link #createFolder}, and takes from a folder that exists what others may do in it. */
+    public static void makeFolderPrivate(Path folder) throws IOException {
+        createFolder(folder);
+        if (!Files.getPosixFilePermissions(folder).equals(OWNER_ONLY)) {
+            try {
+                Files.setPosixFilePermissions(folder, OWNER_ONLY);
+            } catch (FileSystemException notOurs) {
+                throw new IOException(
+                        folder + " is open to other users, and only its owner can change that: chown it to this user",
+                        notOurs);
+            }
+        }
     }
 
     /** Replaces {@code file} atomically and durably. No one else can read the text at any moment. */

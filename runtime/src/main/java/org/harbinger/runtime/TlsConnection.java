@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
     private final NettyLoop loop;
+    private final Credentials credentials;
     private final Receiver receiver;
     private final Liveness liveness;
     private final Queue<byte[]> waiting = new ConcurrentLinkedQueue<>();
@@ -54,12 +57,15 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     private Cancellable lateDrain = () -> {};
     private @Nullable Channel channel;
     private volatile boolean usedByOtherThreads;
-    private volatile @Nullable Role role;
+    private volatile @Nullable Identity peer;
+    private @Nullable X509Certificate peerCertificate;
     private volatile long lastUsedNanos = System.nanoTime();
 
     /** {@code receiver} must not throw. */
-    TlsConnection(NettyLoop loop, Receiver receiver, int maxUnusedTicks, AtomicLong endpointBytes) {
+    TlsConnection(
+            NettyLoop loop, Credentials credentials, Receiver receiver, int maxUnusedTicks, AtomicLong endpointBytes) {
         this.loop = loop;
+        this.credentials = credentials;
         this.receiver = receiver;
         this.liveness = new Liveness(maxUnusedTicks);
         this.endpointBytes = endpointBytes;
@@ -87,7 +93,16 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
 
     @Override
     public Role role() {
-        Role proven = role;
+        return identity().role();
+    }
+
+    @Override
+    public boolean mayBe(String name) {
+        return identity().mayBe(name);
+    }
+
+    private Identity identity() {
+        Identity proven = peer;
         if (proven == null) {
             throw new IllegalStateException("the peer has not yet shown its certificate");
         }
@@ -143,7 +158,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     }
 
     boolean wasEstablished() {
-        return role != null;
+        return peer != null;
     }
 
     long lastUsedNanos() {
@@ -158,12 +173,12 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
             liveness.receivedData();
         } else if (event instanceof SslHandshakeCompletionEvent handshake) {
             if (handshake.isSuccess()) {
-                role = Credentials.roleOf(context.pipeline()
-                        .get(SslHandler.class)
-                        .engine()
-                        .getSession()
-                        .getPeerPrincipal());
-                drain();
+                SSLEngine engine = context.pipeline().get(SslHandler.class).engine();
+                peerCertificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
+                if (keepIfAccepted()) {
+                    peer = Identity.of(peerCertificate);
+                    drain();
+                }
             } else {
                 fail(handshake.cause());
             }
@@ -173,7 +188,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     @Override
     public void channelRead(ChannelHandlerContext context, Object frame) {
         liveness.receivedData();
-        if (role != null && !ended.isDone()) {
+        if (peer != null && !ended.isDone()) {
             receiver.receive(this, (byte[]) frame);
         }
     }
@@ -194,7 +209,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     }
 
     private void writeWaiting() {
-        if (channel == null || role == null) {
+        if (channel == null || peer == null) {
             return; // The end of the handshake drains.
         }
         lastUsedNanos = System.nanoTime();
@@ -219,8 +234,17 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
         open.write(out).addListener(_ -> countWaiting(-batchBytes));
     }
 
+    /** Ends the connection if the peer's certificate has been revoked, or its authority retired. */
+    private boolean keepIfAccepted() {
+        if (peerCertificate != null && credentials.stillAccepts(peerCertificate)) {
+            return true;
+        }
+        fail(new SSLPeerUnverifiedException("its certificate is revoked"));
+        return false;
+    }
+
     private void tick() {
-        if (channel == null || role == null) {
+        if (channel == null || peer == null || !keepIfAccepted()) {
             return;
         }
         switch (liveness.tick()) {

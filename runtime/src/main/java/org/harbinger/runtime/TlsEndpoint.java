@@ -110,8 +110,8 @@ final class TlsEndpoint implements Endpoint {
     }
 
     private void accept(Channel channel) {
-        TlsConnection connection =
-                new TlsConnection(host.loopOf(channel.eventLoop()), this::deliver, 2 * MAX_UNUSED_TICKS, waitingBytes);
+        TlsConnection connection = new TlsConnection(
+                host.loopOf(channel.eventLoop()), credentials, this::deliver, 2 * MAX_UNUSED_TICKS, waitingBytes);
         connection.attach(channel, credentials.listening(), host.handshakes());
         accepted.add(connection);
         connection.ended().whenComplete((_, failure) -> {
@@ -133,7 +133,7 @@ final class TlsEndpoint implements Endpoint {
         }
         boolean retry = previous != null && !previous.wasEstablished();
         NettyLoop loop = host.loopOf(loops.next());
-        TlsConnection connection = new TlsConnection(loop, this::deliver, MAX_UNUSED_TICKS, waitingBytes);
+        TlsConnection connection = new TlsConnection(loop, credentials, this::deliver, MAX_UNUSED_TICKS, waitingBytes);
         connection.ended().exceptionally(failure -> {
             if (!retry && !connection.wasEstablished()) {
                 LOG.warn("Cannot reach {}: {}", hostPort, failure.toString());

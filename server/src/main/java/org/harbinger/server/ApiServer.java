@@ -1,10 +1,10 @@
 package org.harbinger.server;
 
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Query;
@@ -33,8 +33,16 @@ public final class ApiServer implements AutoCloseable {
     private final HttpFront front;
     private final IndexNode node;
 
+    ApiServer(RealHost host, Clock clock, IndexNode node, StandInToken standIn) {
+        this(host, clock, node, standIn, Origins.NONE);
+    }
+
+    static SslContext tls(Path certificates, Path key) throws IOException {
+        return Https.load(certificates, key, Instant.now());
+    }
+
     /** {@code clock} gives {@code sent_at}. The node must run on {@code host}'s loops. */
-    public ApiServer(RealHost host, Clock clock, IndexNode node, StandInToken standIn) {
+    public ApiServer(RealHost host, Clock clock, IndexNode node, StandInToken standIn, Origins origins) {
         this.node = node;
         Metrics metrics = new Metrics();
         routes.add(new SearchRoute(node, new SteadyClock(clock)).route());
@@ -45,7 +53,7 @@ public final class ApiServer implements AutoCloseable {
         routes.add(new OverviewRoute(node).route());
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
-        front = new HttpFront(host, node.uplink(), routes, new Gatekeeper(node::topology, standIn), metrics);
+        front = new HttpFront(host, node.uplink(), routes, new Gatekeeper(node::topology, standIn, origins), metrics);
 
         metrics.gauge("http.connections", "Open connections from clients", front::connections);
         metrics.gauge("loop.lag.seconds", "How far behind the slowest event loop is", () -> front.lagNanos() / 1e9);
@@ -65,17 +73,6 @@ public final class ApiServer implements AutoCloseable {
     /** Starts to serve, over TLS unless {@code tls} is null, and returns the port. */
     public int listen(HostPort address, @Nullable SslContext tls) throws IOException {
         return front.listen(address, tls);
-    }
-
-    /** Reads a PEM certificate chain, and its PKCS #8 key, for HTTPS. */
-    public static SslContext tls(Path certificates, Path key) throws IOException {
-        try {
-            return SslContextBuilder.forServer(certificates.toFile(), key.toFile())
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .build();
-        } catch (IllegalArgumentException e) {
-            throw new IOException("cannot set up HTTPS: " + e.getMessage(), e);
-        }
     }
 
     /** Sends clients elsewhere, hands over the node's leaderships, and answers the requests under way. Blocks. */

@@ -19,13 +19,15 @@ final class Gatekeeper implements HttpFront.Guard {
 
     private final Supplier<Topology> topology;
     private final StandInToken standIn;
+    private final Origins origins;
     private final Quota anonymous = new Quota(System.nanoTime());
     /** By the name of a key that exists or once did, so only the operator can make it grow. */
     private final Map<String, Quota> quotas = new ConcurrentHashMap<>();
 
-    Gatekeeper(Supplier<Topology> topology, StandInToken standIn) {
+    Gatekeeper(Supplier<Topology> topology, StandInToken standIn, Origins origins) {
         this.topology = topology;
         this.standIn = standIn;
+        this.origins = origins;
     }
 
     @Override
@@ -42,7 +44,12 @@ final class Gatekeeper implements HttpFront.Guard {
             checkOperator(map, authorization);
             return ApiKey.OPERATOR;
         }
-        return checkApp(map, headers.get(API_KEY));
+        String secret = headers.get(API_KEY);
+        if (secret == null && !origins.admit(headers, map.servers())) {
+            throw unauthorized(
+                    API_KEY, "pages of this site need a key, unless the operator names the site in --allow-origin");
+        }
+        return checkApp(map, secret);
     }
 
     private void checkOperator(Topology map, @Nullable String authorization) {

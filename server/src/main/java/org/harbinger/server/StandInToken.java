@@ -2,7 +2,6 @@ package org.harbinger.server;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
@@ -12,7 +11,7 @@ import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.Role;
 
 /**
- * Lets whoever holds the servers' private key stand in for an operator whose token is lost. That grants nothing new,
+ * Lets whoever holds this server's private key stand in, here, for an operator whose token is lost. That grants nothing new,
  * since the key already lets them join as a server. Thread-safe.
  *
  * <p>Anyone may ask for the challenge, an HMAC of the current token's hash under that key. The stand-in is an HMAC of
@@ -21,17 +20,14 @@ import org.harbinger.runtime.Role;
 public final class StandInToken {
     private static final String ALGORITHM = "HmacSHA256";
 
-    private final SecretKeySpec key;
+    private final Credentials credentials;
 
-    private StandInToken(SecretKeySpec key) {
-        this.key = key;
+    public StandInToken(Credentials credentials) {
+        this.credentials = credentials;
     }
 
-    public static StandInToken load(Path credentials) throws IOException {
-        // A copy whose line endings were converted is still the same key.
-        String pem = Files.readString(credentials.resolve(Credentials.fileOf(Role.SERVER)))
-                .replaceAll("\\s", "");
-        return new StandInToken(new SecretKeySpec(pem.getBytes(StandardCharsets.UTF_8), ALGORITHM));
+    public static StandInToken load(Path folder) throws IOException {
+        return new StandInToken(Credentials.load(folder, Role.SERVER));
     }
 
     public String challenge(String tokenHash) {
@@ -46,7 +42,7 @@ public final class StandInToken {
     private String sign(String text) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
-            mac.init(key);
+            mac.init(new SecretKeySpec(credentials.secret().getBytes(StandardCharsets.UTF_8), ALGORITHM));
             return HexFormat.of().formatHex(mac.doFinal(text.getBytes(StandardCharsets.UTF_8)));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has " + ALGORITHM, e);

@@ -43,7 +43,7 @@ public final class GatewayPort {
         try {
             Report report = Report.parseFrom(frame);
             Consumer<Report> listener = listeners.get(report.getSender());
-            if (listener != null) {
+            if (listener != null && from.mayBe(report.getGateway())) {
                 listener.accept(report);
             }
         } catch (InvalidProtocolBufferException e) {

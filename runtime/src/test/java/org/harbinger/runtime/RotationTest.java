@@ -1,0 +1,163 @@
+package org.harbinger.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replaces the credentials of a server and a gateway while they run, over real sockets. */
+@Timeout(60)
+class RotationTest {
+    private static final Identity SERVER = new Identity(Role.SERVER, "s1");
+    private static final Identity GATEWAY = new Identity(Role.GATEWAY, "north side/ü");
+
+    @TempDir
+    Path folder;
+
+    /** For each frame sent, the peer that echoed it or the address that could not be reached. */
+    private final BlockingQueue<Object> results = new LinkedBlockingQueue<>();
+
+    private Issuer issuer;
+    private Credentials server;
+    private Credentials gateway;
+    private RealHost serverHost;
+    private RealHost gatewayHost;
+    private String address;
+
+    @BeforeEach
+    void start() throws IOException {
+        issuer = new Issuer(folder.resolve("operator"));
+        issuer.create();
+        issueBoth();
+        server = Credentials.load(folder.resolve("server"), Role.SERVER, "s1");
+        gateway = Credentials.load(folder.resolve("gateway"), Role.GATEWAY);
+        serverHost = RealHost.startWithoutDisk(1, server);
+        gatewayHost = RealHost.startWithoutDisk(1, gateway);
+        address = gatewayHost.listen("127.0.0.1:0", Peer::send).address();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        serverHost.close();
+        gatewayHost.close();
+    }
+
+    @Test
+    void aCertificateSpeaksOnlyForItsHolder() throws Exception {
+        Peer peer = (Peer) call();
+
+        assertThat(peer.mayBe(GATEWAY.name())).isTrue();
+        assertThat(peer.mayBe("south")).isFalse();
+        assertThatIOException()
+                .isThrownBy(() -> Credentials.load(folder.resolve("server"), Role.SERVER, "s2"))
+                .withMessageContaining("belongs to server s1");
+    }
+
+    @Test
+    void revokingEndsAnOpenConnectionAndANewCertificateMendsIt() throws Exception {
+        assertThat(call()).isInstanceOf(Peer.class);
+
+        assertThat(issuer.revoke(GATEWAY, false)).isOne();
+        distribute();
+
+        assertThat(results.take()).isEqualTo(address);
+        assertThat(call()).isEqualTo(address);
+        assertThatIOException()
+                .isThrownBy(() -> Credentials.load(folder.resolve("gateway"), Role.GATEWAY))
+                .withMessageContaining("is revoked");
+        issuer.issue(GATEWAY, folder.resolve("gateway"));
+        distribute();
+        assertThat(call()).isInstanceOf(Peer.class);
+    }
+
+    @Test
+    void anAuthorityWhoseKeyWasNeverKeptIsReplacedWithNoRestart() throws Exception {
+        String clusterId = server.clusterId();
+        Files.delete(folder.resolve("operator/authority.pem"));
+        assertThatIOException().isThrownBy(this::issueBoth).withMessageContaining("new-authority");
+
+        issuer.addAuthority();
+        distribute();
+        assertThat(call()).isInstanceOf(Peer.class);
+        issueBoth();
+        distribute();
+        assertThat(issuer.retireOlderAuthorities()).isOne();
+        distribute();
+
+        assertThat(results.take())
+                .as("the connection of the old certificates ends")
+                .isEqualTo(address);
+        assertThat(call()).isInstanceOf(Peer.class);
+        assertThat(server.clusterId()).isEqualTo(clusterId);
+        assertThatIOException()
+                .isThrownBy(() -> Credentials.load(folder.resolve("operator"), Role.SERVER))
+                .withMessageContaining("retired");
+    }
+
+    @Test
+    void filesThatCannotBeUsedChangeNothing() throws Exception {
+        Path trust = folder.resolve("server/ca.pem");
+        Files.writeString(trust, Files.readString(trust).substring(0, 200));
+        reload();
+        Credentials.create(folder.resolve("other"));
+        for (String file : new String[] {"ca.pem", "gateway.pem"}) {
+            Files.copy(
+                    folder.resolve("other").resolve(file),
+                    folder.resolve("gateway").resolve(file),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
+        reload();
+
+        assertThat(call()).isInstanceOf(Peer.class);
+    }
+
+    private void issueBoth() throws IOException {
+        issuer.issue(SERVER, folder.resolve("server"));
+        issuer.issue(GATEWAY, folder.resolve("gateway"));
+    }
+
+    private void distribute() throws IOException {
+        for (String machine : new String[] {"server", "gateway"}) {
+            Files.copy(
+                    folder.resolve("operator/ca.pem"),
+                    folder.resolve(machine).resolve("ca.pem"),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
+        reload();
+    }
+
+    private void reload() {
+        for (int i = 0; i < 2; i++) {
+            server.reload();
+            gateway.reload();
+        }
+    }
+
+    /** Sends a frame over a new connection, which stays open. */
+    private Object call() throws InterruptedException {
+        serverHost
+                .dial(new Receiver() {
+                    @Override
+                    public void receive(Peer from, byte[] frame) {
+                        results.add(from);
+                    }
+
+                    @Override
+                    public void unreachable(String hostPort) {
+                        results.add(hostPort);
+                    }
+                })
+                .send(address, new byte[1]);
+        return results.take();
+    }
+}

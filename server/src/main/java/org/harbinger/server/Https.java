@@ -1,0 +1,79 @@
+package org.harbinger.server;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+
+/** Reads the certificate that apps see, and refuses one with which no client could connect. */
+public final class Https {
+    private Https() {}
+
+    /** {@code chain} is PEM with the server's own certificate first, and {@code key} is PEM in PKCS #8 form. */
+    public static SslContext load(Path chain, Path key, Instant now) throws IOException {
+        X509Certificate own = firstOf(chain);
+        Instant from = own.getNotBefore().toInstant();
+        Instant until = own.getNotAfter().toInstant();
+        if (now.isBefore(from) || now.isAfter(until)) {
+            throw new IOException(chain + " is valid from " + from + " until " + until + ", and it is " + now);
+        }
+        try {
+            SslContext context = SslContextBuilder.forServer(chain.toFile(), key.toFile())
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+            if (!shakesHands(context, own)) {
+                throw new IOException(key + " is not the key of the first certificate in " + chain);
+            }
+            return context;
+        } catch (IllegalArgumentException e) {
+            throw new IOException("cannot set up HTTPS: " + e.getMessage(), e);
+        }
+    }
+
+    private static X509Certificate firstOf(Path chain) throws IOException {
+        try (InputStream in = Files.newInputStream(chain)) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+        } catch (CertificateException malformed) {
+            throw new IOException(chain + " does not begin with a PEM certificate", malformed);
+        }
+    }
+
+    /** A handshake in memory proves the key, whatever its algorithm. */
+    private static boolean shakesHands(SslContext context, X509Certificate own) throws IOException {
+        SslHandler caller = SslContextBuilder.forClient()
+                .trustManager(own)
+                .endpointIdentificationAlgorithm(null)
+                .build()
+                .newHandler(ByteBufAllocator.DEFAULT);
+        EmbeddedChannel server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
+        EmbeddedChannel client = new EmbeddedChannel(caller);
+        try {
+            while (pass(client, server) && pass(server, client)) {
+                // Each turn is one round trip.
+            }
+            return caller.handshakeFuture().isSuccess();
+        } catch (DecoderException refused) {
+            return false;
+        } finally {
+            client.pipeline().close();
+            server.pipeline().close();
+        }
+    }
+
+    private static boolean pass(EmbeddedChannel from, EmbeddedChannel to) {
+        Object[] records = from.outboundMessages().toArray();
+        from.outboundMessages().clear();
+        to.writeInbound(records);
+        return records.length > 0;
+    }
+}
