@@ -1,6 +1,7 @@
 /** @import { Answer, Candidate, Query, Reading } from "./types.js" */
 import { nowMs } from "./clock.js";
 
+const VERIFIED_MS = 5000;
 const DEFAULT_CONFIDENCE = 0.9;
 const DEFAULT_REJECT_BELOW = 0.1;
 
@@ -85,7 +86,8 @@ export function demoteExpired(query, answer, atMs = nowMs()) {
     (candidate) => candidate.label === "verified-match" && (candidate.verified_until_ms ?? atMs) <= atMs,
   );
   for (const candidate of expired) {
-    const predicted = isPredicted(query, candidate.probability);
+    const ageMs = VERIFIED_MS + atMs - (candidate.verified_until_ms ?? atMs);
+    const predicted = ageMs <= (query.max_age_s ?? Infinity) * 1000 && isPredicted(query, candidate.probability);
     candidate.label = predicted ? "predicted-match" : "unchecked";
     if (!predicted) candidate.reason = "not-waited";
     delete candidate.verified_for_ms;

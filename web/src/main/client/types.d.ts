@@ -14,6 +14,7 @@ export interface Query {
   wait_ms?: number;
   confidence?: number;
   reject_below?: number;
+  max_age_s?: number;
   limit?: number;
   cursor?: string;
 }
@@ -31,6 +32,8 @@ export interface Candidate {
   label: Label;
   reason?: string;
   probability: number | null;
+  /** The age of the newest reading behind the forecast, imported history included. */
+  age_s?: number;
   lat: number;
   lon: number;
   distance_m?: number;
@@ -57,6 +60,7 @@ export interface Kind {
   family: "two-state" | "count" | "continuous";
   min: number;
   max: number;
+  max_age_s: number;
 }
 
 export interface Overview {

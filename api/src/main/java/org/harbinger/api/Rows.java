@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Apps are sent only the id and probability of a rejected row.
  */
 public final class Rows {
+    /** The {@link #ageSeconds} of a sensor of which nothing is known. */
+    public static final int NO_AGE = -1;
+
     private static final Label[] LABELS = Label.values();
     private static final Reason[] REASONS = Reason.values();
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -29,7 +32,8 @@ public final class Rows {
     /** The probability in the high half, then the reason's byte and the label's byte. */
     private static final int VERDICT = 7;
 
-    private static final int STRIDE = 8;
+    private static final int AGE = 8;
+    private static final int STRIDE = 9;
 
     private static final int USUAL_ID_BYTES = 12;
     private static final byte[] NO_TEXT = {};
@@ -90,6 +94,7 @@ public final class Rows {
         setPlace(size, 0, 0, 0);
         setReading(size, 0, 0, 0);
         setVerifiedUntilNanos(size, 0);
+        setAgeSeconds(size, NO_AGE);
         cells[size * STRIDE + VERDICT] = (long) Float.floatToRawIntBits(probability) << 32 | label.ordinal();
         return size++;
     }
@@ -139,6 +144,10 @@ public final class Rows {
 
     public void setVerifiedUntilNanos(int row, long nanos) {
         cells[row * STRIDE + VERIFIED_UNTIL] = nanos;
+    }
+
+    public void setAgeSeconds(int row, int seconds) {
+        cells[row * STRIDE + AGE] = seconds;
     }
 
     public void setLabel(int row, Label label) {
@@ -201,6 +210,11 @@ public final class Rows {
     /** The forecast chance of a match, for a verified row too. NaN if there is no evidence. */
     public float probability(int row) {
         return Float.intBitsToFloat((int) (cells[row * STRIDE + VERDICT] >> 32));
+    }
+
+    /** The age of the newest reading behind a candidate's forecast, imported history included, or {@link #NO_AGE}. */
+    public int ageSeconds(int row) {
+        return (int) cells[row * STRIDE + AGE];
     }
 
     public double lat(int row) {

@@ -98,6 +98,11 @@ public final class AnswerEncoder {
      * after encoding: a pause in between makes it start again.
      */
     public void appendTail(Bytes out, LongSupplier monotonicNanos, LongSupplier unixMillis) {
+        appendTail(out, monotonicNanos, unixMillis, () -> {});
+    }
+
+    /** As above. {@code pack} does the rest of the work on {@code out}, such as compression, before each last look. */
+    public void appendTail(Bytes out, LongSupplier monotonicNanos, LongSupplier unixMillis, Runnable pack) {
         int bodyBytes = out.size();
         do {
             out.resize(bodyBytes);
@@ -107,6 +112,7 @@ public final class AnswerEncoder {
                 writeTailRows(out);
             }
             syntax.close(out, answer);
+            pack.run();
         } while (expiresNanos.isPresent() && expiresNanos.getAsLong() - monotonicNanos.getAsLong() <= 0);
     }
 

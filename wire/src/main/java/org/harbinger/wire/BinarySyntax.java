@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -32,6 +34,10 @@ final class BinarySyntax implements AnswerSyntax {
     private static final Reason[] REASONS = Reason.values();
 
     private final CRC32C sentChecksum = new CRC32C();
+    /** The age of each candidate, in the order written. They follow the summary, where older readers do not look. */
+    private final Bytes ages = new Bytes();
+    /** The tail's rows may be written twice. */
+    private final BitSet aged = new BitSet();
 
     @Override
     public void open(Bytes out, Rows rows) {
@@ -50,6 +56,11 @@ final class BinarySyntax implements AnswerSyntax {
 
     @Override
     public void candidate(Bytes out, Rows rows, int row, long verifiedForMillis, boolean first) {
+        if (!aged.get(row)) {
+            aged.set(row);
+            ages.reserve(Integer.BYTES);
+            ages.putInt(rows.ageSeconds(row));
+        }
         Label label = rows.label(row);
         boolean hasReading = rows.hasReading(row);
         int reason = rows.reason(row).ordinal() << REASON_SHIFT;
@@ -94,7 +105,10 @@ final class BinarySyntax implements AnswerSyntax {
     @Override
     public void close(Bytes out, Answer answer) {
         byte[] cursor = Objects.requireNonNullElse(answer.nextCursor(), "").getBytes(StandardCharsets.UTF_8);
-        out.reserve(64 + cursor.length + 4 * Double.BYTES * answer.missing().size());
+        out.reserve(64
+                + ages.size()
+                + cursor.length
+                + 4 * Double.BYTES * answer.missing().size());
         out.putInt(answer.counts().verifiedMatch());
         out.putInt(answer.counts().predictedMatch());
         out.putInt(answer.counts().unchecked());
@@ -111,6 +125,7 @@ final class BinarySyntax implements AnswerSyntax {
         }
         out.putInt(cursor.length);
         out.put(cursor);
+        out.put(Arrays.copyOf(ages.array(), ages.size()));
         // The tail may be encoded again, and a running checksum cannot be wound back. So the last piece has its own.
         int tailBytes = out.size();
         out.putInt(tailBytes);
@@ -139,7 +154,13 @@ final class BinarySyntax implements AnswerSyntax {
             for (int i = 0; i < rowCount; i++) {
                 readRow(in, rows, sentNanos);
             }
-            return readSummary(in, rows);
+            Answer answer = readSummary(in, rows);
+            for (int row = 0; row < rowCount && in.position() < end; row++) {
+                if (rows.label(row) != Label.REJECTED) {
+                    rows.setAgeSeconds(row, in.getInt());
+                }
+            }
+            return answer;
         } catch (BufferUnderflowException | IndexOutOfBoundsException | Refusal e) {
             throw new MalformedAnswerException("it is cut short or damaged", e);
         }

@@ -18,20 +18,32 @@ public enum Format {
         return mediaType;
     }
 
-    /** The form that an {@code Accept} header weighs highest, or JSON if it names none of them. */
+    /** The form that an {@code Accept} header weighs highest, the first here of equals, or JSON if it names none of them. */
     public static Format accepted(String accept) {
         Format best = JSON;
         double bestWeight = 0;
-        for (String range : accept.toLowerCase(Locale.ROOT).split(",", -1)) {
-            String[] parts = range.split(";", -1);
-            for (Format format : values()) {
-                if (format.mediaType.equals(parts[0].strip()) && weight(parts) > bestWeight) {
-                    best = format;
-                    bestWeight = weight(parts);
-                }
+        for (Format format : values()) {
+            double weight = weightIn(accept, format.mediaType);
+            if (weight > bestWeight) {
+                best = format;
+                bestWeight = weight;
             }
         }
         return best;
+    }
+
+    /** The weight that a header such as {@code Accept-Encoding} gives to a name, or 0 if it lacks it. */
+    public static double weightIn(String header, String name) {
+        if (header.isEmpty() || header.equals(name)) {
+            return header.isEmpty() ? 0 : 1;
+        }
+        for (String range : header.toLowerCase(Locale.ROOT).split(",", -1)) {
+            String[] parts = range.split(";", -1);
+            if (name.equals(parts[0].strip())) {
+                return weight(parts);
+            }
+        }
+        return 0;
     }
 
     private static double weight(String[] parts) {

@@ -98,6 +98,7 @@ final class JsonAnswerReader {
         double lon = 0;
         double distanceMeters = Double.NaN;
         int verifiedForMillis = 0;
+        int ageSeconds = Rows.NO_AGE;
         value = 0;
         seq = 0;
         takenAtMillis = 0;
@@ -111,12 +112,14 @@ final class JsonAnswerReader {
                 case "lon" -> lon = in.getDoubleValue();
                 case "distance_m" -> distanceMeters = in.getDoubleValue();
                 case "verified_for_ms" -> verifiedForMillis = in.getIntValue();
+                case "age_s" -> ageSeconds = in.getIntValue();
                 case "reading" -> reading();
                 default -> in.skipChildren();
             }
         }
         int row = rows.add(required(id, "id").getBytes(StandardCharsets.UTF_8), required(label, "label"), probability);
         rows.setReason(row, reason);
+        rows.setAgeSeconds(row, ageSeconds);
         rows.setPlace(row, lat, lon, distanceMeters);
         rows.setReading(row, value, seq, takenAtMillis);
         rows.setVerifiedUntilNanos(row, AnswerDecoder.verifiedUntilNanos(sentNanos, verifiedForMillis));

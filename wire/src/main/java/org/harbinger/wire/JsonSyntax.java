@@ -31,6 +31,7 @@ final class JsonSyntax implements AnswerSyntax {
     private static final Literal[] REASONS = members("reason", Reason.values());
     private static final Literal VERIFIED_FOR = Literal.of(",\"verified_for_ms\":");
     private static final Literal PROBABILITY = Literal.of(",\"probability\":");
+    private static final Literal AGE = Literal.of(",\"age_s\":");
     private static final Literal LAT = Literal.of(",\"lat\":");
     private static final Literal LON = Literal.of(",\"lon\":");
     private static final Literal DISTANCE = Literal.of(",\"distance_m\":");
@@ -82,6 +83,9 @@ final class JsonSyntax implements AnswerSyntax {
         at = id(text, at, rows, row);
         at = label(text, at, rows, row, verifiedForMillis);
         at = probability(text, at, rows.probability(row));
+        if (rows.ageSeconds(row) != Rows.NO_AGE) {
+            at = JsonText.integer(text, AGE.write(text, at), rows.ageSeconds(row));
+        }
         if (!geo) {
             at = degrees(text, LAT.write(text, at), rows.lat(row));
             at = degrees(text, LON.write(text, at), rows.lon(row));

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.within;
 import static org.harbinger.wire.Samples.QUERY;
 import static org.harbinger.wire.Samples.SECOND_NANOS;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.zip.GZIPInputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class AnswerCodecTest {
@@ -58,6 +62,7 @@ class AnswerCodecTest {
             assertThat(got.lon(at)).isCloseTo(sent.lon(row), within(1e-9));
             assertThat(got.distanceMeters(at)).isCloseTo(sent.distanceMeters(row), within(0.0101));
             assertThat(got.reading(at)).isEqualTo(sent.reading(row));
+            assertThat(got.ageSeconds(at)).isEqualTo(sent.ageSeconds(row));
         }
         if (sent.label(row) == Label.UNCHECKED) {
             assertThat(got.reason(at)).isEqualTo(sent.reason(row));
@@ -84,6 +89,40 @@ class AnswerCodecTest {
         assertThat(got.counts().verifiedMatch()).isEqualTo(1);
         assertThat(got.counts()).isEqualTo(got.rows().counts());
         assertThat(got.rows().size()).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 1 << 20})
+    void aPauseWhileCompressingDemotesWhatRanOut(int pieceBytes) throws IOException {
+        AnswerEncoder encoder = new AnswerEncoder(Format.JSON, QUERY, Samples.answer(3, 40), 0);
+        Gzip gzip = new Gzip();
+        Bytes piece = new Bytes();
+        Bytes packed = new Bytes();
+        ByteArrayOutputStream all = new ByteArrayOutputStream();
+        while (encoder.nextPiece(piece, pieceBytes)) {
+            gzip.compress(piece, false, packed);
+            all.write(packed.array(), 0, packed.size());
+        }
+        long[] nowNanos = {0};
+
+        encoder.appendTail(piece, () -> nowNanos[0], () -> 0, () -> {
+            gzip.compress(piece, true, packed);
+            nowNanos[0] += 6 * SECOND_NANOS;
+        });
+
+        all.write(packed.array(), 0, packed.size());
+        Answer got =
+                decode(Format.JSON, new GZIPInputStream(new ByteArrayInputStream(all.toByteArray())).readAllBytes());
+        assertThat(got.rows().size()).isEqualTo(40);
+        assertThat(got.rows().counts().verifiedMatch()).isZero();
+    }
+
+    @Test
+    void aRowThatRunsOutIsNotPredictedPastTheQuerysOwnAge() {
+        Rows rows = new Rows(1);
+        rows.add(new byte[] {'a'}, Label.VERIFIED_MATCH, 0.99f);
+        new Answer(rows.counts(), 0, rows, true, List.of(), null, 0).demoteExpired(QUERY.withMaxAgeSeconds(3), 1);
+        assertThat(rows.label(0)).isEqualTo(Label.UNCHECKED);
     }
 
     @Test

@@ -43,6 +43,7 @@ final class Samples {
                 rows.setReading(
                         row, values[random.nextInt(5)], random.nextLong(1, 1L << 53), random.nextLong(1L << 42));
             }
+            rows.setAgeSeconds(row, i % 5 == 0 ? Rows.NO_AGE : i * 1_009);
             rows.setVerifiedUntilNanos(row, 4 * SECOND_NANOS);
         }
         boolean whole = random.nextBoolean();

@@ -292,6 +292,7 @@ public final class Forecaster implements ShardSearch.Odds {
     }
 
     /** When the newest reading was taken, history included, or {@link Long#MIN_VALUE}. One array read, on any thread. */
+    @Override
     public long lastReadMillis(int slot) {
         return latest.millis(slot);
     }
@@ -300,6 +301,7 @@ public final class Forecaster implements ShardSearch.Odds {
      * Whether the sensor has kept to one value far longer than its habits allow. Its forecast then says what it will
      * read, and nothing of the world. One array read, on any thread.
      */
+    @Override
     public boolean isStuck(int slot) {
         return latest.isStuck(slot);
     }

@@ -15,6 +15,8 @@ public final class Scope implements SensorTable.Finds {
     double[] distancesMeters = new double[256];
     float[] probabilities = new float[256];
     int size;
+    /** The time that the forecasts are for. */
+    long nowMillis;
 
     public int size() {
         return size;

@@ -20,19 +20,31 @@ public final class ShardSearch {
     /** A {@code top} scope ends once it holds this many more expected matches than were asked for. */
     private static final int SPARE_MATCHES = 3;
 
-    /** The chance that each of some slots is in a range now, or NaN where there is no evidence. */
+    /** What the forecasts know. */
     public interface Odds {
+        /** The chance that each of some slots is in a range now, or NaN where there is no evidence. */
         void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out);
+
+        /** When the newest reading was taken, history included, or {@link Long#MIN_VALUE}. */
+        long lastReadMillis(int slot);
+
+        boolean isStuck(int slot);
     }
 
     private final SensorTable table;
     private final Odds odds;
+    private final EvidenceAge evidence;
     /** Where {@link #nearest} starts looking: about what recent searches needed. A race here is harmless. */
     private float reachMetersPerRootMatch = 30;
 
     public ShardSearch(SensorTable table, Odds odds) {
         this.table = table;
         this.odds = odds;
+        this.evidence = new EvidenceAge(table, odds);
+    }
+
+    public EvidenceAge evidence() {
+        return evidence;
     }
 
     /** Fills {@code scope} with the sensors that the query concerns now, and their forecasts. */
@@ -70,6 +82,7 @@ public final class ShardSearch {
     }
 
     public void forecast(Range range, long nowMillis, Scope scope) {
+        scope.nowMillis = nowMillis;
         odds.probabilities(scope.slots, 0, scope.size, range, nowMillis, scope.probabilities);
     }
 
@@ -81,6 +94,7 @@ public final class ShardSearch {
         double searchedMeters = -1;
         double expected = 0;
         int likely = 0;
+        scope.nowMillis = nowMillis;
         scope.size = 0;
         while (true) {
             int from = scope.size;
@@ -113,7 +127,7 @@ public final class ShardSearch {
 
     /**
      * Labels a scope. For {@code top}, the rows are the first {@code limit} sensors that are verified or more likely
-     * to match than not, and then, if those are too few, sensors with no evidence.
+     * to match than not, and then, if those are too few, sensors whose forecast cannot rule them out.
      *
      * @param vouch null if this replica could not confirm that it is current: then every row is unchecked and has
      *     no reading
@@ -134,39 +148,82 @@ public final class ShardSearch {
         float[] p = scope.probabilities;
         for (int i = 0; i < scope.size && rows.size() < query.limit(); i++) {
             int slot = scope.slots[i];
-            boolean fresh = vouch != null && vouch.covers(table.sentTickMillis(slot));
-            boolean likely = (p[i] > 0.5f || p[i] >= query.confidence()) && query.labelFor(p[i]) != Label.REJECTED;
-            if (fresh ? query.range().contains(table.value(slot)) : likely) {
+            boolean fresh = vouch != null && isFresh(slot, table.sentTickMillis(slot), vouch);
+            if (fresh ? query.range().contains(table.value(slot)) : isLikely(query, p[i])) {
                 addRow(query, scope, i, vouch, rows);
             }
         }
         for (int i = 0; i < scope.size && rows.size() < query.limit(); i++) {
-            if (Float.isNaN(p[i]) && table.seq(scope.slots[i]) == 0) {
+            int slot = scope.slots[i];
+            boolean fresh = vouch != null && isFresh(slot, table.sentTickMillis(slot), vouch);
+            if (!fresh && !isLikely(query, p[i]) && !isTrusted(query, slot, ageMillis(slot, scope, vouch))) {
                 addRow(query, scope, i, vouch, rows);
             }
         }
         return rows;
     }
 
+    /** Whether {@code top} takes a sensor as a match on this forecast. Any other that it lists comes last. */
+    public static boolean isLikely(Query query, float probability) {
+        return (probability > 0.5f || probability >= query.confidence())
+                && query.labelFor(probability) != Label.REJECTED;
+    }
+
+    /** The label of a sensor in the scope that has no fresh reading. */
+    public Label forecastLabel(Query query, Scope scope, int i, Vouch vouch) {
+        int slot = scope.slots[i];
+        return isTrusted(query, slot, ageMillis(slot, scope, vouch))
+                ? query.labelFor(scope.probabilities[i])
+                : Label.UNCHECKED;
+    }
+
+    /** Whether a query may predict or reject a sensor on its forecast alone. */
+    private boolean isTrusted(Query query, int slot, long ageMillis) {
+        boolean onlyReadings = query.confidence() == 1 && query.waitMillis() > 0;
+        return !onlyReadings
+                && ageMillis <= evidence.limitMillis(slot, query)
+                && !EvidenceAge.isSilent(table, slot)
+                && !evidence.isStuck(slot);
+    }
+
+    private boolean isFresh(int slot, long sentTickMillis, Vouch vouch) {
+        return vouch.covers(sentTickMillis) && !evidence.isStuck(slot);
+    }
+
+    private long ageMillis(int slot, Scope scope, @Nullable Vouch vouch) {
+        return vouch == null
+                ? evidence.ageMillis(slot, scope.nowMillis)
+                : evidence.ageMillis(slot, scope.nowMillis, vouch);
+    }
+
     private void addRow(Query query, Scope scope, int i, @Nullable Vouch vouch, Rows rows) {
         int slot = scope.slots[i];
         float probability = scope.probabilities[i];
-        Label label = vouch == null ? Label.UNCHECKED : query.labelFor(probability);
-        int row = table.addRow(slot, rows, label, probability);
+        int row = table.addRow(slot, rows, Label.UNCHECKED, probability);
         long sentTickMillis = table.copyTo(slot, scope.distancesMeters[i], rows, row);
+        long ageMillis = ageMillis(slot, scope, vouch);
+        if (ageMillis != EvidenceAge.UNKNOWN_MILLIS) {
+            rows.setAgeSeconds(row, (int) Math.min(Integer.MAX_VALUE, ageMillis / 1000));
+        }
         if (vouch == null) {
             rows.setReading(row, Double.NaN, 0, 0);
             rows.setReason(row, Reason.SHARD_UNAVAILABLE);
-        } else if (vouch.covers(sentTickMillis) && query.range().contains(rows.value(row))) {
+            return;
+        }
+        boolean fresh = isFresh(slot, sentTickMillis, vouch);
+        if (fresh && query.range().contains(rows.value(row))) {
             rows.setLabel(row, Label.VERIFIED_MATCH);
             rows.setVerifiedUntilNanos(row, vouch.untilNanos(sentTickMillis));
-        } else if (label == Label.UNCHECKED) {
-            rows.setReason(row, reason(query, slot, probability, vouch));
+        } else if (fresh || isTrusted(query, slot, ageMillis)) {
+            rows.setLabel(row, query.labelFor(probability));
+        }
+        if (rows.label(row) == Label.UNCHECKED) {
+            rows.setReason(row, reason(query, slot, probability, ageMillis, vouch));
         }
     }
 
     /** What any replica can tell. The coordinator overrides it where the leader refused a read. */
-    private Reason reason(Query query, int slot, float probability, Vouch vouch) {
+    private Reason reason(Query query, int slot, float probability, long ageMillis, Vouch vouch) {
         if (table.misses(slot) > 0) {
             return Reason.NO_REPLY;
         }
@@ -176,8 +233,10 @@ public final class ShardSearch {
         if (table.has(slot, SensorTable.PAUSED) || !Ledger.allows(table.fullAtMillis(slot), vouch.tickMillis())) {
             return Reason.BUDGET;
         }
-        // To a query that takes only verified matches, any reading that no leader vouches for is worth another.
-        boolean wanted = query.confidence() == 1 && !vouch.covers(table.sentTickMillis(slot));
+        // To a query that takes only verified matches, any reading that no leader vouches for is too old.
+        boolean wanted = query.confidence() == 1
+                ? !vouch.covers(table.sentTickMillis(slot))
+                : ageMillis > evidence.limitMillis(slot, query);
         if (wanted && Ledger.isResting(table.sentTickMillis(slot), vouch.tickMillis())) {
             return Reason.BUDGET;
         }

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -20,6 +24,8 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.table.SensorTable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardSearchTest {
     private static final Query LISTING = Query.of("k", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
@@ -27,11 +33,64 @@ class ShardSearchTest {
 
     private final SensorTable table = new SensorTable(0);
     private final List<Float> odds = new ArrayList<>();
-    private final ShardSearch search = new ShardSearch(table, (slots, from, to, _, _, out) -> {
-        for (int i = from; i < to; i++) {
-            out[i] = odds.get(slots[i]);
+    private final Map<Integer, Long> readMillis = new HashMap<>();
+    private final Set<Integer> stuck = new HashSet<>();
+    private final ShardSearch search = new ShardSearch(table, new ShardSearch.Odds() {
+        @Override
+        public void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
+            for (int i = from; i < to; i++) {
+                out[i] = odds.get(slots[i]);
+            }
+        }
+
+        @Override
+        public long lastReadMillis(int slot) {
+            return readMillis.getOrDefault(slot, 0L);
+        }
+
+        @Override
+        public boolean isStuck(int slot) {
+            return stuck.contains(slot);
         }
     });
+
+    @ParameterizedTest
+    @ValueSource(floats = {0.001f, 0.999f})
+    void oldSilentAndStuckSensorsAreUncheckedInEveryMode(float probability) {
+        search.evidence().setMaxAgeSeconds(900);
+        readMillis.put(add(0, 0, probability), -901_000L);
+        table.setMisses(add(0, 0, probability), 2);
+        stuck.add(add(0, 0, probability));
+        table.setReading(2, 5, 1, 0, 99_000);
+        readMillis.put(add(0, 0, probability), 3_600_000L);
+        readMillis.put(add(0, 0, probability), -899_000L);
+        Label usual = LISTING.labelFor(probability);
+        Label unchecked = Label.UNCHECKED;
+
+        assertThat(labels(LISTING, VOUCH)).containsExactly(unchecked, unchecked, unchecked, unchecked, usual);
+        Rows rows = rows(LISTING, VOUCH);
+        assertThat(List.of(rows.reason(0), rows.reason(1))).containsExactly(Reason.NOT_WAITED, Reason.NO_REPLY);
+        assertThat(rows.probability(0)).isEqualTo(probability);
+        assertThat(List.of(rows.ageSeconds(0), rows.ageSeconds(3))).containsExactly(901, Rows.NO_AGE);
+        assertThat(labels(Query.of("k", new Area.Circle(0, 0, 10), LISTING.range(), Mode.TOP), VOUCH))
+                .startsWith(unchecked, unchecked, unchecked, unchecked);
+        assertThat(labels(LISTING.withMaxAgeSeconds(60), VOUCH)).containsOnly(unchecked);
+        assertThat(labels(LISTING.withMaxAgeSeconds(1_000), VOUCH)).startsWith(usual, unchecked);
+    }
+
+    @Test
+    void aWallClockThatWasSetBackDoesNotMakeAReadingYoung() {
+        search.evidence().setMaxAgeSeconds(30);
+        table.setReading(add(0, 0, 0.01f), 1, 1, 0, 60_000);
+        assertThat(labels(LISTING, VOUCH)).containsExactly(Label.UNCHECKED);
+    }
+
+    @Test
+    void withConfidenceOneOnlyAFreshReadingRejects() {
+        add(0, 0, 0.001f);
+        table.setReading(add(0, 0, 0.001f), 1, 1, 0, 99_000);
+        assertThat(labels(LISTING.withThresholds(1, 0.1), VOUCH)).containsExactly(Label.UNCHECKED, Label.REJECTED);
+    }
 
     @Test
     void labelsByProbability() {

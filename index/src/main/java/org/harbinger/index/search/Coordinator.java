@@ -54,7 +54,7 @@ public final class Coordinator {
         this.clock = clock;
         this.rpc = rpc;
         this.topology = topology;
-        this.local = new LocalParts(replicas, clock, host.background());
+        this.local = new LocalParts(replicas, clock, host.background(), topology);
         this.fetcher = new PartFetcher(rpc, local, topology, clock);
         this.counts = new Shared<>(clock, COUNT_RENEWAL_NANOS, COUNT_LIFE_NANOS, MOST_SHARED_COUNTS);
         this.room = new Room(host.heapBytes() / 4);

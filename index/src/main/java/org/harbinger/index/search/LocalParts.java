@@ -4,7 +4,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.harbinger.api.Area;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.cluster.Group;
@@ -12,6 +14,7 @@ import org.harbinger.cluster.ReadPoint;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.core.search.Vouch;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.runtime.Cancellable;
@@ -43,9 +46,11 @@ final class LocalParts {
     private final Replicas replicas;
     private final Clock clock;
     private final Executor background;
+    private final Supplier<Topology> topology;
     private final Shared<TotalsKey, Part> totals;
 
-    LocalParts(Replicas replicas, Clock clock, Executor background) {
+    LocalParts(Replicas replicas, Clock clock, Executor background, Supplier<Topology> topology) {
+        this.topology = topology;
         this.replicas = replicas;
         this.clock = clock;
         this.background = background;
@@ -148,6 +153,12 @@ final class LocalParts {
                 return;
             }
             machine.countQuery();
+            Topology map = topology.get();
+            // A server that has just joined may get a shard before the map that names its kind.
+            Kind kind = Objects.requireNonNullElse(map.kind(request.query().kind()), contents.kind());
+            contents.search()
+                    .evidence()
+                    .setMaxAgeSeconds(kind.maxAgeSecondsAt(map.settings().qualityPollSeconds()));
             Vouch vouch = point == null ? null : ShardMachine.vouch(point);
             String leader = Objects.requireNonNullElse(group.leader(), "");
             if (isLarge(request.query(), contents)) {

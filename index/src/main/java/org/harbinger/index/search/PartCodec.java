@@ -22,7 +22,7 @@ import org.harbinger.index.search.wire.Totals;
 final class PartCodec {
     private static final Label[] LABELS = Label.values();
     private static final Reason[] REASONS = Reason.values();
-    private static final int MOST_ROW_BYTES_WITHOUT_ID = 1 + 2 + 4 + 3 * 8 + 3 * 8 + 8;
+    private static final int MOST_ROW_BYTES_WITHOUT_ID = 1 + 2 + 4 + 3 * 8 + 3 * 8 + 4 + 8;
 
     private PartCodec() {}
 
@@ -159,6 +159,7 @@ final class PartCodec {
             out.putDouble(rows.lat(row)).putDouble(rows.lon(row)).putDouble(rows.distanceMeters(row));
             if (label != Label.REJECTED) {
                 out.putDouble(rows.value(row)).putLong(rows.seq(row)).putLong(rows.takenAtMillis(row));
+                out.putInt(rows.ageSeconds(row));
             }
             if (label == Label.VERIFIED_MATCH) {
                 out.putLong(rows.verifiedUntilNanos(row) - nowNanos);
@@ -179,6 +180,7 @@ final class PartCodec {
             rows.setPlace(row, in.getDouble(), in.getDouble(), in.getDouble());
             if (label != Label.REJECTED) {
                 rows.setReading(row, in.getDouble(), in.getLong(), in.getLong());
+                rows.setAgeSeconds(row, in.getInt());
             }
             if (label == Label.VERIFIED_MATCH) {
                 rows.setVerifiedUntilNanos(row, askedAtNanos + in.getLong());

@@ -121,7 +121,7 @@ final class PartMaker {
             if (time.covers(table.sentTickMillis(slots[i]))) {
                 return true;
             }
-            byLabel[query.labelFor(probabilities[i]).ordinal()]++;
+            byLabel[contents.search().forecastLabel(query, scope, i, time).ordinal()]++;
             expected[0] += probabilities[i] > 0 ? probabilities[i] : 0;
             return false;
         });

@@ -14,6 +14,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.core.search.ShardSearch;
 import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.map.Topology;
 
@@ -71,7 +72,7 @@ final class Ranking {
 
     private Query narrowed(Area.Circle circle, Rows found) {
         int last = query.limit() - 1;
-        if (found.size() <= last || lacksEvidence(found, last)) {
+        if (found.size() <= last || isLongShot(found, last)) {
             return query;
         }
         return query.withArea(new Area.Circle(circle.lat(), circle.lon(), found.distanceMeters(last)));
@@ -80,7 +81,7 @@ final class Ranking {
     /** The first {@code limit} rows by rank, each id once. */
     private Rows best(Rows all) {
         boolean byDistance = query.area() instanceof Area.Circle;
-        Comparator<Integer> rank = Comparator.<Integer, Boolean>comparing(row -> lacksEvidence(all, row))
+        Comparator<Integer> rank = Comparator.<Integer, Boolean>comparing(row -> isLongShot(all, row))
                 .thenComparingDouble(row -> byDistance ? all.distanceMeters(row) : -all.probability(row))
                 .thenComparing(all::idUtf8, Arrays::compareUnsigned);
         Set<String> seen = new HashSet<>();
@@ -94,7 +95,7 @@ final class Ranking {
         return rows;
     }
 
-    private static boolean lacksEvidence(Rows rows, int row) {
-        return Float.isNaN(rows.probability(row)) && rows.label(row) != Label.VERIFIED_MATCH;
+    private boolean isLongShot(Rows rows, int row) {
+        return !ShardSearch.isLikely(query, rows.probability(row)) && rows.label(row) != Label.VERIFIED_MATCH;
     }
 }

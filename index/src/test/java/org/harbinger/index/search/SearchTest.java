@@ -17,7 +17,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
 import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
@@ -96,6 +98,28 @@ class SearchTest {
             query = query.withCursor(page.nextCursor());
         }
         assertThat(query.cursor()).isNull();
+    }
+
+    @Test
+    void everyServerStopsTrustingASensorThatCannotBeReadWithinItsKindsAge() {
+        TestCluster cluster = new TestCluster(5, 5);
+        Sensor sensor = cluster.register(1).getFirst();
+        cluster.runSeconds(30);
+        cluster.demand(sensor);
+        cluster.await(cluster.admin().putGateways(List.of(new Gateway(sensor.gateway(), "nowhere:1", 1, true))));
+        cluster.await(cluster.admin().putKind(Kind.BIKE_DOCK.withMaxAgeSeconds(20)));
+        cluster.runSeconds(21);
+
+        for (String server : cluster.running()) {
+            for (Mode mode : Mode.values()) {
+                Query query = Query.of(KIND, CITY, Range.atLeast(1), mode).withThresholds(0.5, 0.1);
+                assertThat(cluster.search(server, query).counts()).isEqualTo(new Counts(0, 0, 1, 0));
+                assertThat(cluster.search(server, query.withMaxAgeSeconds(600)).counts())
+                        .isEqualTo(new Counts(0, 1, 0, 0));
+            }
+            assertThat(cluster.search(server, everything()).rows().ageSeconds(0))
+                    .isBetween(21, 60);
+        }
     }
 
     @Test

@@ -23,12 +23,18 @@ import org.harbinger.server.http.Route;
 import org.harbinger.wire.AnswerEncoder;
 import org.harbinger.wire.Bytes;
 import org.harbinger.wire.Format;
+import org.harbinger.wire.Gzip;
 import org.harbinger.wire.SearchUrl;
+import org.jspecify.annotations.Nullable;
 
 /** The search: from the socket to the index and back on one event loop, with no object made for a row. */
 public final class SearchRoute {
     /** Each loop encodes one piece at a time, and copies it into a pooled buffer at once. */
     private static final ThreadLocal<Bytes> SCRATCH = ThreadLocal.withInitial(Bytes::new);
+
+    private static final ThreadLocal<Bytes> PACKED = ThreadLocal.withInitial(Bytes::new);
+    /** An answer with fewer fits in one packet as it is. */
+    private static final int LEAST_COMPRESSED_ROWS = 6;
 
     /**
      * What answers a query. It is called on a loop, must not block, and completes its future on that loop, with rows
@@ -66,8 +72,13 @@ public final class SearchRoute {
                 : WireNames.parse(Format.class, "format", named);
         return index.search(query, request.caller(), request.loop()).thenApply(answer -> {
             AnswerEncoder encoder = new AnswerEncoder(format, query, answer, request.arrivedNanos());
-            Reply reply =
-                    Reply.of(HttpResponseStatus.OK, format.mediaType(), new AnswerContent(encoder, answer.rows()));
+            boolean compressed = answer.rows().size() >= LEAST_COMPRESSED_ROWS
+                    && Format.weightIn(request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, ""), "gzip") > 0;
+            Content content = new AnswerContent(encoder, answer.rows(), compressed ? new Gzip() : null);
+            Reply reply = Reply.of(HttpResponseStatus.OK, format.mediaType(), content);
+            if (compressed) {
+                reply.with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
+            }
             List<String> holders = betterServers.apply(query);
             return holders.isEmpty() ? reply : reply.with(SearchUrl.HOLDERS_HEADER, String.join(" ", holders));
         });
@@ -76,9 +87,11 @@ public final class SearchRoute {
     private final class AnswerContent implements Content {
         private final AnswerEncoder encoder;
         private final Rows rows;
+        private final @Nullable Gzip gzip;
         private boolean done;
 
-        AnswerContent(AnswerEncoder encoder, Rows rows) {
+        AnswerContent(AnswerEncoder encoder, Rows rows, @Nullable Gzip gzip) {
+            this.gzip = gzip;
             this.rows = rows;
             this.encoder = encoder;
         }
@@ -86,12 +99,21 @@ public final class SearchRoute {
         @Override
         public ByteBuf nextPiece(ByteBufAllocator allocator) {
             Bytes piece = SCRATCH.get();
+            Bytes out = gzip == null ? piece : PACKED.get();
             done = !encoder.nextPiece(piece, PIECE_BYTES);
             if (done) {
-                encoder.appendTail(piece, clock::monotonicNanos, clock::wallMillis);
+                encoder.appendTail(piece, clock::monotonicNanos, clock::wallMillis, () -> pack(piece, out));
                 SpareRows.giveBack(rows);
+            } else {
+                pack(piece, out);
             }
-            return allocator.directBuffer(piece.size()).writeBytes(piece.array(), 0, piece.size());
+            return allocator.directBuffer(out.size()).writeBytes(out.array(), 0, out.size());
+        }
+
+        private void pack(Bytes piece, Bytes out) {
+            if (gzip != null) {
+                gzip.compress(piece, done, out);
+            }
         }
 
         @Override

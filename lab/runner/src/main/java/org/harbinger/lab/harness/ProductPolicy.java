@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
@@ -65,6 +66,7 @@ public final class ProductPolicy implements Policy, Reads {
         double capacity = harness.scenario().radio().gatewayReadsPerSecond();
         world.gateways().forEach(_ -> meters.add(new GatewayMeter(capacity, world.nowMillis())));
         search = new ShardSearch(table, forecaster);
+        search.evidence().setMaxAgeSeconds(world.kind().maxAgeSecondsAt(Kind.FASTEST_POLL_SECONDS));
         planner = new Planner(world.kind(), table, forecaster, world.random());
         planner.lead(world.nowMillis());
         world.every(PLAN_MILLIS, () -> planner.plan(world.nowMillis(), this));

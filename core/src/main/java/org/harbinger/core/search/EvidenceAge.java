@@ -1,0 +1,76 @@
+package org.harbinger.core.search;
+
+import org.harbinger.api.Query;
+import org.harbinger.core.table.SensorTable;
+
+/**
+ * Whether what one shard knows of a sensor is recent enough to predict or reject it. A forecast cannot see a change
+ * that history gave no hint of, so only a sensor's own readings renew it. Any thread.
+ */
+public final class EvidenceAge {
+    /** The age of evidence that does not exist, or that is dated in the future. It is safe to add to. */
+    public static final long UNKNOWN_MILLIS = Long.MAX_VALUE / 2;
+
+    /** One contact is often lost on the radio; two in a row seldom are. */
+    private static final int SILENT_MISSES = 2;
+    /** Servers' clocks may differ by this much. A reading that is further ahead was dated by a clock since set back. */
+    private static final long SKEW_MILLIS = 5_000;
+
+    private final SensorTable table;
+    private final ShardSearch.Odds odds;
+    private volatile long maxAgeMillis = 3_600_000;
+
+    EvidenceAge(SensorTable table, ShardSearch.Odds odds) {
+        this.table = table;
+        this.odds = odds;
+    }
+
+    /** Sets the kind's limit. It is cheap to repeat. */
+    public void setMaxAgeSeconds(int seconds) {
+        if (maxAgeMillis != seconds * 1000L) {
+            maxAgeMillis = seconds * 1000L;
+        }
+    }
+
+    /** The kind's limit. */
+    public long maxAgeMillis() {
+        return maxAgeMillis;
+    }
+
+    /** How old a sensor's evidence may be for a query. */
+    public long limitMillis(int slot, Query query) {
+        Integer ownSeconds = query.maxAgeSeconds();
+        return ownSeconds == null ? maxAgeMillis : ownSeconds * 1000L;
+    }
+
+    /** The age of a sensor's newest reading by the wall clock, history included, or {@link #UNKNOWN_MILLIS}. */
+    public long ageMillis(int slot, long nowMillis) {
+        long readMillis = odds.lastReadMillis(slot);
+        boolean unknown = readMillis == Long.MIN_VALUE || readMillis > nowMillis + SKEW_MILLIS;
+        return unknown ? UNKNOWN_MILLIS : Math.max(0, nowMillis - readMillis);
+    }
+
+    /**
+     * As {@link #ageMillis(int, long)}, checked against shard time. That never runs fast and stands still between
+     * leaders, so it gives the age of this leader's readings and a least age for earlier ones.
+     */
+    long ageMillis(int slot, long nowMillis, Vouch vouch) {
+        long byWallMillis = ageMillis(slot, nowMillis);
+        long sentTickMillis = table.sentTickMillis(slot);
+        if (sentTickMillis <= 0 || odds.lastReadMillis(slot) > table.takenAtMillis(slot)) {
+            return byWallMillis;
+        }
+        long byTickMillis = Math.max(0, vouch.tickMillis() - sentTickMillis);
+        boolean timed = byWallMillis == UNKNOWN_MILLIS && sentTickMillis >= vouch.reignStartMillis();
+        return timed ? byTickMillis : Math.max(byWallMillis, byTickMillis - SKEW_MILLIS);
+    }
+
+    public static boolean isSilent(SensorTable table, int slot) {
+        return table.misses(slot) >= SILENT_MISSES;
+    }
+
+    /** Whether a sensor has kept to one value far longer than its habits allow. */
+    public boolean isStuck(int slot) {
+        return odds.isStuck(slot);
+    }
+}

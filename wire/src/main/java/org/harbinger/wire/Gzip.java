@@ -1,0 +1,68 @@
+package org.harbinger.wire;
+
+import java.util.zip.CRC32;
+import java.util.zip.Deflater;
+
+/**
+ * One gzip stream (RFC 1952), made of pieces that are each compressed alone. So it holds no compressor between them,
+ * and its last piece can be made again with other contents.
+ */
+public final class Gzip {
+    private static final byte[] HEADER = {0x1f, (byte) 0x8b, Deflater.DEFLATED, 0, 0, 0, 0, 0, 0, (byte) 0xff};
+    private static final int CRC_POLYNOMIAL = 0xEDB88320;
+    private static final ThreadLocal<Deflater> DEFLATER =
+            ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED, true));
+
+    private int sentCrc;
+    private long sentBytes;
+
+    /** Replaces the contents of {@code out} with a compressed piece. Only a {@code last} one may be made again. */
+    public void compress(Bytes plain, boolean last, Bytes out) {
+        out.resize(0);
+        out.reserve(plain.size() + plain.size() / 8 + 128);
+        if (sentBytes == 0) {
+            out.put(HEADER);
+        }
+        Deflater deflater = DEFLATER.get();
+        deflater.reset();
+        deflater.setInput(plain.array(), 0, plain.size());
+        if (last) {
+            deflater.finish();
+        }
+        int room = out.array().length - out.size();
+        out.resize(out.size() + deflater.deflate(out.array(), out.size(), room, Deflater.SYNC_FLUSH));
+
+        CRC32 own = new CRC32();
+        own.update(plain.array(), 0, plain.size());
+        int crc = shifted(sentCrc, plain.size()) ^ (int) own.getValue();
+        if (last) {
+            out.putInt(crc);
+            out.putInt((int) (sentBytes + plain.size()));
+        } else {
+            sentCrc = crc;
+            sentBytes += plain.size();
+        }
+    }
+
+    /** What a checksum adds to that of the {@code bytes} after it: itself, times x to the power of their bits. */
+    private static int shifted(int crc, int bytes) {
+        int result = crc;
+        int power = 1 << 23;
+        for (int left = bytes; left != 0 && result != 0; left >>>= 1) {
+            result = (left & 1) == 0 ? result : times(result, power);
+            power = times(power, power);
+        }
+        return result;
+    }
+
+    /** The product of two polynomials modulo the checksum's. The highest bit is the constant term. */
+    private static int times(int a, int b) {
+        int product = 0;
+        int multiple = b;
+        for (int bits = a; bits != 0; bits <<= 1) {
+            product ^= multiple & (bits >> 31);
+            multiple = (multiple >>> 1) ^ (CRC_POLYNOMIAL & -(multiple & 1));
+        }
+        return product;
+    }
+}
