@@ -45,6 +45,7 @@ final class SearchCommand implements Callable<Integer> {
             List.of("mode", "MODE", "reliable (every sensor; the default), top (the nearest matches) or count."),
             List.of("limit", "N", "How many matches top finds."),
             List.of("wait_ms", "MS", "How long to wait for sensors, from 0 to 4000."),
+            List.of("max_age_s", "SECONDS", "Read a sensor whose last reading is older, or else leave it unchecked."),
             List.of("confidence", "P", "Accept a forecast at this probability; 1 asks for verified matches."),
             List.of("reject_below", "P", "Leave out sensors under this probability."));
 
@@ -84,7 +85,7 @@ final class SearchCommand implements Callable<Integer> {
                     .forEach(row -> candidates.add(rows, row));
         }
         if (candidates.size() > 0) {
-            print(candidates, pages.getFirst().sentAtMillis());
+            print(candidates);
         }
         Counts counts = pages.getFirst().counts();
         System.out.printf(
@@ -121,7 +122,7 @@ final class SearchCommand implements Callable<Integer> {
         return "--" + parameter.replace('_', '-');
     }
 
-    private static void print(Rows rows, long nowMillis) {
+    private static void print(Rows rows) {
         Table table = new Table("id", "distance_m", "label", "probability", "last value", "age_s");
         IntStream.range(0, rows.size())
                 .boxed()
@@ -137,7 +138,7 @@ final class SearchCommand implements Callable<Integer> {
                                 ? ""
                                 : String.format(Locale.ROOT, "%.4f", rows.probability(row)),
                         rows.hasReading(row) ? rows.value(row) : "",
-                        rows.hasReading(row) ? Math.max(0, nowMillis - rows.takenAtMillis(row)) / 1000 : ""));
+                        rows.ageSeconds(row) == Rows.NO_AGE ? "" : rows.ageSeconds(row)));
         table.print();
     }
 }

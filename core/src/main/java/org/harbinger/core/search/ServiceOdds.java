@@ -14,4 +14,14 @@ public record ServiceOdds(SensorTable table, ShardSearch.Odds values) implements
             }
         }
     }
+
+    @Override
+    public long lastReadMillis(int slot) {
+        return values.lastReadMillis(slot);
+    }
+
+    @Override
+    public boolean isStuck(int slot) {
+        return values.isStuck(slot);
+    }
 }

@@ -179,6 +179,9 @@ public final class ShardSearch {
 
     /** Whether a query may predict or reject a sensor on its forecast alone. */
     private boolean isTrusted(Query query, int slot, long ageMillis) {
+        if (table.has(slot, SensorTable.OUT_OF_SERVICE)) {
+            return true;
+        }
         boolean onlyReadings = query.confidence() == 1 && query.waitMillis() > 0;
         return !onlyReadings
                 && ageMillis <= evidence.limitMillis(slot, query)
