@@ -1,7 +1,7 @@
 # Every interface: assumptions, memory and timings
 
 All of this was measured on a shared 32-core machine at a load average of 35 to 75, so CPU times say more than wall times.
-[docs/timings.md](../docs/timings.md) has the present figures.
+[docs/timings.md](../docs/results.md#loading-memory-and-commands) has the present figures.
 
 ## What we assumed of libraries and formats
 

@@ -1,6 +1,6 @@
 # Scaling out
 
-The figures are in [docs/scale.md](../docs/scale.md). This is what the runs taught.
+The figures are in [docs/scale.md](../docs/results.md#scale). This is what the runs taught.
 
 ## A herd killed a shard
 

@@ -34,7 +34,7 @@
         <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
         <include>deploy/*</include>
-        <include>docs/*</include>
+        <include>docs/**</include>
         <include>journal/*</include>
         <include>protocol/src/main/protobuf/gateway.proto</include>
         <include>scenarios/*</include>
