@@ -3,8 +3,14 @@ package org.harbinger.cli;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.harbinger.api.Refusal;
 import org.harbinger.transfer.Column;
 import org.harbinger.transfer.Source;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +35,23 @@ final class FileOptions {
             paramLabel = "FIELD=NAME",
             showDefaultValue = Visibility.NEVER,
             description =
-                    "Where to find a field, as in lat=Y. The fields: id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, time, value, url.")
+                    "Where to find a field, as in lat=Y. The fields: id, kind, gateway, lat, lon, point, name, capacity, reads_per_hour, paused, out_of_service, reports, time, date, value, url.")
     Map<Column, String> columns = new EnumMap<>(Column.class);
+
+    @Option(
+            names = "--where",
+            paramLabel = "NAME=VALUE",
+            showDefaultValue = Visibility.NEVER,
+            description =
+                    "Take only the rows that have this value in this column. Repeat it for more values or columns.")
+    List<String> where = new ArrayList<>();
+
+    @Option(
+            names = "--ignore-column",
+            paramLabel = "NAME",
+            showDefaultValue = Visibility.NEVER,
+            description = "Read the file as if it lacked this column.")
+    List<String> ignored = new ArrayList<>();
 
     @Option(names = "--encoding", paramLabel = "NAME", description = "Of a file without a byte-order mark.")
     Charset encoding = StandardCharsets.UTF_8;
@@ -39,6 +60,12 @@ final class FileOptions {
         if (idColumn != null) {
             columns.put(Column.ID, idColumn);
         }
-        return new Source(file, encoding, columns, idPrefix);
+        Map<String, Set<String>> values = new HashMap<>();
+        for (String filter : where) {
+            String[] parts = filter.split("=", 2);
+            Refusal.require(parts.length == 2, "--where", "must be like parameter=pm25");
+            values.computeIfAbsent(parts[0], _ -> new HashSet<>()).add(parts[1].strip());
+        }
+        return new Source(file, encoding, new Source.Choices(columns, values, ignored), idPrefix);
     }
 }

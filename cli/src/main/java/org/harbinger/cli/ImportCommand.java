@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -21,6 +23,7 @@ import org.harbinger.transfer.RemoteRegistry;
 import org.harbinger.transfer.SensorImport;
 import org.harbinger.transfer.Source;
 import org.harbinger.transfer.Times;
+import org.harbinger.transfer.Units;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -47,7 +50,10 @@ final class ImportCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", showDefaultValue = Visibility.NEVER)
     Path file = Path.of("");
 
-    @Option(names = "--kind", paramLabel = "KIND", description = "For rows that name no kind.")
+    @Option(
+            names = "--kind",
+            paramLabel = "KIND",
+            description = "For rows that name no kind. With --history, the only kind to take.")
     @Nullable
     String kind;
 
@@ -61,9 +67,7 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--allow-origin", description = "Take 0,0 as a real place.")
     boolean allowOrigin;
 
-    @Option(
-            names = "--allow-replace",
-            description = "Let a GBFS feed take the ids of sensors far away or of another kind.")
+    @Option(names = "--allow-replace", description = "Let rows move a sensor over 1 km, or change its kind.")
     boolean allowReplace;
 
     @Option(names = "--fix-swapped", description = "Exchange lat and lon in the rows that are reported as swapped.")
@@ -103,6 +107,15 @@ final class ImportCommand implements Callable<Integer> {
     @Nullable
     Character decimalMark;
 
+    @Option(
+            names = "--convert",
+            paramLabel = "UNIT=FACTOR",
+            showDefaultValue = Visibility.NEVER,
+            description =
+                    "Turns values in this unit into the kind's, as in cm=0.01 or F=0.5556-17.78. A factor alone is"
+                            + " for rows that state no unit.")
+    List<String> conversions = new ArrayList<>();
+
     @Option(names = "--retrain", description = "Replace the model that a kind's sensors share, if it has one.")
     boolean retrain;
 
@@ -137,9 +150,9 @@ final class ImportCommand implements Callable<Integer> {
         Refusal.require(
                 decimalMark == null || decimalMark == '.' || decimalMark == ',', "--decimal-mark", "must be . or ,");
         Refusal.require(
-                history || (zone == null && timeFormat == null && !retrain),
+                history || (zone == null && timeFormat == null && conversions.isEmpty() && !retrain),
                 "--history",
-                "is needed for --zone, --time-format and --retrain");
+                "is needed for --zone, --time-format, --convert and --retrain");
     }
 
     private SensorImport.Swapped swapped() {
@@ -154,7 +167,12 @@ final class ImportCommand implements Callable<Integer> {
         try (ProgressBar bar = new ProgressBar()) {
             if (history) {
                 Times times = new Times(timeFormat, zone, System.currentTimeMillis());
-                new HistoryImport(registry, new HistoryImport.Options(times, decimalMark, retrain, dryRun), report, bar)
+                new HistoryImport(
+                                registry,
+                                new HistoryImport.Options(
+                                        kind, times, new Units(conversions), decimalMark, retrain, dryRun),
+                                report,
+                                bar)
                         .run(source);
             } else {
                 new SensorImport(

@@ -2,28 +2,30 @@ package org.harbinger.transfer;
 
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
-/** What a column or property can mean, and the names that it goes by. Case, spaces and punctuation do not count. */
+/** What a column or property can mean, and the names that it goes by. */
 public enum Column {
-    ID("sensorid sensor stationid placeid deviceid siteid locationid deveui"),
+    ID("sensorid sensor stationid placeid deviceid siteid siteno locationid deveui"),
     KIND("sensorkind"),
     GATEWAY("gatewayid"),
     LAT("latitude"),
     LON("longitude lng long"),
+    /** Stands in for {@link #LAT} and {@link #LON}. */
+    POINT("geom geometry thegeom wkt shape location position geopoint"),
     NAME("sensorname stationname placename sitename devicename"),
     CAPACITY("numall numdocks"),
     READS_PER_HOUR(""),
     PAUSED(""),
+    OUT_OF_SERVICE(""),
+    REPORTS(""),
     TIME("timestamp datetime takenat"),
+    /** Goes with a {@link #TIME} of day, or stands in for it. */
+    DATE(""),
     VALUE("reading"),
     URL("");
 
-    private static final Pattern NOISE = Pattern.compile("\\(.*\\)|[^\\p{L}\\p{N}]");
-
     private final String key = name().toLowerCase(Locale.ROOT);
+    private final String plain = key.replace("_", "");
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     private final List<String> aliases;
@@ -41,25 +43,20 @@ public enum Column {
         return this == ID ? "--id-column NAME" : "--column " + key + "=NAME";
     }
 
-    /** The position of this column among {@code names}, or -1. Its own name beats an alias, and a tie is refused. */
-    int findIn(List<String> names, @Nullable String chosen) {
-        List<Predicate<String>> tests = chosen != null
-                ? List.of(
-                        name -> name.strip().equals(chosen), name -> plain(name).equals(plain(chosen)))
-                : List.of(name -> plain(name).equals(plain(key)), name -> aliases.contains(plain(name)));
-        for (Predicate<String> test : tests) {
-            List<String> found = names.stream().filter(test).toList();
-            if (found.size() > 1) {
-                throw new BadFile("any of " + found + " could be the " + key + "; rename one, or give " + option());
-            }
-            if (found.size() == 1) {
-                return names.indexOf(found.getFirst());
-            }
-        }
-        return -1;
+    boolean goesBy(String plainName) {
+        return isOwn(plainName) || aliases.contains(plainName);
     }
 
-    private static String plain(String name) {
-        return NOISE.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+    boolean isOwn(String plainName) {
+        return plain.equals(plainName);
+    }
+
+    /** The column that a file may have instead of this one, or this one. */
+    Column standIn() {
+        return switch (this) {
+            case LAT, LON -> POINT;
+            case TIME -> DATE;
+            default -> this;
+        };
     }
 }

@@ -11,39 +11,46 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.harbinger.api.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads delimited text. The header and the separator are found together: of the first records, split by each usual
- * separator, the header is the one that names the most wanted columns. Titles, comments and {@code sep=} lines above
- * it thus need no rules of their own.
+ * separator, the header is the first that names the most required columns. Titles, comments and {@code sep=} lines above
+ * it thus need no rules of their own. Files that were joined have more headers, and each rules the rows below it.
  */
 final class CsvRows {
     private static final String SEPARATORS = ",;\t|";
-    private static final int MAX_RECORDS_ABOVE_HEADER = 50;
+    private static final int MAX_RECORDS_ABOVE_HEADER = 200;
 
-    private record Header(char separator, long line, List<String> names, Map<Column, Integer> positions) {}
+    /** In the US Geological Survey's RDB files, the record under a header has each column's width and type. */
+    private static final Pattern RDB_FORMAT = Pattern.compile("\\d+[sdn]");
 
-    private final WantedColumns layout;
-    private final Consumer<Row> rows;
+    private record Header(char separator, long line, List<String> names, long required) {}
 
-    CsvRows(WantedColumns layout, Consumer<Row> rows) {
-        this.layout = layout;
+    private final WantedColumns wanted;
+    private final Row.Sink rows;
+    private List<String> names = List.of();
+    private Layout layout = Layout.NONE;
+    private boolean underHeader;
+
+    CsvRows(WantedColumns wanted, Row.Sink rows) {
+        this.wanted = wanted;
         this.rows = rows;
     }
 
     void read(String head, Reader text) {
-        Header header = findHeader(head);
-        layout.requireAll(header.positions.keySet(), header.names);
+        Header first = findHeader(head);
+        use(first.names, "");
         long line = 0;
         try {
             for (CsvRecord record :
-                    splitter(header.separator).allowUnclosedQuote(false).ofCsvRecord(text)) {
+                    splitter(first.separator).allowUnclosedQuote(false).ofCsvRecord(text)) {
                 line = record.getStartingLineNumber();
-                List<String> fields = record.getFields();
-                if (line > header.line && width(fields) > 0 && !fields.equals(header.names)) {
-                    rows.accept(row(line, fields, header));
+                if (line > first.line) {
+                    take(line, record.getFields(), first.separator);
                 }
             }
         } catch (CsvParseException e) {
@@ -54,6 +61,74 @@ final class CsvRows {
         }
     }
 
+    private void take(long line, List<String> fields, char separator) {
+        int width = width(fields);
+        if (width == 0 || (width == 1 && fields.getFirst().startsWith("#"))) {
+            return;
+        }
+        if (fields.equals(names) || (!hasNumbers(fields) && isHeader(fields))) {
+            use(fields, "line " + line + " is another header, in which ");
+            return;
+        }
+        boolean formats = underHeader && fields.stream().allMatch(RDB_FORMAT.asMatchPredicate());
+        underHeader = false;
+        Layout.Cells record = (position, _) -> position < fields.size() ? CellText.unguard(fields.get(position)) : "";
+        if (formats) {
+            return;
+        }
+        Refusal flaw = flawOf(fields, width);
+        // With too many cells, the filter may be looking at the wrong one.
+        if (width <= names.size() && !layout.selects(record)) {
+            rows.skip();
+            return;
+        }
+        Map<Column, String> cells = new EnumMap<>(Column.class);
+        if (flaw == null) {
+            layout.readWanted(line, record, cells);
+        } else {
+            cells.put(Column.ID, CellText.unguard(cell(fields, Column.ID)));
+        }
+        rows.accept(new Row(line, cells, layout, layout.readOthers(record), separator == ';', flaw));
+    }
+
+    private void use(List<String> header, String where) {
+        if (!header.equals(names)) {
+            names = header;
+            layout = wanted.locate(header, Map.of());
+            wanted.requireAll(layout, where);
+        }
+        underHeader = true;
+    }
+
+    /** A quick test that nearly every row passes, and no header: the required cells but the id start like numbers. */
+    private boolean hasNumbers(List<String> fields) {
+        for (Column column : wanted.required()) {
+            String cell = cell(fields, layout.positions().containsKey(column) ? column : column.standIn());
+            if (column != Column.ID && !startsLikeNumber(cell) && !cell.startsWith("POINT")) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A row may hold a word such as "sensor", so one name makes a header only where there is no number. */
+    private boolean isHeader(List<String> fields) {
+        long numbers = fields.stream().filter(CsvRows::startsLikeNumber).count();
+        List<String> words = fields.stream()
+                .filter(field -> field.chars().anyMatch(Character::isLetter))
+                .toList();
+        return words.size() >= 2 && wanted.namedBy(words).size() >= (numbers == 0 ? 1 : 2);
+    }
+
+    private static boolean startsLikeNumber(String cell) {
+        return !cell.isEmpty() && (Character.isDigit(cell.charAt(0)) || cell.charAt(0) == '-');
+    }
+
+    private String cell(List<String> fields, Column column) {
+        List<Integer> places = layout.positions().get(column);
+        return places != null && places.getFirst() < fields.size() ? fields.get(places.getFirst()) : "";
+    }
+
     private Header findHeader(String head) {
         List<Header> candidates = new ArrayList<>();
         for (int i = 0; i < SEPARATORS.length(); i++) {
@@ -61,7 +136,11 @@ final class CsvRows {
             try {
                 splitter(separator).allowUnclosedQuote(true).ofCsvRecord(head).stream()
                         .limit(MAX_RECORDS_ABOVE_HEADER)
-                        .forEach(record -> candidates.add(candidate(separator, record)));
+                        .forEach(record -> candidates.add(new Header(
+                                separator,
+                                record.getStartingLineNumber(),
+                                record.getFields(),
+                                record.getFieldCount() > 1 ? requiredNamedBy(record.getFields()) : 0)));
             } catch (CsvParseException e) {
                 // Quotes look misplaced under the wrong separator. Under the right one, reading will report them.
             }
@@ -69,21 +148,20 @@ final class CsvRows {
         if (candidates.isEmpty()) {
             throw new BadFile(1, "a quote is misplaced, or the file is neither CSV nor JSON");
         }
-        Header best = Collections.min(
+        int all = wanted.required().size();
+        return Collections.min(
                 candidates,
-                Comparator.comparingInt((Header header) -> -header.positions.size())
-                        .thenComparingInt(header -> -width(header.names))
-                        .thenComparingLong(Header::line));
-        return new Header(best.separator, best.line, best.names, layout.locate(best.names));
+                Comparator.comparingLong((Header header) -> -header.required)
+                        .thenComparingInt(header -> header.required == all ? 0 : -width(header.names))
+                        .thenComparingLong(Header::line)
+                        .thenComparingInt(header -> -width(header.names)));
     }
 
-    /** Each name is tried alone, so that only the real header can be found ambiguous. */
-    private Header candidate(char separator, CsvRecord record) {
-        Map<Column, Integer> named = new EnumMap<>(Column.class);
-        if (record.getFieldCount() > 1) {
-            record.getFields().forEach(name -> named.putAll(layout.locate(List.of(name))));
-        }
-        return new Header(separator, record.getStartingLineNumber(), record.getFields(), named);
+    private long requiredNamedBy(List<String> fields) {
+        Set<Column> named = wanted.namedBy(fields);
+        return wanted.required().stream()
+                .filter(column -> named.contains(column) || named.contains(column.standIn()))
+                .count();
     }
 
     private static CsvReader.CsvReaderBuilder splitter(char separator) {
@@ -94,22 +172,17 @@ final class CsvRows {
                 .trimWhitespacesAroundQuotes(true);
     }
 
-    private static Row row(long line, List<String> fields, Header header) {
-        Map<Column, String> cells = new EnumMap<>(Column.class);
-        header.positions.forEach((column, position) ->
-                cells.put(column, position < fields.size() ? CellText.unguard(fields.get(position)) : ""));
-        Refusal flaw = null;
-        int idPosition = header.positions.getOrDefault(Column.ID, fields.size());
-        String id = idPosition < fields.size() ? fields.get(idPosition) : "";
-        if (width(fields) > header.names.size()) {
-            flaw = Refusal.invalid("row", "has more cells than the header; quote text that holds the separator");
+    private @Nullable Refusal flawOf(List<String> fields, int width) {
+        String id = cell(fields, Column.ID);
+        if (width > names.size()) {
+            return Refusal.invalid("row", "has more cells than the header; quote text that holds the separator");
         } else if (CellText.isRounded(id)) {
-            flaw = Refusal.invalid("id", "was rounded by a spreadsheet; format the column as text and fill it again");
+            return Refusal.invalid("id", "was rounded by a spreadsheet; format the column as text and fill it again");
         } else if (CellText.gainedPoint(id)) {
-            flaw = Refusal.invalid(
+            return Refusal.invalid(
                     "id", "looks like a number that gained .0; take that off, or keep it with ' before the id");
         }
-        return new Row(line, cells, header.separator == ';', flaw);
+        return null;
     }
 
     /** The number of fields up to the last that is not blank. */

@@ -8,20 +8,24 @@ import org.jspecify.annotations.Nullable;
 /** Reads sensors from rows. What a row leaves out is null, and keeps its registered value. */
 final class Drafts {
     static final List<Column> REQUIRED = List.of(Column.ID, Column.LAT, Column.LON);
-    static final List<Column> OPTIONAL =
-            List.of(Column.KIND, Column.GATEWAY, Column.NAME, Column.CAPACITY, Column.READS_PER_HOUR, Column.PAUSED);
+    static final List<Column> OPTIONAL = List.of(
+            Column.KIND,
+            Column.GATEWAY,
+            Column.NAME,
+            Column.CAPACITY,
+            Column.READS_PER_HOUR,
+            Column.PAUSED,
+            Column.OUT_OF_SERVICE,
+            Column.REPORTS);
 
     private Drafts() {}
 
     /** Throws a {@link Refusal} unless the row makes a valid sensor. */
     static SensorDraft of(Row row, SensorImport.Options options) {
         row.requireSound();
-        Refusal.require(
-                !Numbers.isBlank(row.text(Column.LAT)) && !Numbers.isBlank(row.text(Column.LON)),
-                "row",
-                "has no place: lat or lon is blank");
-        double lat = Numbers.degrees(Column.LAT, row.text(Column.LAT));
-        double lon = Numbers.degrees(Column.LON, row.text(Column.LON));
+        Place place = Place.of(row);
+        double lat = place.lat();
+        double lon = place.lon();
         Refusal.require(
                 lat != 0 || lon != 0 || options.allowOrigin(),
                 "row",
@@ -39,7 +43,9 @@ final class Drafts {
                         row.cells().get(Column.NAME),
                         Numbers.count(Column.CAPACITY, row.text(Column.CAPACITY)),
                         Numbers.count(Column.READS_PER_HOUR, row.text(Column.READS_PER_HOUR)),
-                        Numbers.flag(Column.PAUSED, row.text(Column.PAUSED)))
+                        Numbers.flag(Column.PAUSED, row.text(Column.PAUSED)),
+                        Numbers.flag(Column.OUT_OF_SERVICE, row.text(Column.OUT_OF_SERVICE)),
+                        Numbers.flag(Column.REPORTS, row.text(Column.REPORTS)))
                 .checked();
     }
 
@@ -60,7 +66,9 @@ final class Drafts {
                 draft.name(),
                 draft.capacity(),
                 draft.readsPerHour(),
-                draft.paused());
+                draft.paused(),
+                draft.outOfService(),
+                draft.reports());
     }
 
     private static String textOr(Row row, Column column, @Nullable String fallback) {

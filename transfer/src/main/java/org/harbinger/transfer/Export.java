@@ -57,7 +57,7 @@ public final class Export {
     private String opening() {
         return switch (format) {
             // Without the byte-order mark, Excel takes UTF-8 for a Windows code page.
-            case CSV -> "\uFEFFid,kind,gateway,lat,lon,name,capacity,reads_per_hour,paused\r\n";
+            case CSV -> "\uFEFFid,kind,gateway,lat,lon,name,capacity,reads_per_hour,paused,out_of_service,reports\r\n";
             case JSONL -> "";
             case GEOJSON -> "{\"type\":\"FeatureCollection\",\"features\":[";
             case GBFS ->
@@ -86,7 +86,9 @@ public final class Export {
                 CellText.guard(sensor.name()),
                 Integer.toString(sensor.capacity()),
                 Integer.toString(sensor.readsPerHour()),
-                Boolean.toString(sensor.paused()));
+                Boolean.toString(sensor.paused()),
+                Boolean.toString(sensor.outOfService()),
+                Boolean.toString(sensor.reports()));
     }
 
     private static ObjectNode feature(Sensor sensor) {

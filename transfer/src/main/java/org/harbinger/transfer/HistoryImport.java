@@ -2,7 +2,6 @@ package org.harbinger.transfer;
 
 import java.io.IOException;
 import java.io.Writer;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
+import org.harbinger.core.forecast.Sampling;
 import org.harbinger.wire.Model;
 import org.jspecify.annotations.Nullable;
 
@@ -40,15 +40,27 @@ public final class HistoryImport {
     /**
      * The operator's choices.
      *
+     * @param kind that the file's sensors must be of, if not null
      * @param decimalMark settles values such as 1,234
      * @param retrain whether to replace a kind's model. All its sensors share it, and the file may cover only a few.
      */
-    public record Options(Times times, @Nullable Character decimalMark, boolean retrain, boolean dryRun) {}
+    public record Options(
+            @Nullable String kind,
+            Times times,
+            Units units,
+            @Nullable Character decimalMark,
+            boolean retrain,
+            boolean dryRun) {
+        public Options(Times times, @Nullable Character decimalMark, boolean retrain, boolean dryRun) {
+            this(null, times, new Units(List.of()), decimalMark, retrain, dryRun);
+        }
+    }
 
     /** A uniform sample of a kind's histories, by reservoir. */
     private static final class Sample {
         final List<History> histories = new ArrayList<>();
         final SplittableRandom random = new SplittableRandom(SEED);
+        final Sampling sampling = new Sampling();
         long offered;
         long spanMillis;
 
@@ -67,6 +79,7 @@ public final class HistoryImport {
     private final ImportReport report;
     private final Progress progress;
     private final Map<Kind, Sample> samples = new LinkedHashMap<>();
+    private final Meanings meanings;
     private long rows;
     private long readings;
     private long sensors;
@@ -76,17 +89,19 @@ public final class HistoryImport {
         this.options = options;
         this.report = report;
         this.progress = progress;
+        this.meanings = new Meanings(options.units(), options.times());
     }
 
     public void run(Source source) throws IOException {
-        try (Spill spill = new Spill(Files.size(source.file()))) {
-            source.read(COLUMNS, List.of(), row -> take(row, spill));
+        try (Spill spill = new Spill(source.unpackedBytes())) {
+            check(source, spill);
             for (int part = 0; part < spill.parts(); part++) {
                 progress.at("Grouping", part, spill.parts());
                 usable(spill.read(part), report).forEach(this::sample);
             }
             report.note(
                     "%,d rows: %,d readings of %,d sensors, %,d refused.", rows, readings, sensors, report.refused());
+            samples.forEach(this::describeSampling);
             if (!options.dryRun()) {
                 Map<Kind, Fitter> fitters = new HashMap<>();
                 samples.forEach((kind, sample) -> fitters.put(kind, fitKind(kind, sample)));
@@ -96,18 +111,40 @@ public final class HistoryImport {
         }
     }
 
+    private void check(Source source, Spill spill) throws IOException {
+        RowNumbers rowNumbers = new RowNumbers();
+        Source.Contents contents = source.read(COLUMNS, List.of(), row -> {
+            rowNumbers.add(row, source.idPrefix().length());
+            take(row, spill);
+        });
+        if (!source.choices().columns().containsKey(Column.ID)) {
+            rowNumbers.requireNone(contents);
+        }
+        contents.describe(report);
+        if (!contents.others().isEmpty()) {
+            report.note("Other columns: %s.", CellText.printable(String.join(", ", contents.others()), 400));
+        }
+    }
+
     private void take(Row row, Spill spill) {
         progress.at("Checking", ++rows, 0);
         try {
             row.requireSound();
             Names.requireId("id", row.text(Column.ID));
-            spill.add(
-                    row.text(Column.ID),
-                    row.line(),
-                    options.times().millisOf(row),
-                    Numbers.value(row, options.decimalMark()));
+            long timeMillis = options.times().millisOf(row, meanings.zoneOf(row));
+            spill.add(row.text(Column.ID), row.line(), timeMillis, valueOf(row), meanings.of(row));
         } catch (Refusal why) {
             report.refuse(row, why);
+        }
+    }
+
+    /** NaN if there is none. The row still counts, since it ends a value that a log of changes would hold. */
+    private double valueOf(Row row) {
+        try {
+            return Numbers.value(row, options.decimalMark());
+        } catch (Refusal why) {
+            report.refuse(row, why);
+            return Double.NaN;
         }
     }
 
@@ -118,10 +155,12 @@ public final class HistoryImport {
         part.forEach((id, series) -> {
             Sensor sensor = registered.get(id);
             Kind kind = sensor == null ? null : kinds.get(sensor.kind());
-            if (kind == null) {
+            if (sensor == null || kind == null) {
                 series.refuseAll(id, "id is not registered; import the sensors first", refusals);
+            } else if (options.kind() != null && !options.kind().equals(kind.name())) {
+                series.refuseAll(id, "id is that of a " + kind.name() + ", and not of the --kind given", refusals);
             } else {
-                series.clean(id, kind, refusals).ifPresent(usable::add);
+                series.clean(sensor, kind, meanings, refusals).ifPresent(usable::add);
             }
         });
         return usable;
@@ -131,9 +170,16 @@ public final class HistoryImport {
         sensors++;
         readings += sensor.readings();
         Sample sample = samples.computeIfAbsent(sensor.kind(), _ -> new Sample());
+        sample.sampling.note(sensor.history());
         if (sensor.spanMillis() >= LEAST_TRAINING_SPAN_MILLIS) {
             sample.offer(sensor.history());
             sample.spanMillis += sensor.spanMillis();
+        }
+    }
+
+    private void describeSampling(Kind kind, Sample sample) {
+        if (sample.sampling.isLog()) {
+            report.note("The %s rows are a log of changes, so each value holds until the next row.", kind.name());
         }
     }
 
@@ -149,7 +195,8 @@ public final class HistoryImport {
                     kind.name(), LEAST_TRAINING_HOURS);
             return Fitter.train(kind, List.of(), Fitter.Effort.THOROUGH, SEED);
         }
-        List<History> sample = all.histories;
+        List<History> sample =
+                all.histories.parallelStream().map(all.sampling::interpret).toList();
         progress.at("Training " + kind.name(), sample.size(), 0);
         Fitter fitter = Fitter.train(kind, sample, Fitter.Effort.THOROUGH, SEED);
         if (sample.isEmpty()) {
@@ -182,11 +229,14 @@ public final class HistoryImport {
         }
     }
 
-    private static List<Model> fit(List<Series.Usable> batch, Map<Kind, Fitter> fitters) {
+    private List<Model> fit(List<Series.Usable> batch, Map<Kind, Fitter> fitters) {
         return batch.parallelStream()
                 .map(sensor -> Model.of(
                         sensor.id(),
-                        Objects.requireNonNull(fitters.get(sensor.kind())).fitSensor(sensor.history())))
+                        Objects.requireNonNull(fitters.get(sensor.kind()))
+                                .fitSensor(Objects.requireNonNull(samples.get(sensor.kind()))
+                                        .sampling
+                                        .interpret(sensor.history()))))
                 .toList();
     }
 }

@@ -3,14 +3,14 @@ package org.harbinger.transfer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.harbinger.api.Refusal;
 import org.harbinger.wire.Json;
 import org.jspecify.annotations.Nullable;
@@ -35,19 +35,17 @@ final class JsonRows {
     private static final Pattern START = Pattern.compile("\\s*(\\{|/[/*]|\\[\\s*[{\\]])");
     private static final Pattern WGS_84 = Pattern.compile("CRS:?84|4326");
     private static final Set<String> LISTS = Set.of("features", "stations", "sensors", "data");
+    private static final Set<Column> PLACE = Set.of(Column.LAT, Column.LON, Column.POINT);
     private static final int MAX_SHAPES = 1000;
     private static final double MAX_EXACT_WHOLE = 0x1p53;
 
-    private final WantedColumns layout;
-    private final Consumer<Row> rows;
-    private final Map<List<String>, Map<Column, Integer>> shapes = new HashMap<>();
-    private final Set<Column> found = EnumSet.noneOf(Column.class);
-    private List<String> firstNames = List.of();
+    private final WantedColumns wanted;
+    private final Row.Sink rows;
+    private final Map<List<String>, Layout> shapes = new HashMap<>();
     private boolean inStations;
-    private boolean sawStations;
 
-    JsonRows(WantedColumns layout, Consumer<Row> rows) {
-        this.layout = layout;
+    JsonRows(WantedColumns wanted, Row.Sink rows) {
+        this.wanted = wanted;
         this.rows = rows;
     }
 
@@ -55,16 +53,12 @@ final class JsonRows {
         return START.matcher(head).lookingAt();
     }
 
-    Source.Ids read(String head, Reader text) throws IOException {
+    void read(String head, Reader text) throws IOException {
         if (isLines(head)) {
             readLines(new BufferedReader(text));
         } else {
             readDocument(text);
         }
-        if (!firstNames.isEmpty()) {
-            layout.requireAll(found, firstNames);
-        }
-        return sawStations ? Source.Ids.UNIQUE_IN_ONE_FEED : Source.Ids.OPERATORS_OWN;
     }
 
     /** Whether the first line, or the second in case the first is damaged, is a whole record. */
@@ -86,11 +80,14 @@ final class JsonRows {
     private static boolean isRecord(String line) {
         try {
             JsonNode node = LINE.readTree(line);
-            return node.isObject()
-                    && LISTS.stream().noneMatch(list -> node.path(list).isContainer());
+            return node.isObject() && !holdsList(node) && node.path("data").findValue("feeds") == null;
         } catch (JacksonException e) {
             return false;
         }
+    }
+
+    private static boolean holdsList(JsonNode node) {
+        return node.isArray() || (node.isObject() && LISTS.stream().anyMatch(list -> holdsList(node.path(list))));
     }
 
     private void readLines(BufferedReader text) throws IOException {
@@ -98,17 +95,20 @@ final class JsonRows {
         for (String json = text.readLine(); json != null; json = text.readLine()) {
             line++;
             if (hasContent(json)) {
-                rows.accept(parseLine(line, json));
+                takeLine(line, json);
             }
         }
     }
 
-    private Row parseLine(long line, String json) {
+    private void takeLine(long line, String json) {
+        JsonNode record;
         try {
-            return row(line, LINE.readTree(json));
+            record = LINE.readTree(json);
         } catch (JacksonException e) {
-            return new Row(line, Map.of(), false, Refusal.invalid("row", "is not valid JSON"));
+            rows.accept(new Row(line, Map.of(), false, Refusal.invalid("row", "is not valid JSON")));
+            return;
         }
+        take(line, record);
     }
 
     private void readDocument(Reader text) throws IOException {
@@ -135,7 +135,7 @@ final class JsonRows {
         if (parser.currentToken() == JsonToken.START_ARRAY) {
             while (parser.nextToken() != JsonToken.END_ARRAY) {
                 long line = parser.currentTokenLocation().getLineNr();
-                rows.accept(row(line, parser.readValueAsTree()));
+                take(line, parser.readValueAsTree());
             }
             return true;
         }
@@ -145,7 +145,6 @@ final class JsonRows {
                 parser.nextToken();
                 if (LISTS.contains(name)) {
                     inStations = name.equals("stations");
-                    sawStations |= inStations;
                     shapes.clear();
                     listed |= readLists(parser);
                 } else if (name.equals("crs") && parser.currentToken() == JsonToken.START_OBJECT) {
@@ -164,64 +163,109 @@ final class JsonRows {
         }
     }
 
-    private Row row(long line, @Nullable JsonNode record) {
+    private void take(long line, @Nullable JsonNode record) {
+        if (record == null || !record.isObject()) {
+            rows.accept(new Row(line, Map.of(), false, Refusal.invalid("row", "is not a JSON object")));
+            return;
+        }
+        boolean feature = record.has("geometry")
+                && !record.get("geometry").isString()
+                && (record.has("properties") || record.has("type"));
+        List<String> names = new ArrayList<>();
+        List<JsonNode> values = new ArrayList<>();
+        flatten("", feature ? record.path("properties") : record, names, values);
+        Layout layout = layoutOf(names);
+        Layout.Cells properties = (position, meaning) -> text(meaning, values.get(position));
+        if (!layout.selects(properties)) {
+            rows.skip();
+            return;
+        }
         Map<Column, String> cells = new EnumMap<>(Column.class);
+        Refusal flaw = null;
         try {
-            if (record == null || !record.isObject()) {
-                throw Refusal.invalid("row", "is not a JSON object");
-            }
-            if (record.has("geometry") && (record.has("properties") || record.has("type"))) {
+            layout.readWanted(line, properties, cells);
+            if (feature) {
                 takeFeature(record, cells);
-            } else {
-                takeProperties(record, cells);
-                if (inStations && record.path("is_valet_station").asBoolean(false)) {
-                    cells.put(Column.CAPACITY, "0"); // GBFS defines a valet's as unlimited.
-                }
+            } else if (inStations && record.path("is_valet_station").asBoolean(false)) {
+                cells.put(Column.CAPACITY, "0"); // GBFS defines a valet's as unlimited.
             }
-            return new Row(line, cells, false, null);
-        } catch (Refusal flaw) {
-            return new Row(line, cells, false, flaw);
+        } catch (Refusal why) {
+            flaw = why;
         }
+        rows.accept(new Row(line, cells, layout, layout.readOthers(properties), false, flaw));
     }
 
-    private void takeFeature(JsonNode feature, Map<Column, String> cells) {
-        takeProperties(feature.path("properties"), cells);
-        // GIS tools number features as they save them, so an id among the properties comes first.
-        if (!cells.containsKey(Column.ID) && !layout.chosen().containsKey(Column.ID) && feature.has("id")) {
-            take(Column.ID, feature.get("id"), cells);
-        }
-        JsonNode geometry = feature.path("geometry");
-        if (geometry.isObject()) {
-            found.addAll(List.of(Column.LAT, Column.LON));
-            Refusal.require(geometry.path("type").asString("").equals("Point"), "geometry", "is not a Point");
-            take(Column.LON, geometry.path("coordinates").path(0), cells);
-            take(Column.LAT, geometry.path("coordinates").path(1), cells);
-        }
-    }
-
-    private void takeProperties(JsonNode object, Map<Column, String> cells) {
-        List<String> names = List.copyOf(object.propertyNames());
-        firstNames = firstNames.isEmpty() ? names : firstNames;
+    private Layout layoutOf(List<String> names) {
         if (shapes.size() == MAX_SHAPES) {
             shapes.clear();
         }
-        shapes.computeIfAbsent(names, _ -> (inStations ? Gbfs.columns(layout, names) : layout).locate(names))
-                .forEach((column, position) -> take(column, object.get(names.get(position)), cells));
+        return shapes.computeIfAbsent(names, _ -> wanted.locate(names, inStations ? Gbfs.FIELDS : Map.of()));
     }
 
-    private void take(Column column, JsonNode node, Map<Column, String> cells) {
-        found.add(column);
-        JsonNode value = column == Column.NAME && node.isArray() ? node.path(0).path("text") : node; // GBFS 3
-        Refusal.require(!value.isContainer(), column.key(), "must not be a list or an object");
-        if (value.isFloatingPointNumber()) {
-            cells.put(column, Double.isNaN(value.doubleValue()) ? "" : spell(column, value.doubleValue()));
-        } else if (!value.isNull() && !value.isMissingNode()) {
-            cells.put(column, value.asString());
+    /** Names each value inside an object by its path. */
+    private static void flatten(String path, JsonNode object, List<String> names, List<JsonNode> values) {
+        object.forEachEntry((name, value) -> {
+            if (value.isObject() && !isPoint(value)) {
+                flatten(path + name + ".", value, names, values);
+            } else {
+                names.add(path.isEmpty() ? name : path + name);
+                values.add(value);
+            }
+        });
+    }
+
+    private static boolean isPoint(JsonNode geometry) {
+        return geometry.path("type").asString("").equals("Point")
+                && geometry.path("coordinates").isArray();
+    }
+
+    private void takeFeature(JsonNode feature, Map<Column, String> cells) {
+        // GIS tools number features as they save them, so an id among the properties comes first.
+        if (!cells.containsKey(Column.ID) && !wanted.isChosen(Column.ID) && feature.has("id")) {
+            supply(Column.ID, "the feature's id", feature.get("id"), cells);
+        }
+        JsonNode geometry = feature.path("geometry");
+        if (geometry.isObject() && wanted.required().contains(Column.LAT)) {
+            wanted.supplied(Column.POINT, "the feature's geometry");
+            Refusal.require(isPoint(geometry), "geometry", "is not a Point");
+            cells.keySet().removeAll(PLACE);
+            put(Column.LON, geometry.path("coordinates").path(0), cells);
+            put(Column.LAT, geometry.path("coordinates").path(1), cells);
         }
     }
 
+    private void supply(Column column, String name, JsonNode node, Map<Column, String> cells) {
+        wanted.supplied(column, name);
+        put(column, node, cells);
+    }
+
+    private static void put(Column column, JsonNode node, Map<Column, String> cells) {
+        cells.compute(column, (_, _) -> text(column, node));
+    }
+
+    private static @Nullable String text(@Nullable Column meaning, JsonNode node) {
+        JsonNode value =
+                node.isArray() && node.path(0).has("text") ? node.path(0).path("text") : node; // GBFS 3
+        if (value.isNull() || value.isMissingNode() || (meaning == Column.NAME && value.isArray() && value.isEmpty())) {
+            return null;
+        } else if (value.isObject() && isPoint(value)) {
+            JsonNode place = value.path("coordinates");
+            return "POINT (" + place.path(0) + " " + place.path(1) + ")";
+        } else if (value.isContainer()) {
+            if (meaning != null) {
+                throw Refusal.invalid(meaning.key(), "must not be a list or an object");
+            }
+            return value.valueStream()
+                    .map(item -> item.isString() ? item.stringValue() : item.toString())
+                    .collect(Collectors.joining(","));
+        } else if (value.isFloatingPointNumber()) {
+            return Double.isNaN(value.doubleValue()) ? "" : spell(meaning, value.doubleValue());
+        }
+        return value.asString();
+    }
+
     /** Spells a whole number without its point, so that 7.0 is the id 7. */
-    private static String spell(Column column, double number) {
+    private static String spell(@Nullable Column column, double number) {
         boolean whole = number == Math.rint(number) && Math.abs(number) < MAX_EXACT_WHOLE;
         if (column == Column.ID || column == Column.GATEWAY || column == Column.CAPACITY) {
             Refusal.require(whole, column.key(), "is a fraction, or a number that has lost digits");

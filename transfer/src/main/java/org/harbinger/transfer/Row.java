@@ -1,6 +1,7 @@
 package org.harbinger.transfer;
 
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +11,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param line where it starts, from 1
  * @param cells without the columns that the file lacks
+ * @param others the text of {@link Layout#others}
  * @param pointMayGroup whether the file comes from a locale that writes a thousand as 1.000
  * @param flaw why the record as a whole cannot be used, if so
  */
 record Row(
         long line,
         Map<Column, String> cells,
+        Layout layout,
+        List<String> others,
         boolean pointMayGroup,
         @Nullable Refusal flaw) {
+
+    /** Takes a file's records in order. */
+    interface Sink {
+        void accept(Row row);
+
+        /** Stands for a record that the operator's filter leaves out. */
+        void skip();
+    }
+
+    Row(long line, Map<Column, String> cells, boolean pointMayGroup, @Nullable Refusal flaw) {
+        this(line, cells, Layout.NONE, List.of(), pointMayGroup, flaw);
+    }
+
     /** Empty if the cell is blank or absent. */
     String text(Column column) {
         return cells.getOrDefault(column, "");
@@ -30,7 +47,7 @@ record Row(
         }
         Map<Column, String> prefixed = new EnumMap<>(cells);
         prefixed.put(Column.ID, prefix + text(Column.ID));
-        return new Row(line, prefixed, pointMayGroup, flaw);
+        return new Row(line, prefixed, layout, others, pointMayGroup, flaw);
     }
 
     void requireSound() {

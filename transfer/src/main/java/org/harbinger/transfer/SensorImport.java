@@ -8,9 +8,12 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.client.Operator;
+import org.harbinger.wire.BulkReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +29,7 @@ public final class SensorImport {
      *
      * @param kind for rows that have none, as is {@code gateway}
      * @param allowOrigin whether 0,0 is a real place
-     * @param allowReplace whether a GBFS feed may take over the ids of sensors that seem to be others
+     * @param allowReplace whether the file may take over the ids of sensors that seem to be others
      */
     public record Options(
             @Nullable String kind,
@@ -46,6 +49,8 @@ public final class SensorImport {
     private static final int SWAPPED_SHOWN = 5;
 
     private record Placed(long line, SensorDraft draft) {}
+
+    private record Written(BulkReport verdict, long[] lines, List<Placed> namesakes) {}
 
     private final Registry registry;
     private final Options options;
@@ -70,7 +75,7 @@ public final class SensorImport {
     }
 
     public void run(Source source) throws IOException {
-        survey(source);
+        survey(source).describe(report);
         try (Pipeline pipeline = new Pipeline()) {
             source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
                 take(row);
@@ -100,15 +105,15 @@ public final class SensorImport {
         }
     }
 
-    private void survey(Source source) throws IOException {
+    private Source.Contents survey(Source source) throws IOException {
         IntSet hashes = new IntOpenHashSet();
         List<SensorDraft> sample = new ArrayList<>();
-        Source.Ids ids = source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
+        Source.Contents contents = source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
             progress.at("Checking", ++rows, 0);
             try {
                 SensorDraft draft = Drafts.of(row, options);
                 crowd.add(draft.lat(), draft.lon());
-                if (sample.size() < Operator.BATCH_ROWS && !Drafts.isExported(row)) {
+                if (sample.size() < Operator.BATCH_ROWS) {
                     sample.add(draft);
                 }
                 if (!hashes.add(draft.id().hashCode())) {
@@ -118,9 +123,15 @@ public final class SensorImport {
                 // The second pass reports it.
             }
         });
-        if (ids == Source.Ids.UNIQUE_IN_ONE_FEED && !options.allowReplace()) {
-            Gbfs.requireOwnIds(sample, registry);
+        if (!options.allowReplace()) {
+            Namesakes.requireFew(sample.stream().map(this::asItWillBeSent).toList(), registry);
         }
+        return contents;
+    }
+
+    private SensorDraft asItWillBeSent(SensorDraft draft) {
+        boolean exchanged = options.swapped() == Swapped.EXCHANGE && crowd.looksSwapped(draft.lat(), draft.lon());
+        return exchanged ? Drafts.mirrored(draft) : draft;
     }
 
     private void take(Row row) {
@@ -161,16 +172,30 @@ public final class SensorImport {
             firstSwapped.add(
                     "line " + row.line() + ", id " + draft.id() + ": lat " + draft.lat() + ", lon " + draft.lon());
         }
-        return options.swapped() == Swapped.EXCHANGE ? Drafts.mirrored(draft) : draft;
+        return asItWillBeSent(draft);
     }
 
     private void send(Pipeline pipeline) {
-        List<SensorDraft> drafts = batch.stream().map(Placed::draft).toList();
-        long[] lines = batch.stream().mapToLong(Placed::line).toArray();
+        List<Placed> rowsSent = List.copyOf(batch);
         batch.clear();
-        pipeline.submit(() -> registry.putSensors(drafts, options.dryRun()), verdict -> {
-            report.add(verdict, lines);
+        pipeline.submit(() -> write(rowsSent), written -> {
+            written.namesakes.forEach(row -> report.refuse(row.line, row.draft.id(), "id " + Namesakes.CAUSE, ""));
+            report.add(written.verdict, written.lines);
             progress.at("Loading", report.accepted() + report.refused() + copies, rows);
         });
+    }
+
+    private Written write(List<Placed> all) {
+        Set<String> taken = options.allowReplace()
+                ? Set.of()
+                : Namesakes.among(all.stream().map(Placed::draft).toList(), registry)
+                        .ids();
+        Map<Boolean, List<Placed>> byTaken =
+                all.stream().collect(Collectors.partitioningBy(row -> taken.contains(row.draft.id())));
+        List<Placed> own = byTaken.getOrDefault(false, List.of());
+        return new Written(
+                registry.putSensors(own.stream().map(Placed::draft).toList(), options.dryRun()),
+                own.stream().mapToLong(Placed::line).toArray(),
+                byTaken.getOrDefault(true, List.of()));
     }
 }

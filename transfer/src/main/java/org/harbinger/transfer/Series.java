@@ -1,12 +1,15 @@
 package org.harbinger.transfer;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
+import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.History;
 
 /** One sensor's readings, in the order of the file. */
@@ -15,10 +18,14 @@ final class Series {
     private final LongArrayList timesMillis = new LongArrayList();
     private final DoubleArrayList values = new DoubleArrayList();
 
+    /** The numbers of the rows' {@link Meanings}. */
+    private final IntArrayList meanings = new IntArrayList();
+
     /** The readings fit to learn from, and the line of the first. */
     record Usable(String id, Kind kind, long line, int readings, long spanMillis, History history) {}
 
-    void add(long line, long timeMillis, double value) {
+    void add(long line, long timeMillis, double value, int meaning) {
+        meanings.add(meaning);
         lines.add(line);
         timesMillis.add(timeMillis);
         values.add(value);
@@ -32,47 +39,87 @@ final class Series {
         }
     }
 
-    /** Puts the rows in time order, without repeats. A fault code or NaN starts a gap. Empty if no reading is left. */
-    Optional<Usable> clean(String id, Kind kind, ImportReport report) {
+    /**
+     * Puts the rows in time order and in the kind's unit, without repeats. A blank, a fault code or a time with two
+     * values starts a gap. Empty if no reading is left.
+     */
+    Optional<Usable> clean(Sensor sensor, Kind kind, Meanings judge, ImportReport report) {
+        double[] readings = readings(sensor, kind, judge, report);
         int[] order = IntStream.range(0, lines.size()).toArray();
         IntArrays.stableSort(order, (a, b) -> Long.compare(timesMillis.getLong(a), timesMillis.getLong(b)));
         LongArrayList keptMillis = new LongArrayList(order.length);
         DoubleArrayList keptValues = new DoubleArrayList(order.length);
-        int readings = 0;
-        int last = -1;
-        for (int row : order) {
-            double value = Precision.asWritten(values.getDouble(row));
-            long line = lines.getLong(row);
-            boolean sameTime = !keptMillis.isEmpty() && keptMillis.topLong() == timesMillis.getLong(row);
-            if (!kind.accepts(value)) {
-                if (!Double.isNaN(value)) {
-                    report.refuse(
-                            line, id, "value is not one that " + kind.name() + " can read", Double.toString(value));
-                }
-                if (!sameTime && last >= 0) {
-                    keptMillis.add(timesMillis.getLong(row));
-                    keptValues.add(Double.NaN);
-                }
-            } else if (!sameTime || Double.isNaN(keptValues.topDouble())) {
-                keptMillis.size(keptMillis.size() - (sameTime ? 1 : 0));
-                keptValues.size(keptMillis.size());
-                keptMillis.add(timesMillis.getLong(row));
+        int count = 0;
+        long lastMillis = 0;
+        for (int from = 0, to = 0; from < order.length; from = to) {
+            long timeMillis = timesMillis.getLong(order[from]);
+            while (to < order.length && timesMillis.getLong(order[to]) == timeMillis) {
+                to++;
+            }
+            double value = to == from + 1
+                    ? readings[order[from]]
+                    : agreed(sensor.id(), Arrays.copyOfRange(order, from, to), readings, report);
+            if (!Double.isNaN(value)) {
+                count++;
+                lastMillis = timeMillis;
+            }
+            if (count > 0) {
+                keptMillis.add(timeMillis);
                 keptValues.add(value);
-                readings++;
-                last = row;
-            } else if (value != keptValues.topDouble()) {
-                report.refuse(
-                        line,
-                        id,
-                        "time has another value in an earlier row",
-                        "conflicts with line " + lines.getLong(last));
             }
         }
-        if (last < 0) {
+        if (count == 0) {
             return Optional.empty();
         }
-        long spanMillis = timesMillis.getLong(last) - keptMillis.getLong(0);
         History history = History.ofSamples(keptMillis.toLongArray(), keptValues.toDoubleArray());
-        return Optional.of(new Usable(id, kind, lines.getLong(0), readings, spanMillis, history));
+        return Optional.of(
+                new Usable(sensor.id(), kind, lines.getLong(0), count, lastMillis - keptMillis.getLong(0), history));
+    }
+
+    /** Each row's reading, or NaN. */
+    private double[] readings(Sensor sensor, Kind kind, Meanings judge, ImportReport report) {
+        double[] readings = values.toDoubleArray();
+        int judged = -1;
+        for (int row = 0; row < readings.length; row++) {
+            double written = readings[row];
+            if (Double.isNaN(written)) {
+                continue;
+            }
+            if (meanings.getInt(row) != judged) {
+                judged = meanings.getInt(row);
+                judge.require(judged, kind);
+            }
+            readings[row] = Precision.asWritten(judge.inUnitOf(kind, written, judged));
+            if (!kind.accepts(readings[row], sensor.capacity())) {
+                readings[row] = Double.NaN;
+                report.refuse(
+                        lines.getLong(row),
+                        sensor.id(),
+                        "value is a fault code, or more or less than this " + kind.name() + " can read",
+                        Double.toString(written));
+            }
+        }
+        return readings;
+    }
+
+    /** The one reading of rows that share a time. Of two, either may be another quantity, so neither is taken. */
+    private double agreed(String id, int[] rows, double[] readings, ImportReport report) {
+        int[] read =
+                Arrays.stream(rows).filter(row -> !Double.isNaN(readings[row])).toArray();
+        int other = Arrays.stream(read)
+                .filter(row -> readings[row] != readings[read[0]])
+                .findFirst()
+                .orElse(-1);
+        if (other < 0) {
+            return read.length == 0 ? Double.NaN : readings[read[0]];
+        }
+        for (int row : read) {
+            report.refuse(
+                    lines.getLong(row),
+                    id,
+                    "time has another value in another row; choose rows with --where NAME=VALUE",
+                    "conflicts with line " + lines.getLong(readings[row] == readings[read[0]] ? other : read[0]));
+        }
+        return Double.NaN;
     }
 }

@@ -3,62 +3,108 @@ package org.harbinger.transfer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 
 /**
  * A file to import.
  *
  * @param encoding applies unless the file starts with a byte-order mark
- * @param columns the operator's own names for columns
  * @param idPrefix goes before each id
  */
-public record Source(Path file, Charset encoding, Map<Column, String> columns, String idPrefix) {
+public record Source(Path file, Charset encoding, Choices choices, String idPrefix) {
     private static final int HEAD_CHARS = 1 << 16;
 
-    /** Who chose a file's ids. */
-    enum Ids {
-        OPERATORS_OWN,
-        /** A GBFS publisher, so another feed may have the same ones. */
-        UNIQUE_IN_ONE_FEED
+    /**
+     * What the operator says about the columns.
+     *
+     * @param columns names to use instead of the usual ones
+     * @param where by column, the values of which a row must have one
+     * @param ignored columns to treat as absent
+     */
+    public record Choices(Map<Column, String> columns, Map<String, Set<String>> where, List<String> ignored) {
+        public static final Choices NONE = new Choices(Map.of(), Map.of(), List.of());
+    }
+
+    /**
+     * How a file was read.
+     *
+     * @param used in words
+     * @param others the names of the columns that held no field
+     * @param skipped the rows that {@link Choices#where} left out
+     */
+    record Contents(String used, List<String> others, long skipped) {
+        void describe(ImportReport report) {
+            if (!used.isEmpty()) {
+                report.note("Columns: %s.", CellText.printable(used, 400));
+            }
+            if (skipped > 0) {
+                report.note("--where left out %,d rows.", skipped);
+            }
+        }
+    }
+
+    private final class Meter implements Row.Sink {
+        private final Text text;
+        private final Consumer<Row> rows;
+        private long taken;
+        private long skipped;
+
+        Meter(Text text, Consumer<Row> rows) {
+            this.text = text;
+            this.rows = rows;
+        }
+
+        @Override
+        public void accept(Row row) {
+            text.endRow();
+            taken++;
+            rows.accept(idPrefix.isEmpty() ? row : row.withIdPrefix(idPrefix));
+        }
+
+        @Override
+        public void skip() {
+            text.endRow();
+            skipped++;
+        }
     }
 
     /** Hands over each row in order, whatever the format. The file must have the {@code required} columns. */
-    Ids read(List<Column> required, List<Column> optional, Consumer<Row> rows) throws IOException {
-        WantedColumns layout = new WantedColumns(required, optional, columns);
+    Contents read(List<Column> required, List<Column> optional, Consumer<Row> rows) throws IOException {
+        WantedColumns wanted = new WantedColumns(required, optional, choices);
         try {
             String head = head();
             try (Text text = Text.open(this)) {
-                Consumer<Row> metered = row -> {
-                    text.endRow();
-                    rows.accept(idPrefix.isEmpty() ? row : row.withIdPrefix(idPrefix));
-                };
+                Meter meter = new Meter(text, rows);
                 if (JsonRows.startsLikeJson(head)) {
-                    return new JsonRows(layout, metered).read(head, text);
+                    new JsonRows(wanted, meter).read(head, text);
+                } else {
+                    new CsvRows(wanted, meter).read(head, text);
                 }
-                new CsvRows(layout, metered).read(head, text);
-                return Ids.OPERATORS_OWN;
+                wanted.requireAll();
+                if (meter.taken == 0 && meter.skipped > 0) {
+                    throw new BadFile("--where leaves out every row; its values must be spelt as in the file");
+                }
+                return new Contents(wanted.describeUsed(), wanted.others(), meter.skipped);
             }
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
     }
 
+    /** Roughly how long the text is. */
+    long unpackedBytes() throws IOException {
+        return Files.size(file) * (Text.isGzip(file) ? Text.USUAL_GZIP_RATIO : 1);
+    }
+
     private String head() throws IOException {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw new BadFile(file + " is a folder or a pipe; give a file, which is checked whole before it is loaded");
-        }
-        try (var bytes = Files.newInputStream(file)) {
-            String magic = new String(bytes.readNBytes(3), StandardCharsets.ISO_8859_1);
-            if (Stream.of("PK\3", "\37\213", "\320\317\21").anyMatch(magic::startsWith)) {
-                throw new BadFile("the file is a workbook or an archive; unpack it, or save it as CSV");
-            }
         }
         try (Text text = Text.open(this)) {
             char[] chars = new char[HEAD_CHARS];
@@ -68,6 +114,9 @@ public record Source(Path file, Charset encoding, Map<Column, String> columns, S
             }
             if (head.length() > 1 && (head.charAt(0) == 0 || head.charAt(1) == 0)) {
                 throw new BadFile("the file holds zero bytes; if it is UTF-16, give --encoding UTF-16LE");
+            }
+            if (head.startsWith("ustar", 257)) {
+                throw new BadFile("the file is a tar archive; unpack it");
             }
             return head;
         }

@@ -52,13 +52,14 @@ final class Spill implements Closeable {
         return parts.size();
     }
 
-    void add(String id, long line, long timeMillis, double value) {
+    void add(String id, long line, long timeMillis, double value, int meaning) {
         Part part = parts.get(Math.floorMod(HashCommon.murmurHash3(id.hashCode()), parts.size()));
         try {
             part.out.writeUTF(id);
             part.out.writeLong(line);
             part.out.writeLong(timeMillis);
             part.out.writeDouble(value);
+            part.out.writeShort(meaning);
             part.readings++;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -73,7 +74,8 @@ final class Spill implements Closeable {
                 new DataInputStream(new BufferedInputStream(Channels.newInputStream(part.file.position(0))));
         Map<String, Series> series = new LinkedHashMap<>();
         for (long i = 0; i < part.readings; i++) {
-            series.computeIfAbsent(in.readUTF(), _ -> new Series()).add(in.readLong(), in.readLong(), in.readDouble());
+            series.computeIfAbsent(in.readUTF(), _ -> new Series())
+                    .add(in.readLong(), in.readLong(), in.readDouble(), in.readShort());
         }
         return series;
     }

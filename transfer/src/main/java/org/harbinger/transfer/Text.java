@@ -1,16 +1,31 @@
 package org.harbinger.transfer;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
-/** A file's characters, strictly decoded, with a bound on how many one row may take. */
+/** A file's characters, unzipped and strictly decoded, with a bound on how many one row may take. */
 final class Text extends Reader {
     static final int MAX_ROW_CHARS = 8 << 20;
+    static final int USUAL_GZIP_RATIO = 8;
+
+    private static final int GZIP_BUFFER_BYTES = 1 << 16;
+    private static final String DAMAGED_GZIP = "the gzipped file is damaged or cut short; fetch it again";
+
+    /** Zip, old Office, xz and zstd. */
+    private static final List<String> OTHER_ARCHIVES = List.of("PK\3", "\320\317\21", "\3757zX", "(\265/\375");
 
     private final Reader decoded;
     private final String encoding;
@@ -22,12 +37,32 @@ final class Text extends Reader {
     }
 
     static Text open(Source source) throws IOException {
-        BOMInputStream bytes = BOMInputStream.builder()
-                .setPath(source.file())
-                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
-                .get();
-        Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : source.encoding();
-        return new Text(new InputStreamReader(bytes, charset.newDecoder()), charset.name());
+        Path file = source.file();
+        if (OTHER_ARCHIVES.stream().anyMatch(magic(file)::startsWith)) {
+            throw new BadFile("the file is a workbook, or an archive other than gzip; unpack it, or save it as CSV");
+        }
+        InputStream raw = Files.newInputStream(file);
+        try {
+            BOMInputStream bytes = BOMInputStream.builder()
+                    .setInputStream(isGzip(file) ? new GZIPInputStream(raw, GZIP_BUFFER_BYTES) : raw)
+                    .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                    .get();
+            Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : source.encoding();
+            return new Text(new InputStreamReader(bytes, charset.newDecoder()), charset.name());
+        } catch (ZipException | EOFException e) {
+            raw.close();
+            throw new BadFile(DAMAGED_GZIP);
+        }
+    }
+
+    static boolean isGzip(Path file) throws IOException {
+        return magic(file).startsWith("\37\213");
+    }
+
+    private static String magic(Path file) throws IOException {
+        try (InputStream bytes = Files.newInputStream(file)) {
+            return new String(bytes.readNBytes(4), StandardCharsets.ISO_8859_1);
+        }
     }
 
     void endRow() {
@@ -46,6 +81,8 @@ final class Text extends Reader {
         } catch (CharacterCodingException e) {
             throw new BadFile("the file is not " + encoding + " text; name its encoding, such as"
                     + " --encoding windows-1252 for a Western European spreadsheet, or save it as UTF-8");
+        } catch (ZipException | EOFException e) {
+            throw new BadFile(DAMAGED_GZIP);
         }
     }
 

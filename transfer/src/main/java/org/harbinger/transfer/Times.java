@@ -2,7 +2,9 @@ package org.harbinger.transfer;
 
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -15,13 +17,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the times of past readings, on one thread. It never guesses a zone, a unit or the order of day and month. */
+/**
+ * Reads the times of past readings, on one thread. It never guesses a zone, a unit or the order of day and month. The
+ * zone is the time's own, or else the one that the file states for it, or else the operator's.
+ */
 public final class Times {
     /** Anything earlier is an unset clock, or a number that is not Unix time. */
     private static final long EARLIEST_MILLIS =
@@ -31,13 +36,21 @@ public final class Times {
     private static final long CLOCK_SLACK_MILLIS = 60_000;
     private static final double LEAST_THAT_LOOKS_LIKE_MILLIS = 1e11;
     private static final Pattern UNIX = Pattern.compile("-?\\d{1,19}([.,]\\d{1,9})?");
+    private static final Pattern COMPACT_DATE = Pattern.compile("20\\d\\d[01]\\d[0-3]\\d(\\d{4}|\\d{6})?");
     private static final Pattern LOCAL_DATE = Pattern.compile("\\d{1,2}[./-]\\d{1,2}[./-]\\d{2,4}\\b");
+    private static final Pattern TIME_OF_DAY = Pattern.compile("\\d{1,2}:\\d\\d.*|\\d{1,6}");
+    private static final Pattern END_OF_DAY = Pattern.compile("(?<=[ T])24(?=(:00){1,2}(\\.0+)?(?![\\d:.]))");
+    private static final Pattern ZONE_LETTERS = Pattern.compile("(?<=\\d|\\d |[AaPp][Mm] )"
+            + "(?![AaPp][Mm]\\b)([A-Z]{2,5}([+-][\\d:]{1,5})?|[A-Z]\\w+/[\\w/+-]+)(?=$| \\d{4}$)");
+    /** The letters of a pattern that stand for a zone's name, or for hours up to 24, outside quotes. */
+    private static final Pattern OWN_LETTERS = Pattern.compile("'[^']*'|[zv]+|k");
+
     private static final DateTimeFormatter ISO = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
-            .appendPattern("uuuu[-][/]MM[-][/]dd['T'][ ]")
-            .append(DateTimeFormatter.ISO_LOCAL_TIME)
-            .appendPattern("[ ][XXX][X]['UTC']")
-            .toFormatter(Locale.ROOT)
+            .appendPattern("uuuu[-][/][.]M[-][/][.]d[['T'][ ]H:mm[:ss")
+            .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+            .appendPattern("]][ ][XXX][X]['['VV']'][VV]")
+            .toFormatter(Locale.ENGLISH)
             .withResolverStyle(ResolverStyle.STRICT);
 
     /** Sensors are usually polled together, so the same times recur, and parsing one is the dearest part of a row. */
@@ -45,39 +58,71 @@ public final class Times {
 
     private final boolean millis;
     private final DateTimeFormatter format;
+    private final boolean takesLetters;
     private final @Nullable ZoneId zone;
+    private final Zones zones;
     private final long nowMillis;
 
     /**
      * Describes a file's times.
      *
      * @param format {@code unix-ms}, a {@link DateTimeFormatter} pattern, or null for RFC 3339 and Unix seconds
-     * @param zone of times that state no offset
+     * @param zone of times for which the file states none
      */
     public Times(@Nullable String format, @Nullable ZoneId zone, long nowMillis) {
         this.millis = "unix-ms".equals(format);
-        this.format = format == null || millis
+        String pattern = format == null || millis
+                ? null
+                : OWN_LETTERS.matcher(format).replaceAll(found -> switch (found.group()
+                        .charAt(0)) {
+                    case '\'' -> "$0";
+                    case 'k' -> "H";
+                    default -> "VV";
+                });
+        this.format = pattern == null
                 ? ISO
                 : new DateTimeFormatterBuilder()
                         .parseCaseInsensitive()
-                        .appendPattern(format)
+                        .appendPattern(pattern + "[[ ]VV]")
                         .parseDefaulting(ChronoField.ERA, 1)
                         .toFormatter(Locale.ENGLISH)
                         .withResolverStyle(ResolverStyle.STRICT);
+        this.takesLetters = pattern == null || !pattern.matches(".*'[^']*[A-Z]{2}[^']*'.*");
         this.zone = zone;
+        this.zones = new Zones(zone, Instant.ofEpochMilli(nowMillis));
         this.nowMillis = nowMillis;
     }
 
     long millisOf(Row row) {
+        return millisOf(row, "");
+    }
+
+    /** {@code statedZone} is what the file says of this row's zone, outside its time; empty if nothing. */
+    long millisOf(Row row, String statedZone) {
         if (known.size() == MAX_KNOWN) {
             known.clear();
         }
-        return known.computeIfAbsent(row.text(Column.TIME).strip(), text -> parse(row.line(), text));
+        String text = textOf(row);
+        return known.computeIfAbsent(
+                statedZone.isEmpty() ? text : text + '\0' + statedZone, _ -> parse(row.line(), text, statedZone));
     }
 
-    private long parse(long line, String text) {
+    boolean isZone(String text) {
+        return zones.parse(text) != null;
+    }
+
+    private static String textOf(Row row) {
+        String time = row.text(Column.TIME).strip();
+        String date = row.text(Column.DATE).strip();
+        if (date.isEmpty() || !row.layout().positions().containsKey(Column.TIME)) {
+            return date.isEmpty() ? time : date;
+        }
+        return TIME_OF_DAY.matcher(time).matches() ? date + " " + time : time;
+    }
+
+    private long parse(long line, String text, String statedZone) {
         Refusal.require(!Numbers.isBlank(text), "time", "is missing");
-        long timeMillis = isIso() && UNIX.matcher(text).matches() ? unix(text) : civil(line, text);
+        long timeMillis = isIso() && UNIX.matcher(text).matches() ? unix(text) : civil(line, text, statedZone);
         Refusal.require(timeMillis >= EARLIEST_MILLIS, "time", "is before the year 2000");
         Refusal.require(timeMillis <= nowMillis + CLOCK_SLACK_MILLIS, "time", "is in the future");
         return timeMillis;
@@ -88,6 +133,10 @@ public final class Times {
     }
 
     private long unix(String text) {
+        Refusal.require(
+                !COMPACT_DATE.matcher(text).matches(),
+                "time",
+                "looks like a date without marks; give its pattern, such as --time-format yyyyMMddHHmm");
         double number = Double.parseDouble(text.replace(',', '.'));
         Refusal.require(
                 millis || number < LEAST_THAT_LOOKS_LIKE_MILLIS,
@@ -96,7 +145,7 @@ public final class Times {
         return Math.round(millis ? number : number * 1000);
     }
 
-    private long civil(long line, String text) {
+    private long civil(long line, String text, String statedZone) {
         if (isIso() && LOCAL_DATE.matcher(text).lookingAt()) {
             throw new BadFile(
                     line,
@@ -104,23 +153,56 @@ public final class Times {
                             + " give its pattern, such as --time-format 'dd/MM/yyyy HH:mm'");
         }
         try {
-            TemporalAccessor parsed = format.parse(text);
-            ZoneId stated = text.endsWith("UTC") ? ZoneOffset.UTC : null;
-            ZoneId in = parsed.isSupported(ChronoField.OFFSET_SECONDS)
+            Matcher endOfDay = END_OF_DAY.matcher(withZoneId(line, text));
+            int daysLater = endOfDay.find() ? 1 : 0;
+            TemporalAccessor parsed = format.parse(endOfDay.replaceFirst("00"));
+            LocalDateTime local = LocalDate.from(parsed).plusDays(daysLater).atTime(timeOfDay(parsed));
+            ZoneId own = parsed.isSupported(ChronoField.OFFSET_SECONDS)
                     ? ZoneOffset.from(parsed)
                     : parsed.query(TemporalQueries.zone());
-            in = Stream.of(in, stated, zone)
-                    .filter(Objects::nonNull)
-                    .findFirst()
-                    .orElseThrow(() -> new BadFile(
-                            line,
-                            "the time " + text + " has no zone; give one, such as --zone Europe/Paris or --zone UTC"));
-            LocalDateTime local = LocalDateTime.from(parsed);
+            ZoneId in = own != null ? own : text.endsWith("UTC") ? ZoneOffset.UTC : zoneFor(line, text, statedZone);
             List<ZoneOffset> offsets = in.getRules().getValidOffsets(local);
             Refusal.require(offsets.size() == 1, "time", "was skipped or repeated when the clocks changed");
             return local.toInstant(offsets.getFirst()).toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
             throw Refusal.invalid("time", "is not a date and time; see --time-format");
         }
+    }
+
+    /** The text with any zone letters replaced by what they stand for. */
+    private String withZoneId(long line, String text) {
+        Matcher letters = ZONE_LETTERS.matcher(text);
+        return takesLetters && letters.find()
+                ? letters.replaceFirst(known(line, letters.group()).getId())
+                : text;
+    }
+
+    /** A date alone stands for its start. Hours that do not make a time, as 1 to 12 without a.m. or p.m., are refused. */
+    private static LocalTime timeOfDay(TemporalAccessor parsed) {
+        return Stream.of(ChronoField.values()).anyMatch(field -> field.isTimeBased() && parsed.isSupported(field))
+                ? LocalTime.from(parsed)
+                : LocalTime.MIDNIGHT;
+    }
+
+    private ZoneId zoneFor(long line, String text, String statedZone) {
+        if (!Numbers.isBlank(statedZone)) {
+            return known(line, statedZone);
+        }
+        if (zone == null) {
+            throw new BadFile(
+                    line, "the time " + text + " has no zone; give one, such as --zone Europe/Paris or --zone UTC");
+        }
+        return zone;
+    }
+
+    private ZoneId known(long line, String text) {
+        ZoneId stated = zones.parse(text);
+        if (stated == null) {
+            throw new BadFile(
+                    line,
+                    "the zone " + text + " is unknown or has several meanings; give the --zone that uses it, such as"
+                            + " America/Chicago for CST, or --ignore-column if its column holds something else");
+        }
+        return stated;
     }
 }

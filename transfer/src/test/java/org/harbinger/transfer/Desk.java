@@ -7,10 +7,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.harbinger.api.Sensor;
 
 /** An operator's desk: one scratch file and a registry. */
@@ -20,6 +23,8 @@ final class Desk {
 
     final MemoryRegistry registry = new MemoryRegistry();
     final Map<Column, String> columns = new EnumMap<>(Column.class);
+    final Map<String, Set<String>> where = new HashMap<>();
+    final List<String> ignored = new ArrayList<>();
     String idPrefix = "";
     Charset encoding = StandardCharsets.UTF_8;
     SensorImport.Options options =
@@ -45,8 +50,12 @@ final class Desk {
     }
 
     ImportReport loadHistory(String text) throws IOException {
+        return loadHistory(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    ImportReport loadHistory(byte[] bytes) throws IOException {
         ImportReport report = newReport();
-        new HistoryImport(registry, historyOptions, report, QUIET).run(source(text.getBytes(StandardCharsets.UTF_8)));
+        new HistoryImport(registry, historyOptions, report, QUIET).run(source(bytes));
         return report;
     }
 
@@ -70,6 +79,6 @@ final class Desk {
     }
 
     private Source source(byte[] bytes) throws IOException {
-        return new Source(Files.write(file, bytes), encoding, columns, idPrefix);
+        return new Source(Files.write(file, bytes), encoding, new Source.Choices(columns, where, ignored), idPrefix);
     }
 }

@@ -47,6 +47,7 @@ class DeviceListTest {
     }
 
     private Map<String, URI> read(String text, Charset saved) throws IOException {
-        return DeviceList.read(new Source(Files.writeString(file, text, saved), StandardCharsets.UTF_8, Map.of(), ""));
+        return DeviceList.read(
+                new Source(Files.writeString(file, text, saved), StandardCharsets.UTF_8, Source.Choices.NONE, ""));
     }
 }

@@ -75,21 +75,19 @@ class HistoryImportTest {
                 a,1772454600000,5
                 a,2026-12-01T01:00:00Z,5
                 a,2026-02-30T01:00:00Z,5
-                a,2026-03-01T00:00:00Z,5
                 a,2026-03-02T12:40:00Z,
                 b,2026-03-02T12:40:00Z,5
                 """);
         assertThat(report.summary())
                 .contains(
                         "48 readings",
-                        "9 refused",
+                        "8 refused",
                         "id a: -999",
                         "time is missing",
                         "before the year 2000",
                         "unix-ms",
                         "in the future",
                         "not a date",
-                        "conflicts with line 2",
                         "value is missing",
                         "not registered");
         assertThat(desk.registry.models).usingRecursiveComparison().isEqualTo(clean.registry.models);

@@ -118,6 +118,8 @@ class RoundTripTest {
                     random.nextInt(9) == 0 ? "" : text(random, PIECES.size()),
                     random.nextInt(5000),
                     random.nextInt(1, 31),
+                    random.nextBoolean(),
+                    random.nextBoolean(),
                     random.nextBoolean()));
         }
         return desk;

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SensorImportTest {
@@ -40,6 +43,12 @@ class SensorImportTest {
                         + "\"lat\":48.8566,\"lon\":2.3522,\"capacity\":1.2e3}\n]},\"version\":\"3.0\"}",
                 "{\"features\":[{\"type\":\"Feature\",\"id\":0,\"geometry\":{\"type\":\"Point\",\"coordinates\":[2.3522,48.8566,35]},"
                         + "\"properties\":{\"id\":7.0,\"name\":\"Café\",\"capacity\":1200}}]}",
+                "id,name,geom,capacity\n7,Café,POINT (2.3522 48.8566),1200",
+                "id,station_id,name,WKT,capacity\n7,7,Café,SRID=4326;Point Z(2.3522 48.8566 35),1200",
+                "id,lat,lon\nname,lon,lat,capacity,station_id\nCafé,2.3522,48.8566,1200,7",
+                "{\"station\":{\"id\":7,\"name\":\"Café\"},\"position\":{\"lat\":48.8566,\"lng\":2.3522},\"capacity\":1200}",
+                "{\"data\":{\"id\":7},\"name\":\"Café\",\"capacity\":1200,\"owner\":{\"id\":3},"
+                        + "\"location\":{\"type\":\"Point\",\"coordinates\":[2.3522,48.8566]}}",
                 "[{\"id\":7,\"name\":\"Café\",\"lat\":48.8566,\"lon\":2.3522,\"capacity\":1200}]",
                 "\n{\"id\":7,\"name\":\"Café\",\"lat\":48.8566,\"lon\":2.3522,\"capacity\":1200,\"other\":[]}\r\n\r\n"
             })
@@ -65,6 +74,9 @@ class SensorImportTest {
     @CsvSource(delimiter = '|', textBlock = """
         id,x,y~a,1,2                             | --column lat=NAME
         site_id,device_id,lat,lon~a,b,1,2        | --id-column
+        id,station_id,lat,lon~1,b,1,2            | --id-column
+        {"owner":{"id":3},"lat":1,"lon":2}       | [owner.id, lat, lon]
+        id,lat,lon~a,1,2~id,y,x~b,1,2            | line 3 is another header
         id,lat,lat,lon~a,1,2,3                   | could be the lat
         id,lat,lon~a,1,2~"b,1,2~c,1,2            | never closed
         [{"id":1,"lat":1,"lon":2},~{"id":2,      | line 2: the JSON is damaged
@@ -114,7 +126,8 @@ class SensorImportTest {
         assertThatThrownBy(() -> desk.load(feed(48.8, 48.9)))
                 .isInstanceOf(BadFile.class)
                 .hasMessageContaining("--id-prefix");
-        assertThat(desk.load(feed(51.5, 51.601, 51.9)).summary()).contains("2 updated, 1 unchanged");
+        assertThat(desk.load(feed(51.5, 51.601, 51.9)).summary())
+                .contains("1 updated, 1 unchanged, 1 refused", "--allow-replace");
 
         desk.idPrefix = "paris:";
         desk.load(feed(48.8, 48.9));
@@ -122,6 +135,38 @@ class SensorImportTest {
 
         desk.options = new SensorImport.Options("bike-dock", "g", false, true, SensorImport.Swapped.REFUSE, false);
         assertThat(desk.load(feed(45.7, 45.8)).summary()).contains("2 updated");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void noFormatReplacesAnotherTownsSensors(Export.Format format, @TempDir Path folder) throws IOException {
+        Desk other = new Desk(folder);
+        other.register(Sensor.of("9001", "bike-dock", "g", 12, 30), Sensor.of("new", "bike-dock", "g", 12, 30));
+        for (Sensor ours :
+                List.of(Sensor.of("9001", "bike-dock", "g", 9, 30), Sensor.of("9001", "parking-bay", "g", 12, 30))) {
+            desk.register(ours);
+            assertThatThrownBy(() -> desk.load(other.export(format)))
+                    .hasMessageContainingAll("9001", "--id-prefix", "--allow-replace");
+            assertThat(desk.registry.sensors.values()).containsExactly(ours);
+        }
+    }
+
+    @Test
+    void anIdThatIsTakenIsRefusedHoweverLateInTheFile() throws IOException {
+        Sensor ours = Sensor.of("s10500", "bike-dock", "g", 9, 30);
+        desk.register(ours);
+        assertThat(desk.load(rows(11_000)).summary()).contains("10,999 created", "line 10502, id s10500");
+        assertThat(desk.sensor("s10500")).isEqualTo(ours);
+    }
+
+    @Test
+    void aNestedIdCanBeNamedAndRowsChosen() throws IOException {
+        desk.columns.put(Column.ID, "owner.id");
+        desk.where.put("town", Set.of("a"));
+        String row = "{\"owner\":{\"id\":%d},\"town\":\"%s\",\"lat\":1,\"lon\":2}\n";
+        assertThat(desk.load(row.formatted(3, "a") + row.formatted(4, "b")).summary())
+                .contains("Columns: id from owner.id, lat, lon.", "left out 1 rows");
+        assertThat(desk.registry.sensors).containsOnlyKeys("3");
     }
 
     private static String feed(double... lats) {
@@ -204,7 +249,7 @@ class SensorImportTest {
         for (Export.Format format : Export.Format.values()) {
             assertThat(desk.load(desk.export(format)).summary()).contains("22 unchanged");
         }
-        desk.options = new SensorImport.Options("bike-dock", "g", false, false, SensorImport.Swapped.EXCHANGE, false);
+        desk.options = new SensorImport.Options("bike-dock", "g", false, true, SensorImport.Swapped.EXCHANGE, false);
         assertThat(desk.load(file).summary()).contains("1 updated, 21 unchanged");
         assertThat(desk.sensor("odd")).isEqualTo(Sensor.of("odd", "bike-dock", "g", 48.86, 2.35));
     }
@@ -222,7 +267,7 @@ class SensorImportTest {
         assertThat(report.summary())
                 .contains("5,000 refused", "line 5002, id a")
                 .doesNotContain("\33")
-                .hasLineCount(8);
+                .hasLineCount(9);
         assertThat(desk.refused.toString()).hasLineCount(5002).doesNotContain(",=x");
     }
 

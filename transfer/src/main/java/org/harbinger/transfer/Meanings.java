@@ -1,0 +1,153 @@
+package org.harbinger.transfer;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.harbinger.api.Kind;
+import org.harbinger.transfer.Qualifiers.Qualifier;
+import org.harbinger.transfer.Qualifiers.Says;
+
+/**
+ * Makes sure that a history's values are readings of their kind: one quantity, in the kind's unit, and all equally
+ * valid. Publishers disagree on what flags mean (0 is good for one and bad for the next), so where rows differ the
+ * operator chooses. A file may hold several kinds, so each row's meaning is noted first, and judged once its sensor's
+ * kind is known. For one thread.
+ */
+final class Meanings {
+    private static final int MAX_MEANINGS = 10_000;
+    private static final List<Double> COMMON_CODES =
+            List.of(-999.0, -999.9, -9999.0, -99_999.0, -32_768.0, 32_767.0, 65_535.0);
+    private static final Pattern BAD_FLAG =
+            Pattern.compile("-\\d+|(invalid|not.?valid|bad|err|fault|fail|suspect|missing|reject|offline).*");
+    private static final Pattern NO = Pattern.compile("0|f|false|n|no");
+    private static final Pattern YES = Pattern.compile("1|t|true|y|yes");
+    private static final Pattern NAMES_GOOD = Pattern.compile("(?i).*(?<!in)valid(?!at).*");
+    private static final Pattern NAMES_BAD = Pattern.compile("(?i).*(invalid|error|fault|suspect|outlier|flagged).*");
+
+    /** What one column says of a row. */
+    private record Statement(Qualifier column, String text) {}
+
+    private record First(String text, long line) {}
+
+    private record Topic(Kind kind, String column) {}
+
+    /**
+     * All that a file says of some of its rows.
+     *
+     * @param number from 0, in order of appearance
+     * @param line of the first such row
+     * @param unit canonical; empty if none is stated
+     */
+    private record Meaning(int number, long line, String unit, String unitText, List<Statement> statements) {}
+
+    private final Units units;
+    private final Times times;
+    private final IdentityHashMap<Layout, Qualifiers> qualifiers = new IdentityHashMap<>();
+    private final Map<List<Object>, Meaning> byText = new HashMap<>();
+    private final List<Meaning> all = new ArrayList<>();
+    private final Map<Topic, First> firsts = new HashMap<>();
+
+    Meanings(Units units, Times times) {
+        this.units = units;
+        this.times = times;
+    }
+
+    /** What the file says of the row's zone, outside its time. */
+    String zoneOf(Row row) {
+        Qualifiers said = qualifiersOf(row);
+        for (Qualifier column : said.columns()) {
+            String text = row.others().get(column.index());
+            if (column.says() == Says.ZONE && !text.isEmpty()) {
+                return text;
+            }
+        }
+        return said.zone();
+    }
+
+    /** The number of the row's meaning. */
+    int of(Row row) {
+        Qualifiers said = qualifiersOf(row);
+        String unit = said.unit();
+        List<Statement> statements = new ArrayList<>();
+        for (Qualifier column : said.columns()) {
+            String text = row.others().get(column.index());
+            if (column.says() == Says.UNIT) {
+                unit = Numbers.isBlank(text) ? unit : text;
+            } else if (column.says() != Says.ZONE && !column.chosen()) {
+                statements.add(new Statement(column, text));
+            }
+        }
+        List<Object> key = List.of(unit, statements);
+        Meaning meaning = byText.get(key);
+        if (meaning == null) {
+            if (all.size() == MAX_MEANINGS) {
+                throw new BadFile(
+                        row.line(),
+                        "the rows differ in over " + MAX_MEANINGS + " ways in "
+                                + said.columns().stream().map(Qualifier::name).toList()
+                                + "; choose rows with --where NAME=VALUE, or give --ignore-column NAME");
+            }
+            meaning = new Meaning(all.size(), row.line(), Units.canonical(unit), unit, statements);
+            all.add(meaning);
+            byText.put(key, meaning);
+        }
+        return meaning.number;
+    }
+
+    /** Refuses the file unless rows of the numbered meaning can be learnt by {@code kind}, beside those judged before. */
+    void require(int number, Kind kind) {
+        Meaning meaning = all.get(number);
+        for (Statement statement : meaning.statements) {
+            String name = statement.column.name();
+            First first = firsts.computeIfAbsent(new Topic(kind, name), _ -> new First(statement.text, meaning.line));
+            if (!first.text.equalsIgnoreCase(statement.text)) {
+                throw new BadFile("the " + name + " of " + kind.name() + " readings is '" + first.text + "' on line "
+                        + first.line + " and '" + statement.text + "' on line " + meaning.line
+                        + "; choose the rows to learn from, as in --where '" + name + "=" + first.text
+                        + "' (repeat it for more values), or give --ignore-column '" + name + "'");
+            }
+            if (statement.column.says() == Says.VALIDITY && looksBad(name, statement.text)) {
+                throw new BadFile(
+                        meaning.line,
+                        "the " + name + " '" + statement.text + "' seems to mark a bad reading;"
+                                + " choose the good rows with --where '" + name + "=VALUE', or give --ignore-column '"
+                                + name + "'");
+            }
+        }
+        if (!meaning.unit.isEmpty()
+                && !units.converts(meaning.unit)
+                && !meaning.unit.equals(Units.canonical(kind.unit()))) {
+            throw new BadFile(
+                    meaning.line,
+                    "the value is in " + meaning.unitText + ", but " + kind.name() + " reads in "
+                            + kind.unit() + "; give " + Units.advice(meaning.unitText, kind.unit())
+                            + ", or choose other rows with --where NAME=VALUE");
+        }
+    }
+
+    /** NaN for a fault code, which a conversion could bring into range: -999 cm is not a level of -9.99 m. */
+    double inUnitOf(Kind kind, double written, int number) {
+        double converted = units.convert(written, all.get(number).unit);
+        boolean code = converted != written
+                && (COMMON_CODES.contains(written) || kind.faultCodes().contains(written));
+        return code ? Double.NaN : converted;
+    }
+
+    private static boolean looksBad(String name, String flag) {
+        String plain = flag.toLowerCase(Locale.ROOT);
+        return BAD_FLAG.matcher(plain).matches()
+                || (NAMES_GOOD.matcher(name).matches() && NO.matcher(plain).matches())
+                || (NAMES_BAD.matcher(name).matches() && YES.matcher(plain).matches());
+    }
+
+    private Qualifiers qualifiersOf(Row row) {
+        if (qualifiers.size() == MAX_MEANINGS) {
+            qualifiers.clear();
+        }
+        return qualifiers.computeIfAbsent(row.layout(), layout -> Qualifiers.of(layout, times::isZone));
+    }
+}

@@ -1,0 +1,32 @@
+package org.harbinger.transfer;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.harbinger.api.Refusal;
+
+/** A row's place in degrees, from two cells or from one of well-known text. It may be out of range. */
+record Place(double lat, double lon) {
+    private static final Pattern WKT = Pattern.compile(
+            "(?:SRID=(\\d++);)?\\s*+POINT\\s*+Z?M?\\s*+\\(\\s*+([^\\s)]++)\\s++([^\\s)]++)(?:\\s++[^\\s)]++){0,2}\\s*+\\)",
+            Pattern.CASE_INSENSITIVE);
+
+    static Place of(Row row) {
+        String point = row.text(Column.POINT).strip();
+        if (!Numbers.isBlank(point)) {
+            Matcher parts = WKT.matcher(point);
+            Refusal.require(
+                    parts.matches(), "point", "must be like POINT (lon lat); or give lat and lon a column each");
+            Refusal.require(
+                    parts.group(1) == null || parts.group(1).equals("4326"),
+                    "point",
+                    "is not in WGS 84; convert it to SRID 4326");
+            return of(parts.group(3), parts.group(2));
+        }
+        return of(row.text(Column.LAT), row.text(Column.LON));
+    }
+
+    private static Place of(String lat, String lon) {
+        Refusal.require(!Numbers.isBlank(lat) && !Numbers.isBlank(lon), "row", "has no place: lat or lon is blank");
+        return new Place(Numbers.degrees(Column.LAT, lat), Numbers.degrees(Column.LON, lon));
+    }
+}

@@ -1,0 +1,239 @@
+package org.harbinger.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.zip.GZIPOutputStream;
+import org.harbinger.api.Sensor;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A history is learnt as it is meant, or refused with advice that works. In the tables, ~ ends a line and T is a time. */
+class HistoryMeaningTest {
+    private static final String TIME = "2026-07-01T08:00:00Z";
+
+    private final Path folder;
+
+    HistoryMeaningTest(@TempDir Path folder) {
+        this.folder = folder;
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        id,station_id,time,value~1,air,T,8                     | --id-column | id=station_id        | air,T,8
+        id,gauge,time,value~1,air,T,8~2,river,T,2~3,1,T,0      | count the rows | id=gauge          | air,T,8~river,T,2~1,T,0
+        id,time,pm1.0,pm2.5,pm10.0~air,T,3,9,60                | pm10.0      | value=pm10.0         | air,T,60
+        id,parameter,value,datetime~air,pm1,3,T~air,pm25,8,T   | --where 'parameter=pm1' | where parameter=pm25 | air,T,8
+        id,time,value,Value Type~air,T,8,P2~1,T,91,humidity    | --where     | where value_type=P2  | air,T,8
+        id,time,value,unit~air,T,91,%                          | reads in ug/m3 | convert %=1       | air,T,91
+        id,time,value,unit~river,T,341,cm                      | --convert cm=0.01 | convert cm=0.01 | river,T,3.41
+        id,time,Value [feet]~river,T,10                        | --convert feet=0.3048 | convert ft=0.3048 | river,T,3.048
+        id,time,value~1,T,5~id,time,value (cm)~river,T,341     | line 4      | convert cm=0.01      | 1,T,5~river,T,3.41
+        id,time,value,validity~air,T,80,1~1,T,0,-1             | --where 'validity=1' | where validity=1 | air,T,80
+        id,time,value,QC flag~air,T,80,~1,T,0,X                | --where     | where QC flag=       | air,T,80
+        id,time,value,is_valid~air,T,0,false                   | bad reading | ignore is_valid      | air,T,0
+        {"id":"air","time":"T","value":8,"parameter":{"units":"ppm"}} | ppm  | convert ppm=2+1      | air,T,17
+        id,time,zone,value~air,2026-07-01 02:00,CST,8          | America/Chicago | zone America/Chicago | air,T,8
+        id,date,value~air,2026-07-01,7                         | --zone      | zone -08:00          | air,T,7
+        """)
+    void aRefusalChangesNothingAndItsAdviceWorks(String file, String cause, String option, String meant)
+            throws IOException {
+        Desk desk = desk();
+        assertThatThrownBy(() -> desk.loadHistory(text(file)))
+                .isInstanceOf(BadFile.class)
+                .hasMessageContaining(cause);
+        assertThat(desk.registry.models).isEmpty();
+
+        give(desk, option);
+        assertLearns(desk, file, meant);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        id,time,value,battery~air,T,1.5,88~id,time,battery,value~river,T,91,2.5     | air,T,1.5~river,T,2.5
+        id,time,value~air,T,1.5~battery,reading,timestamp,sensor,x~91,2.5,T,river,y | air,T,1.5~river,T,2.5
+        id,sensor_id,time,value~air,air,T,8                                         | air,T,8
+        id,time,value,parameter,unit,qc~air,T,8,pm25,µg/m³,0~river,T,2,level,Metres,1 | air,T,8~river,T,2
+        id,time,value,battery_status,unit_id~air,T,8,low,5~1,T,9,ok,6               | air,T,8~1,T,9
+        {"sensor":{"id":"air"},"reading":{"taken_at":"T","value":8}}                | air,T,8
+        site_no,datetime,tz_cd,value~air,2026-07-01 04:00,EDT,1~1,2026-07-01 03:00,EST,2 | air,T,1~1,T,2
+        id,time (UTC),value~air,2026-07-01 08:00,1                                  | air,T,1
+        id,Date,Time,value~air,2026-07-01,10:00,7                                   | air,T,7
+        id,date,timestamp,value~air,2026-07-01,T,7                                  | air,T,7
+        """)
+    void aFileThatSaysWhatItMeansIsReadSo(String file, String meant) throws IOException {
+        Desk desk = desk();
+        give(desk, "zone Europe/Paris");
+        assertLearns(desk, file, meant);
+    }
+
+    @Test
+    void aColumnIsNotTakenForOneThatDiffersInItsDigitsOrItsUnit() {
+        for (String asked : List.of("pm10", "temp (F)")) {
+            Desk desk = desk();
+            give(desk, "value=" + asked);
+            assertThatThrownBy(() -> desk.loadHistory(text("id,time,pm1.0,pm10.0,temp (C)~air,T,3,60,5")))
+                    .hasMessageContaining("no column is named");
+        }
+    }
+
+    @Test
+    void aSecondSitesOtherQuantityIsNotReadByTheFirstHeader() throws IOException {
+        String site = "# a site~site_no,datetime,%1$s,%1$s_cd~15s,20d,14n,10s~%2$s,T,%3$s,P~".replace(',', '\t');
+        String first = site.formatted("11_00065", "river", "1.5");
+        Desk desk = desk();
+        give(desk, "value=11_00065");
+        assertThatThrownBy(() -> desk.loadHistory(text(first + site.formatted("22_00060", "1", "310"))))
+                .hasMessageContaining("line 6 is another header");
+        assertLearns(desk, first, "river,T,1.5");
+    }
+
+    @Test
+    void aFaultCodeInsideTheRangeIsNoReadingInAnyUnit() throws IOException {
+        Desk desk = desk();
+        desk.register(new Sensor("dock", "bike-dock", "g", 1, 2, "", 20, 30, false));
+        give(desk, "convert cm=0.01");
+        for (String row : List.of(
+                "air,T,-1", "air,T,9999", "air,T,false", "river,T,-99", "river,T,-999,cm", "dock,T,255", "dock,T,90")) {
+            assertThat(desk.loadHistory(text("id,time,value,unit~" + row)).refused())
+                    .as(row)
+                    .isOne();
+        }
+        assertThat(desk.registry.models).isEmpty();
+        assertThat(desk.loadHistory(text("id,time,value~dock,T,23~air,T,-0.25")).accepted())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void ofTwoValuesAtOneTimeNeitherIsLearnt() throws IOException {
+        Desk desk = desk();
+        assertThat(desk.loadHistory(text("id,time,value,what~air,T,3,a~air,T,8,b"))
+                        .summary())
+                .contains("2 refused", "--where", "line 2, id air: conflicts with line 3");
+        assertThat(desk.registry.models).isEmpty();
+    }
+
+    @Test
+    void aRowForEachChangeIsTakenForALog() throws IOException {
+        Desk desk = desk();
+        desk.register(Sensor.of("bay", "parking-bay", "g", 1, 2));
+        StringBuilder file = new StringBuilder("id,time,value\n");
+        SplittableRandom random = new SplittableRandom(1);
+        long seconds = Instant.parse(TIME).getEpochSecond();
+        for (int change = 0; change < 200; change++) {
+            seconds += random.nextInt(60, 7200);
+            file.append("bay," + seconds + "," + change % 2 + "\n");
+        }
+        assertThat(desk.loadHistory(file.toString()).summary()).contains("parking-bay rows are a log of changes");
+    }
+
+    @Test
+    void theSummaryNamesTheColumns() throws IOException {
+        assertThat(desk().loadHistory(text("Sensor,timestamp,value,battery~air,T,8,90"))
+                        .summary())
+                .contains("Columns: id from Sensor, time from timestamp, value.", "Other columns: battery.");
+    }
+
+    @Test
+    void aGzippedFileLoadsUnlessItIsCutShort() throws IOException {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(packed)) {
+            out.write(text("\uFEFFid,time,value~air,T,8").getBytes(StandardCharsets.UTF_8));
+        }
+        Desk desk = desk();
+        for (int length = 3; length < packed.size(); length++) {
+            byte[] cut = Arrays.copyOf(packed.toByteArray(), length);
+            assertThatThrownBy(() -> desk.loadHistory(cut)).hasMessageContaining("cut short");
+        }
+        desk.loadHistory(packed.toByteArray());
+        assertThat(desk.registry.models).containsOnlyKeys("air");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        2026-07-01 08:00 EST          |                              | 2026-07-01T13:00:00Z
+        2026-07-01 08:00 EST          | yyyy-MM-dd HH:mm z           | 2026-07-01T13:00:00Z
+        2026-07-01 08:00 BST          | yyyy-MM-dd HH:mm zzz         | 2026-07-01T07:00:00Z
+        2026-07-01 08:00 PDT          | yyyy-MM-dd HH:mm             | 2026-07-01T15:00:00Z
+        Wed Jul 1 08:00:00 BST 2026   | EEE MMM d HH:mm:ss z yyyy    | 2026-07-01T07:00:00Z
+        7/1/2026 8:00 PM EDT          | M/d/yyyy h:mm a z            | 2026-07-02T00:00:00Z
+        2026-07-01 08:00 GMT+2        |                              | 2026-07-01T06:00:00Z
+        2026-07-01 08:00 Asia/Tokyo   |                              | 2026-06-30T23:00:00Z
+        2026-07-01T08:00+02:00[Europe/Paris] |                       | 2026-07-01T06:00:00Z
+        2026-07-01 24:00:00           |                              | 2026-07-01T22:00:00Z
+        01.07.2026 24:00              | dd.MM.yyyy kk:mm             | 2026-07-01T22:00:00Z
+        2026-7-1 8:24:00              |                              | 2026-07-01T06:24:00Z
+        2026-07-01                    |                              | 2026-06-30T22:00:00Z
+        20260701                      | yyyyMMdd                     | 2026-06-30T22:00:00Z
+        202607010830                  | yyyyMMddHHmm                 | 2026-07-01T06:30:00Z
+        """)
+    void aTimeIsReadInTheZoneThatItStates(String text, @Nullable String format, Instant meant) {
+        assertThat(Instant.ofEpochMilli(inParis(format, text))).isEqualTo(meant);
+    }
+
+    @Test
+    void anHourThatMayBeMorningOrEveningIsNotMidnight() {
+        assertThatThrownBy(() -> inParis("yyyy-MM-dd hh:mm", "2026-07-01 08:00"))
+                .hasMessageContaining("not a date");
+    }
+
+    private static long inParis(@Nullable String format, String text) {
+        return new Times(format, ZoneId.of("Europe/Paris"), Desk.NOW_MILLIS)
+                .millisOf(new Row(1, Map.of(Column.TIME, text), false, null));
+    }
+
+    private void assertLearns(Desk desk, String file, String meant) throws IOException {
+        assertThat(desk.loadHistory(text(file)).refused())
+                .as("%s", desk.refused)
+                .isZero();
+        Desk clean = desk();
+        clean.loadHistory(text("id,time,value~" + meant));
+        assertThat(desk.registry.models).isNotEmpty().usingRecursiveComparison().isEqualTo(clean.registry.models);
+    }
+
+    private static void give(Desk desk, String option) {
+        String verb = option.split("[ =]", 2)[0];
+        String rest = option.substring(verb.length() + 1);
+        Times times = new Times(null, verb.equals("zone") ? ZoneId.of(rest) : null, Desk.NOW_MILLIS);
+        Units units = new Units(verb.equals("convert") ? List.of(rest) : List.of());
+        desk.historyOptions = new HistoryImport.Options(null, times, units, null, false, false);
+        switch (verb) {
+            case "id" -> desk.columns.put(Column.ID, rest);
+            case "value" -> desk.columns.put(Column.VALUE, rest);
+            case "ignore" -> desk.ignored.add(rest);
+            case "where" ->
+                desk.where
+                        .computeIfAbsent(rest.split("=", 2)[0], _ -> new HashSet<>())
+                        .add(rest.split("=", 2)[1]);
+            default -> {}
+        }
+    }
+
+    private Desk desk() {
+        Desk desk = new Desk(folder);
+        desk.register(
+                Sensor.of("air", "air-monitor", "g", 1, 2),
+                Sensor.of("1", "air-monitor", "g", 1, 2),
+                Sensor.of("river", "river-gauge", "g", 1, 2));
+        return desk;
+    }
+
+    private static String text(String table) {
+        return table.replace('~', '\n').replaceAll("\\bT\\b", TIME);
+    }
+}
