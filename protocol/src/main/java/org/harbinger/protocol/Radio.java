@@ -2,6 +2,8 @@ package org.harbinger.protocol;
 
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.harbinger.protocol.wire.Arm;
+import org.harbinger.protocol.wire.Arming;
 import org.harbinger.protocol.wire.Result;
 
 /** How a {@link Relay} reaches its sensors. The relay calls it on its own loop, so no method may block. */
@@ -15,18 +17,56 @@ public interface Radio {
      */
     void transmit(String sensor, long seq, Consumer<Reply> done);
 
+    /**
+     * As {@link #transmit(String, long, Consumer)}, with an arm, or a cancel if it has no edges, in the same
+     * transmission. The reply says {@linkplain Reply#with what became of it}.
+     */
+    default void transmit(String sensor, long seq, Arm arm, Consumer<Reply> done) {
+        transmit(sensor, seq, reply -> done.accept(reply.with(Hold.REFUSED)));
+    }
+
+    /** Says where reports go from now on. Called once by each relay, before anything else. */
+    default void listen(Listener listener) {}
+
+    /** Takes what armed sensors transmit. Any thread. */
+    interface Listener {
+        /**
+         * Takes each report that is heard, repeats included. {@code answer} runs on the relay's loop, with true to
+         * acknowledge the report and false to reject it, which ends the sensor's arm.
+         *
+         * @param seq its arm's probe's number, plus its own count from 1
+         * @param reply fresh if the sensor measured it as it reported
+         */
+        void heard(String sensor, long seq, Reply reply, Consumer<Boolean> answer);
+
+        /** The radio is too busy to hear every report. */
+        void missed();
+    }
+
+    /** What a sensor holds after a probe with an arm. {@code edges} and {@code burst} are 0 unless it took fewer. */
+    record Hold(Arming arming, int edges, int burst) {
+        public static final Hold UNKNOWN = new Hold(Arming.ARMING_UNKNOWN, 0, 0);
+        public static final Hold ARMED = new Hold(Arming.ARMING_ARMED, 0, 0);
+        public static final Hold CANCELLED = new Hold(Arming.ARMING_CANCELLED, 0, 0);
+        public static final Hold REFUSED = new Hold(Arming.ARMING_REFUSED, 0, 0);
+    }
+
     /** How a transmission ended. */
-    record Reply(Result result, double value, OptionalLong ageMillis, boolean isBoolean) {
+    record Reply(Result result, double value, OptionalLong ageMillis, boolean isBoolean, Hold hold) {
         public static final Reply NONE = new Reply(Result.RESULT_NO_REPLY, 0, OptionalLong.empty());
         public static final Reply OUT_OF_SERVICE = new Reply(Result.RESULT_OUT_OF_SERVICE, 0, OptionalLong.empty());
 
         public Reply(Result result, double value, OptionalLong ageMillis) {
-            this(result, value, ageMillis, false);
+            this(result, value, ageMillis, false, Hold.UNKNOWN);
         }
 
         /** The same, from a sensor that said true or false and not a number. */
         public Reply asBoolean() {
-            return new Reply(result, value, ageMillis, true);
+            return new Reply(result, value, ageMillis, true, hold);
+        }
+
+        public Reply with(Hold held) {
+            return new Reply(result, value, ageMillis, isBoolean, held);
         }
 
         /** The sensor took this reading after the request was transmitted. */
