@@ -25,6 +25,7 @@ const PURPOSES = {
   learn: "To keep a model current",
   sentinel: "To watch for a shared shift",
   retry: "After no reply",
+  renew: "Its last reading was getting old",
 };
 
 /** Shows the cluster's health, and its contacts beside those that polling would make. */

@@ -50,6 +50,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}, description: "How many sensors to look at"}
         - {name: models, in: query, schema: {type: boolean}, description: "Include each sensor's model"}
         - {name: min_misses, in: query, schema: {type: integer}, description: "Only sensors with this many unanswered contacts in a row"}
+        - {name: stuck, in: query, schema: {type: boolean}, description: "Only stuck sensors"}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SensorPage"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -503,7 +504,7 @@ components:
         reports: {type: boolean, description: "It can be armed to report a crossing"}
     SensorState:
       type: object
-      required: [id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, out_of_service, reports, version, reading, reads_left, misses, model_version]
+      required: [id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, out_of_service, reports, version, reading, reads_left, misses, stuck, model_version]
       properties:
         id: {type: string}
         kind: {type: string}
@@ -520,6 +521,7 @@ components:
         reading: {anyOf: [{$ref: "#/components/schemas/Reading"}, {type: "null"}]}
         reads_left: {type: integer, description: "Contacts that its budget allows right now"}
         misses: {type: integer, description: "Unanswered contacts in a row"}
+        stuck: {type: boolean, description: "It has kept to one value far longer than its habits allow, and is unchecked in answers"}
         model_version: {type: integer}
         model: {type: string, contentEncoding: base64}
     SensorPage:
@@ -542,7 +544,7 @@ components:
         seq: {type: integer}
         at: {type: string, format: date-time}
         gateway: {type: string}
-        purpose: {enum: [query, verify, ahead, audit, learn, sentinel, retry]}
+        purpose: {enum: [query, verify, ahead, audit, learn, sentinel, retry, renew]}
         app: {type: [string, "null"], description: "The key whose query first asked for it, or (anonymous) or (operator). Null if no query waited."}
         result: {enum: [reading, stale-reading, no-reply, out-of-service, unknown], description: "unknown if the probe is still out, or its outcome was lost"}
         value: {type: [number, "null"]}

@@ -4,7 +4,7 @@ package org.harbinger.api;
 public enum Purpose {
     /** A query was waiting for it. */
     QUERY,
-    /** A query asked for verified matches only. */
+    /** A query asked for verified matches only, or for fresher evidence than its kind keeps. */
     VERIFY,
     /** Ahead of steady demand. */
     AHEAD,
@@ -15,5 +15,7 @@ public enum Purpose {
     /** To measure a shift shared by a district. */
     SENTINEL,
     /** The last contact went unanswered. */
-    RETRY
+    RETRY,
+    /** Answers list it, and its evidence was about to pass the kind's {@code max_age_s}. */
+    RENEW
 }

@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "sensors",
-        description = "Registers, inspects, pauses and removes single sensors, and lists the silent ones.",
+        description = "Registers, inspects, pauses and removes single sensors, and lists the silent and the stuck.",
         footer = "  harbinger sensors show d17")
 final class SensorsCommand {
     @Mixin
@@ -106,9 +106,21 @@ final class SensorsCommand {
                             paramLabel = "N",
                             description = "Unanswered contacts in a row.")
                     int misses) {
-        List<JsonNode> silent = cluster.asOperator(operator -> {
+        Table.of(listed("min_misses=" + misses), "id", "kind", "gateway", "misses", "reading")
+                .print();
+    }
+
+    @Command(
+            description = "Lists the sensors that have kept to one value far longer than their habits allow.",
+            footer = "  harbinger sensors stuck")
+    void stuck() {
+        Table.of(listed("stuck=true"), "id", "kind", "gateway", "reading").print();
+    }
+
+    private List<JsonNode> listed(String filter) {
+        return cluster.asOperator(operator -> {
             List<JsonNode> found = new ArrayList<>();
-            String first = "/v1/sensors?limit=" + Operator.BATCH_ROWS + "&min_misses=" + misses;
+            String first = "/v1/sensors?limit=" + Operator.BATCH_ROWS + "&" + filter;
             for (String target = first; target != null; ) {
                 JsonNode page = operator.call("GET", target, null).join();
                 page.path("sensors").forEach(found::add);
@@ -117,7 +129,6 @@ final class SensorsCommand {
             }
             return found;
         });
-        Table.of(silent, "id", "kind", "gateway", "misses", "reading").print();
     }
 
     private static void report(JsonNode written) {

@@ -2,8 +2,11 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
@@ -14,8 +17,12 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.History;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.index.TestCluster.Transmission;
+import org.harbinger.index.directory.Registry.ModelUpload;
+import org.harbinger.index.map.Settings;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Test;
@@ -267,6 +274,61 @@ class SensorFaultsTest {
                     - heard.get(i - Sensor.MAX_READS_PER_HOUR).nanos();
             assertThat(Duration.ofNanos(spanNanos)).isGreaterThan(Duration.ofHours(1));
         }
+    }
+
+    @Test
+    void shouldReadAListedSensorInTimeAndSoonReportItsSilence() {
+        cluster.await(cluster.admin().putKind(Kind.BIKE_DOCK.withMaxAgeSeconds(300)));
+        cluster.await(cluster.admin().changeSettings(SensorFaultsTest::withSlowestPoll));
+        cluster.reply = Reply.fresh(2);
+        cluster.settle();
+        Query crowded = Query.of(dock.kind(), Area.EVERYWHERE, Range.atLeast(15), Mode.RELIABLE)
+                .withWaitMillis(0);
+        assertThat(watch(crowded, 600).label(0)).isEqualTo(Label.REJECTED);
+
+        cluster.reply = Reply.fresh(19);
+        assertThat(watch(crowded, 300).value(0)).isEqualTo(19);
+
+        cluster.reply = Reply.fresh(-999);
+        assertThat(watch(crowded, 360).label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(cluster.await(cluster.registry().get(dock.id())).misses()).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void shouldTellTheOperatorOfASensorThatHasStuck() {
+        long[] times = LongStream.range(0, 5000)
+                .map(i -> 1_700_000_000_000L + i * 121_000)
+                .toArray();
+        double[] values = IntStream.range(0, 5000)
+                .mapToDouble(i -> i < 2000 ? i / 3 % 11 : 4)
+                .toArray();
+        History history = History.ofSamples(times, values);
+        byte[] model = Fitter.train(Kind.BIKE_DOCK, List.of(history), Fitter.Effort.QUICK, 1)
+                .fitSensor(history);
+        assertThat(cluster.await(cluster.registry().get(dock.id())).stuck()).isFalse();
+
+        cluster.await(cluster.registry().putModel(new ModelUpload(dock.id(), ByteString.copyFrom(model))));
+
+        assertThat(cluster.await(cluster.registry().get(dock.id())).stuck()).isTrue();
+    }
+
+    private static Settings withSlowestPoll(Settings old) {
+        return new Settings(
+                old.shardSensors(),
+                old.shardQueriesPerSecond(),
+                86_400,
+                old.anonymousQueriesPerSecond(),
+                old.deadAfterSeconds(),
+                old.appReadsPerHour());
+    }
+
+    /** Asks every ten seconds, and returns the last answer. */
+    private Rows watch(Query query, int seconds) {
+        for (int second = 0; second < seconds; second += 10) {
+            cluster.search(cluster.running().getLast(), query);
+            cluster.runSeconds(10);
+        }
+        return cluster.search(cluster.running().getLast(), query).rows();
     }
 
     private void demandUntilSpent() {

@@ -53,7 +53,7 @@ final class MemoryRegistry implements Registry {
     public synchronized SensorState.Page list(@Nullable String cursor) {
         List<SensorState> page = sensors.tailMap(cursor == null ? "" : cursor, false).values().stream()
                 .limit(PAGE)
-                .map(sensor -> new SensorState(sensor, 1, null, 0, 0, 0, null))
+                .map(sensor -> new SensorState(sensor, 1, null, 0, 0, false, 0, null))
                 .toList();
         return new SensorState.Page(
                 page, page.isEmpty() ? null : page.getLast().sensor().id());

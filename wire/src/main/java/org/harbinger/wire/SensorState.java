@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readsLeft how many contacts its budget allows right now
  * @param misses how many contacts in a row it has left unanswered
+ * @param stuck whether it has kept to one value far longer than its habits allow
  * @param model null unless it was asked for
  */
 public record SensorState(
@@ -20,6 +21,7 @@ public record SensorState(
         @Nullable LastReading reading,
         int readsLeft,
         int misses,
+        boolean stuck,
         long modelVersion,
         @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] model) {
 

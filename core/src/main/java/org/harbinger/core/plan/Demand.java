@@ -11,8 +11,7 @@ import org.harbinger.api.Range;
  * <p>A sensor keeps {@link #RANGES} ranges. A further one shares the weakest entry, and takes it over with a chance in
  * proportion to its weight, so the entries stay a fair sample of what is asked.
  */
-final class Demand {
-    static final int RANGES = 4;
+final class Demand implements SensorDemand {
     static final double MEMORY_SECONDS = 4 * 3600;
 
     /** After a sensor's ranges come the parts of their sum from quiet places, from queries that wait, and from both. */
@@ -127,7 +126,13 @@ final class Demand {
         watchedSeconds = Math.max(PRIOR_SECONDS, watchedSeconds * kept);
     }
 
-    Range range(int slot, int entry) {
+    @Override
+    public float stakesPerSecond(int slot, int entry) {
+        return covers(slot) ? get(slot, entry) / watchedSeconds : 0;
+    }
+
+    @Override
+    public Range range(int slot, int entry) {
         return named[columns.ranges[slot * RANGES + entry] & 0xFF];
     }
 

@@ -38,6 +38,11 @@ final class Places {
     /** Whether a query counts as demand, or is one more of a herd. Any thread: a race lets an extra one through. */
     boolean admit(Area area, long nowMillis) {
         int bucket = herdBucket(area);
+        if (herdClearsAtMillis[bucket] > nowMillis + 2 * HERD_QUERIES * HERD_GAP_MILLIS) {
+            // The clock has stepped back.
+            herdClearsAtMillis[bucket] = 0;
+            crowdedUntilMillis[bucket] = 0;
+        }
         if (herdClearsAtMillis[bucket] + IDLE_MILLIS <= nowMillis) {
             rushBeganMillis[bucket] = nowMillis;
             rushQueries[bucket] = 0;

@@ -11,6 +11,7 @@ import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.ledger.Reads;
 import org.harbinger.core.plan.wire.Bulletin;
 import org.harbinger.core.search.Scope;
+import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.search.Wants;
 import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ public final class Planner {
     private final SensorTable table;
     private final Demand demand = new Demand();
 
+    private final Renewals renewals;
+    private final Pace pace = new Pace();
     private final Prices prices = new Prices();
     private final Rations rations;
     private final Silences silences;
@@ -43,21 +46,24 @@ public final class Planner {
     private final ReadAdmission admission;
     private final Rounds rounds;
     private long steeredMillis;
+    private long plannedMillis;
+    private int latestSlot = SensorTable.NO_SLOT;
 
-    public Planner(Kind kind, SensorTable table, Forecaster forecaster, RandomGenerator random) {
+    public Planner(Kind kind, SensorTable table, Forecaster forecaster, ShardSearch search, RandomGenerator random) {
         this.table = table;
         Places places = new Places();
 
+        renewals = new Renewals(search.evidence());
         rations = new Rations(table);
         silences = new Silences(table);
-        valuation = new Valuation(table, forecaster, demand, silences, prices);
+        valuation = new Valuation(table, forecaster, search.evidence(), demand, silences, renewals, prices);
         poller = new Poller(forecaster, demand, silences, prices);
         counts = new Counts(table, forecaster, poller, prices);
         sampler = new Sampler(table, valuation, places);
-        study = new Study(kind, table, forecaster, demand, places, prices, rations, poller, counts, random);
-        waiting = new Waiting(table, valuation, places, prices);
-        admission = new ReadAdmission(table, silences, valuation, prices, rations);
-        rounds = new Rounds(table, forecaster, valuation, admission, prices, random);
+        study = new Study(kind, table, search, demand, renewals, places, prices, rations, poller, counts, random);
+        waiting = new Waiting(table, search, valuation, places, prices);
+        admission = new ReadAdmission(table, forecaster, silences, valuation, prices, pace, rations);
+        rounds = new Rounds(table, forecaster, valuation, renewals, admission, prices, random);
     }
 
     /** Answers should be as good as those from polling every sensor this often. The default is 121 s. */
@@ -92,11 +98,7 @@ public final class Planner {
         if (leftMillis <= 0) {
             return;
         }
-        if (query.confidence() == 1) {
-            waiting.verify(query, scope, nowMillis, out);
-        } else {
-            waiting.choose(query, scope, nowMillis, leftMillis, out);
-        }
+        waiting.choose(query, scope, nowMillis, leftMillis, out);
     }
 
     /** On the leader: admits a wanted read. Returns null if a probe is on its way, and otherwise why none is. */
@@ -108,6 +110,7 @@ public final class Planner {
     public void lead(long nowMillis) {
         rounds.begin(nowMillis);
         steeredMillis = nowMillis;
+        plannedMillis = nowMillis;
     }
 
     /** On the leader, about every 200 ms: studies demand, moves the price, and makes the reads that nobody awaits. */
@@ -120,6 +123,8 @@ public final class Planner {
             prices.steer(STEER_SECONDS);
             rations.repay(STEER_SECONDS);
         }
+        pace.pass(Math.clamp(nowMillis - plannedMillis, 0, 1000) / 1000.0, table.size());
+        plannedMillis = nowMillis;
         rounds.turn(nowMillis, reads);
     }
 
@@ -130,6 +135,7 @@ public final class Planner {
     public void onOutcome(int slot, double value, long timeMillis) {
         grow(timeMillis);
         if (!Double.isNaN(value)) {
+            latestSlot = slot;
             valuation.test(slot, value, timeMillis);
             if (!Silences.isLasting(table, slot)) {
                 long ageMillis = valuation.ageMillis(slot, timeMillis);
@@ -139,6 +145,15 @@ public final class Planner {
         }
         silences.noteContact(slot, !Double.isNaN(value), valuation.ageMillis(slot, timeMillis), timeMillis);
         rounds.hasten(slot);
+    }
+
+    /**
+     * On every replica: a sensor has reported unasked, and neither the table nor the forecaster knows yet. It did so
+     * because its value changed, so this is no fair test of the forecast.
+     */
+    public void onReport(int slot, double value, long timeMillis) {
+        grow(timeMillis);
+        silences.rest(slot, timeMillis);
     }
 
     /** On every replica: nobody knows what became of a probe, as when its leader has gone. It may have been answered. */
@@ -162,6 +177,7 @@ public final class Planner {
                 .addAllSamples(study.takeStudied())
                 .setPrices(prices.list())
                 .setDebts(rations.debts())
+                .setUsualReadsPerS(pace.usualPerSecond())
                 .build()
                 .toByteArray();
     }
@@ -171,6 +187,7 @@ public final class Planner {
         age(nowMillis);
         prices.adopt(bulletin.getPrices());
         rations.adopt(bulletin.getDebts());
+        pace.adopt(bulletin.getUsualReadsPerS());
         grow(nowMillis);
         study.offer(bulletin.getSamplesList());
         study.turn(false, nowMillis);
@@ -181,6 +198,7 @@ public final class Planner {
         return Bulletin.newBuilder()
                 .setPrices(prices.list())
                 .setDebts(rations.debts())
+                .setUsualReadsPerS(pace.usualPerSecond())
                 .build()
                 .toByteArray();
     }
@@ -191,11 +209,16 @@ public final class Planner {
             prices.adopt(bulletin.getPrices());
         }
         rations.adopt(bulletin.getDebts());
+        pace.adopt(bulletin.getUsualReadsPerS());
     }
 
     /** The wrong answers that a read must now prevent. Any thread. */
     public double price() {
         return prices.price();
+    }
+
+    public SensorDemand demand() {
+        return demand;
     }
 
     /** Fades what every replica learns from outcomes, if it is time to, and says whether it was. */
@@ -204,6 +227,9 @@ public final class Planner {
             return false;
         }
         steeredMillis = nowMillis;
+        if (latestSlot != SensorTable.NO_SLOT) {
+            valuation.tieClocks(latestSlot);
+        }
         prices.update(STEER_SECONDS);
         silences.update(STEER_SECONDS);
         poller.fade(STEER_SECONDS);
@@ -212,6 +238,7 @@ public final class Planner {
 
     private void grow(long nowMillis) {
         demand.grow(table.slots());
+        renewals.grow(table.slots());
         silences.grow(table.slots(), nowMillis);
     }
 

@@ -3,6 +3,7 @@ package org.harbinger.core.plan;
 import java.util.Arrays;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Reason;
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.Reads;
 import org.harbinger.core.table.SensorTable;
@@ -18,12 +19,23 @@ final class ReadAdmission {
     private final Silences silences;
     private final Valuation valuation;
     private final Prices prices;
+    private final Forecaster forecaster;
+    private final Pace pace;
     private final Rations rations;
     private final Verification verification;
     /** The geometric mean value of each sensor's recent reads, or 0. */
     private float[] usualValues = new float[0];
 
-    ReadAdmission(SensorTable table, Silences silences, Valuation valuation, Prices prices, Rations rations) {
+    ReadAdmission(
+            SensorTable table,
+            Forecaster forecaster,
+            Silences silences,
+            Valuation valuation,
+            Prices prices,
+            Pace pace,
+            Rations rations) {
+        this.forecaster = forecaster;
+        this.pace = pace;
         this.table = table;
         this.silences = silences;
         this.valuation = valuation;
@@ -47,9 +59,10 @@ final class ReadAdmission {
         }
         refusal = switch (purpose) {
             case QUERY -> overpricedFor(reads.askingApp(), slot, value, reads);
-            case AHEAD -> overpriced(slot, value, reads);
+            case AHEAD, RENEW -> overpriced(slot, value, reads);
             case VERIFY -> verification.pay(slot, nowMillis, reads);
-            case AUDIT, LEARN, RETRY -> reads.gatewayLoad(slot) > 0.7 ? Reason.GATEWAY_BUSY : null;
+            case AUDIT, LEARN, RETRY ->
+                reads.gatewayLoad(slot) > 0.7 || pace.surcharge() > 0 ? Reason.GATEWAY_BUSY : null;
             case SENTINEL -> null;
         };
         if (refusal != null) {
@@ -61,8 +74,11 @@ final class ReadAdmission {
         }
         if (purpose == Purpose.QUERY) {
             rations.charge(reads.askingApp(), slot);
-        } else if (purpose == Purpose.AHEAD) {
+        } else if (purpose == Purpose.AHEAD || purpose == Purpose.RENEW) {
             rations.chargeAhead(slot);
+        }
+        if (purpose != Purpose.VERIFY && purpose != Purpose.SENTINEL && !forecaster.inStorm(slot)) {
+            pace.take();
         }
         return null;
     }
@@ -84,7 +100,8 @@ final class ReadAdmission {
         double spent = Math.clamp((Ledger.BURST - reads.available(slot)) / (Ledger.BURST - 1), 0, 1);
         double sensor = Math.max(0, LAST_READ_OVER_USUAL * spent * usual / prices.price() - 1);
         double load = reads.gatewayLoad(slot);
-        double gateway = FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8);
+        double gateway =
+                FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8) + (forecaster.inStorm(slot) ? 0 : pace.surcharge());
         if (value >= prices.price() * (1 + sensor + gateway)) {
             usualValues[slot] = (float) (usual * StrictMath.pow(value / usual, USUAL_VALUE_GAIN));
             return null;

@@ -14,11 +14,12 @@ import org.harbinger.core.table.SensorTable;
  */
 final class Rounds {
     private static final long ROUND_MILLIS = 4_000;
+
     /**
-     * A round takes every twentieth slot, twenty times over. Neighbouring slots share a gateway, so a turn through
-     * consecutive ones could use only one gateway's capacity.
+     * A prime above any shard's size, so a round meets each slot once, in a scattered order. Neighbouring slots share a
+     * gateway, and consecutive ones would use only its capacity, and always come first to a short supply of reads.
      */
-    private static final int LANES = 20;
+    private static final long STRIDE = 2_654_435_761L;
 
     private static final int MOST_ROUNDS_SKIPPED = 12;
     private static final int STORM_ROUNDS_SKIPPED = 4;
@@ -44,6 +45,7 @@ final class Rounds {
     private final SensorTable table;
     private final Forecaster forecaster;
     private final Valuation valuation;
+    private final Renewals renewals;
     private final ReadAdmission admission;
     private final Prices prices;
     private final RandomGenerator random;
@@ -59,12 +61,14 @@ final class Rounds {
             SensorTable table,
             Forecaster forecaster,
             Valuation valuation,
+            Renewals renewals,
             ReadAdmission admission,
             Prices prices,
             RandomGenerator random) {
         this.table = table;
         this.forecaster = forecaster;
         this.valuation = valuation;
+        this.renewals = renewals;
         this.admission = admission;
         this.prices = prices;
         this.random = random;
@@ -99,7 +103,7 @@ final class Rounds {
         lastTurnMillis = nowMillis;
         owedSlots = Math.min(slots, owedSlots + (double) slots * millis / ROUND_MILLIS);
         for (int looks = 0; owedSlots >= 1 && looks < MOST_LOOKS_PER_TURN; owedSlots--) {
-            cursor = cursor + LANES < slots ? cursor + LANES : (cursor % LANES + 1) % Math.min(LANES, slots);
+            cursor = (int) ((cursor + STRIDE) % slots);
             if (skips[cursor]-- <= 0) {
                 skips[cursor] = (byte) look(cursor, nowMillis, reads);
                 looks++;
@@ -119,11 +123,17 @@ final class Rounds {
         long ageMillis = valuation.ageMillis(slot, nowMillis);
         float value = valuation.ahead(slot, ageMillis, nowMillis);
         double ripeness = value / prices.price();
-        if (ripeness >= 1) {
-            return admission.request(slot, value, Purpose.AHEAD, nowMillis, reads) == null ? 5 : 1;
+        boolean listed = renewals.isListed(slot);
+        float renewal = listed || table.misses(slot) > 0 ? valuation.renewal(slot, nowMillis) : 0;
+        if (ripeness >= 1 || renewal > 0) {
+            Purpose purpose = ripeness >= 1 ? Purpose.AHEAD : Purpose.RENEW;
+            return admission.request(slot, value + renewal, purpose, nowMillis, reads) == null ? 5 : 1;
         }
         // Value seldom grows faster than the cube of the age.
         double ripeInMillis = ageMillis * (1 / Math.cbrt(ripeness + 1e-9) - 1);
+        if (listed && ageMillis < renewals.dueMillis()) {
+            ripeInMillis = Math.min(ripeInMillis, (double) (renewals.dueMillis() - ageMillis));
+        }
         int skipped = (int) Math.min(stormy ? STORM_ROUNDS_SKIPPED : MOST_ROUNDS_SKIPPED, ripeInMillis / ROUND_MILLIS);
         double luckSeconds = (double) ((skipped + 1) * ROUND_MILLIS) / 1000 / (1 - random.nextDouble());
         if (table.misses(slot) == 0 && isAudited(slot, luckSeconds, ageMillis, nowMillis)) {

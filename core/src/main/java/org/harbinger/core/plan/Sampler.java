@@ -49,8 +49,9 @@ final class Sampler {
         }
         long ticket = seen.incrementAndGet();
         long inSecond = ticket - seenAtSecondStart;
-        if (nowMillis - secondStartMillis >= 1000) {
-            visitsPerQuery = VISITS_PER_SECOND * (float) (nowMillis - secondStartMillis) / 1000 / (float) inSecond;
+        long sinceMillis = Math.abs(nowMillis - secondStartMillis);
+        if (sinceMillis >= 1000) {
+            visitsPerQuery = VISITS_PER_SECOND * (float) sinceMillis / 1000 / (float) inSecond;
             secondStartMillis = nowMillis;
             seenAtSecondStart = ticket;
             inSecond = 1;

@@ -2,6 +2,7 @@ package org.harbinger.core.plan;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -13,6 +14,9 @@ import org.harbinger.core.table.SensorTable;
 final class Silences {
     /** Longer than a reading stays verified. A sensor that seemed silent rests too, as its reply may only be late. */
     private static final long REST_MILLIS = 6_000;
+
+    /** A sensor is tried this often whatever its worth, which puts it on the operator's list of silent ones. */
+    static final int CONFIRMED_MISSES = 3;
 
     private static final int LASTING_MISSES = 2;
     private static final float SHORTEST_OUTAGE_SECONDS = 600;
@@ -43,7 +47,7 @@ final class Silences {
     }
 
     static boolean isLasting(SensorTable table, int slot) {
-        return table.misses(slot) >= LASTING_MISSES;
+        return EvidenceAge.isSilent(table, slot);
     }
 
     /** A silent sensor that is new to this planner starts its back-off now. */
@@ -94,10 +98,12 @@ final class Silences {
 
     float secondsSinceContact(int slot, long nowMillis) {
         int[] contacts = lastContact;
-        boolean known = slot < contacts.length && contacts[slot] != 0;
-        return known
-                ? (float) (Math.max(0, ticks(nowMillis) - contacts[slot]) * TICK_MILLIS) / 1000
-                : Float.POSITIVE_INFINITY;
+        if (slot >= contacts.length || contacts[slot] == 0) {
+            return Float.POSITIVE_INFINITY;
+        }
+        long millis = (ticks(nowMillis) - contacts[slot]) * TICK_MILLIS;
+        // A contact in the future was dated by a clock that has stepped back since, so its age is unknown.
+        return millis < -REST_MILLIS ? Float.POSITIVE_INFINITY : (float) Math.max(0, millis) / 1000;
     }
 
     /** The chance that a read now brings news: 0 while the sensor rests or is being left alone. */

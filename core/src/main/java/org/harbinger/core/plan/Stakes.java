@@ -1,5 +1,6 @@
 package org.harbinger.core.plan;
 
+import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.core.search.Scope;
@@ -13,6 +14,9 @@ import org.harbinger.core.table.SensorTable;
  * exactly if it is likelier to match than not.
  */
 final class Stakes {
+    /** A sensor counts as part of a nearest-k answer if it has this chance of deciding it. */
+    static final float MAY_MATTER = 0.1f;
+
     /** For a larger k the few sensors at the end are not worth following exactly. */
     private static final int MOST_EXACT = 32;
 
@@ -46,6 +50,17 @@ final class Stakes {
     /** The stake of a sensor that is sure to matter. */
     static float whole(Query query, Scope scope) {
         return 1f / Math.max(1, query.mode() == Mode.TOP ? Math.min(query.limit(), scope.size()) : scope.size());
+    }
+
+    /**
+     * Whether any sensor in the query's area could join the answer by matching, though the scope holds only the likeliest:
+     * a {@code top} query with no centre has found too few.
+     */
+    static boolean leavesOutUnseen(Query query, Scope scope) {
+        if (query.mode() != Mode.TOP || query.area() instanceof Area.Circle) {
+            return false;
+        }
+        return scope.size() < query.limit() || !(scope.probabilities()[query.limit() - 1] > 0.5f);
     }
 
     /** A sensor with no evidence is a coin toss. */

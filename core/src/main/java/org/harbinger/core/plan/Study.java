@@ -8,7 +8,6 @@ import java.util.random.RandomGenerator;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
-import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.plan.wire.Sample;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.search.ShardSearch;
@@ -49,6 +48,7 @@ final class Study {
     private final Counts counts;
     private final ShardSearch search;
     private final Demand demand;
+    private final Renewals renewals;
     private final Places places;
     private final Prices prices;
     private final Rations rations;
@@ -62,8 +62,9 @@ final class Study {
     Study(
             Kind kind,
             SensorTable table,
-            Forecaster forecaster,
+            ShardSearch search,
             Demand demand,
+            Renewals renewals,
             Places places,
             Prices prices,
             Rations rations,
@@ -74,8 +75,9 @@ final class Study {
         this.table = table;
         this.poller = poller;
         this.counts = counts;
-        this.search = new ShardSearch(table, forecaster);
+        this.search = search;
         this.demand = demand;
+        this.renewals = renewals;
         this.places = places;
         this.prices = prices;
         this.rations = rations;
@@ -115,6 +117,7 @@ final class Study {
         long millis = Math.clamp(nowMillis - lastTurnMillis, 0, LONGEST_TURN_MILLIS);
         lastTurnMillis = nowMillis;
         demand.watch((float) millis / 1000);
+        renewals.pass(millis);
         unfadedMillis += millis;
         if (unfadedMillis >= FADE_MILLIS) {
             float kept = (float) StrictMath.exp((double) -unfadedMillis / 1000 / Demand.MEMORY_SECONDS);
@@ -148,6 +151,7 @@ final class Study {
         // Each sensor may keep the name, so all share one copy.
         String app = sample.getApp().intern();
         boolean rationed = rations.isRationed(app);
+        float least = Stakes.MAY_MATTER * Stakes.whole(query, scope);
         boolean cutBack = false;
         double pollerMissed = 0;
         double pollerWrong = 0;
@@ -157,6 +161,9 @@ final class Study {
             float ration = rationed ? rations.weight(app, slot) : 1;
             cutBack |= ration < 1;
             demand.add(slot, range, stake * weight * ration, standing, patient, mode, luck);
+            if (stake >= least && luck < ration) {
+                renewals.noteListed(slot);
+            }
             if (leading && stake > 0) {
                 rations.noteStake(app, slot, stake * weight * ration, demand.perSecond(slot), luck);
             }
@@ -171,6 +178,16 @@ final class Study {
             prices.note(sample, standing, pollerMissed, pollerWrong);
             if (mode == Mode.COUNT) {
                 counts.offer(query.range(), scope);
+            }
+        }
+        if (Stakes.leavesOutUnseen(query, scope)) {
+            search.findUnmeasured(query.area(), scope);
+            for (int i = 0; i < scope.size(); i++) {
+                int slot = scope.slots()[i];
+                if (luck < rations.weight(app, slot)) {
+                    renewals.noteListed(slot);
+                    rations.noteStake(app, slot, 0, demand.perSecond(slot), luck);
+                }
             }
         }
     }

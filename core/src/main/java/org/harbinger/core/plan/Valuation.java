@@ -3,6 +3,7 @@ package org.harbinger.core.plan;
 import org.harbinger.api.Range;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -14,7 +15,7 @@ import org.harbinger.core.table.SensorTable;
  * waiting adds its own stake times R.
  */
 final class Valuation {
-    /** The age at which a sensor with no evidence is valued. */
+    /** The age at which a sensor with no evidence is valued, or one whose evidence a clock has put in the future. */
     private static final long UNKNOWN_AGE_MILLIS = 3_600_000;
 
     private static final long CLOCK_SLACK_MILLIS = 1000;
@@ -33,11 +34,24 @@ final class Valuation {
 
     private final SensorTable table;
     private final Forecaster forecaster;
+    private final EvidenceAge evidence;
     private final Demand demand;
     private final Silences silences;
+    private final Renewals renewals;
     private final Prices prices;
+    /** The wall clock less shard time, as of a recent reading. */
+    private volatile long tickOffsetMillis = EvidenceAge.UNKNOWN_MILLIS;
 
-    Valuation(SensorTable table, Forecaster forecaster, Demand demand, Silences silences, Prices prices) {
+    Valuation(
+            SensorTable table,
+            Forecaster forecaster,
+            EvidenceAge evidence,
+            Demand demand,
+            Silences silences,
+            Renewals renewals,
+            Prices prices) {
+        this.evidence = evidence;
+        this.renewals = renewals;
         this.table = table;
         this.forecaster = forecaster;
         this.demand = demand;
@@ -45,9 +59,45 @@ final class Valuation {
         this.prices = prices;
     }
 
+    /** Takes the relation of the wall clock to shard time from a sensor that has just been read. */
+    void tieClocks(int slot) {
+        if (table.sentTickMillis(slot) > 0) {
+            tickOffsetMillis = table.takenAtMillis(slot) - table.sentTickMillis(slot);
+        }
+    }
+
+    /** As {@link EvidenceAge#ageMillis}. Shard time shows the age that a wall clock hides by stepping back. */
+    long evidenceMillis(int slot, long nowMillis) {
+        long ageMillis = evidence.ageMillis(slot, nowMillis);
+        long sentTickMillis = table.sentTickMillis(slot);
+        boolean timed = sentTickMillis > 0 && forecaster.lastReadMillis(slot) <= table.takenAtMillis(slot);
+        return timed ? Math.max(ageMillis, nowMillis - tickOffsetMillis - sentTickMillis) : ageMillis;
+    }
+
+    /** The age at which a sensor is valued. */
     long ageMillis(int slot, long nowMillis) {
-        long lastMillis = table.seq(slot) != 0 ? table.takenAtMillis(slot) : forecaster.lastReadMillis(slot);
-        return lastMillis == Long.MIN_VALUE ? UNKNOWN_AGE_MILLIS : Math.max(0, nowMillis - lastMillis);
+        long ageMillis = evidenceMillis(slot, nowMillis);
+        return ageMillis == EvidenceAge.UNKNOWN_MILLIS ? UNKNOWN_AGE_MILLIS : ageMillis;
+    }
+
+    /** Whether a read now could bring news, as far as this replica can tell. */
+    boolean isReadable(int slot, long nowMillis) {
+        long ageMillis = ageMillis(slot, nowMillis);
+        return silences.chanceOfNews(slot, ageMillis, nowMillis) > 0
+                && !table.has(slot, SensorTable.PAUSED)
+                && !isSpent(slot, ageMillis);
+    }
+
+    /**
+     * What it is worth to replace a listed sensor's evidence because it is old, or to settle whether a sensor has
+     * fallen silent. Once it has, only the answers at stake buy further tries.
+     */
+    float renewal(int slot, long nowMillis) {
+        int misses = table.misses(slot);
+        if (misses >= Silences.CONFIRMED_MISSES) {
+            return 0;
+        }
+        return prices.price() * (misses > 0 ? Renewals.MOST_PRICES : renewals.prices(evidenceMillis(slot, nowMillis)));
     }
 
     /** A forecast, corrected by how such forecasts have lately turned out. It stays on the same side of one half. */

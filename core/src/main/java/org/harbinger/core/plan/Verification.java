@@ -10,7 +10,7 @@ import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rations the reads that apps ask for with {@code confidence=1}, which pay no price. Writer thread only.
+ * Rations the reads that apps ask for with {@code confidence=1} or a strict {@code max_age_s}, which pay no price. Writer thread only.
  *
  * <p>Apps share no allowance, so none can use up another's. An app may have each sensor read three times an hour, a
  * tenth of the legal budget, and all of a shard's at that pace. A read beyond a sensor's three is a <em>repeat</em>,
@@ -40,6 +40,8 @@ final class Verification {
     private final SensorTable table;
     private final Map<String, Allowance> byApp = new TreeMap<>();
     private long tidiedMillis;
+    private long lastMillis;
+    private long steppedBackMillis;
 
     Verification(SensorTable table) {
         this.table = table;
@@ -47,7 +49,10 @@ final class Verification {
 
     /** Charges a read to the app that is asking. Returns null if it could pay, and otherwise why not. */
     @Nullable
-    Reason pay(int slot, long nowMillis, Reads reads) {
+    Reason pay(int slot, long wallMillis, Reads reads) {
+        steppedBackMillis += Math.max(0, lastMillis - wallMillis);
+        lastMillis = wallMillis;
+        long nowMillis = wallMillis + steppedBackMillis;
         tidy(nowMillis);
         Allowance app = byApp.computeIfAbsent(reads.askingApp(), _ -> new Allowance());
         app.askedMillis = nowMillis;

@@ -1,9 +1,11 @@
 package org.harbinger.core.plan;
 
+import java.util.function.IntConsumer;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Query;
 import org.harbinger.core.search.Scope;
+import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.search.Wants;
 import org.harbinger.core.table.SensorTable;
 
@@ -18,15 +20,17 @@ final class Waiting {
     private static final long LAST_WAVE_MILLIS = 550;
 
     private static final float LIKELY_TO_MATTER = 0.7f;
-    private static final float MAY_MATTER = 0.15f;
+    private static final ThreadLocal<Scope> AREA = ThreadLocal.withInitial(Scope::new);
 
     private final SensorTable table;
+    private final ShardSearch search;
     private final Valuation valuation;
     private final Places places;
     private final Prices prices;
 
-    Waiting(SensorTable table, Valuation valuation, Places places, Prices prices) {
+    Waiting(SensorTable table, ShardSearch search, Valuation valuation, Places places, Prices prices) {
         this.table = table;
+        this.search = search;
         this.valuation = valuation;
         this.places = places;
         this.prices = prices;
@@ -38,6 +42,68 @@ final class Waiting {
     }
 
     void choose(Query query, Scope scope, long nowMillis, long leftMillis, Wants out) {
+        if (query.confidence() == 1) {
+            // What it may well return comes first, in case the allowance or the time runs out.
+            forEachDeciding(query, scope, Stakes.MAY_MATTER, out, slot -> verify(slot, nowMillis, out));
+            forEachDeciding(query, scope, 0, out, slot -> verify(slot, nowMillis, out));
+        } else {
+            forEachDeciding(query, scope, 0, out, slot -> renew(slot, query, nowMillis, out));
+            chooseByValue(query, scope, nowMillis, leftMillis, out);
+        }
+    }
+
+    /**
+     * Goes through the sensors that the query would return if they matched, until it wants all that it may.
+     *
+     * @param leastChance of being returned
+     */
+    private void forEachDeciding(Query query, Scope scope, float leastChance, Wants out, IntConsumer action) {
+        if (leastChance == 0 && Stakes.leavesOutUnseen(query, scope)) {
+            Scope area = AREA.get();
+            search.findUnmeasured(query.area(), area);
+            for (int i = 0; i < area.size() && out.size() < Wants.MOST; i++) {
+                action.accept(area.slots()[i]);
+            }
+            return;
+        }
+        float whole = Stakes.whole(query, scope);
+        Stakes stakes = new Stakes(query, scope, table);
+        for (int i = 0; i < scope.size() && out.size() < Wants.MOST; i++) {
+            float matters = stakes.next() / whole;
+            if (matters >= Stakes.MAY_MATTER && matters * Stakes.known(scope.probabilities()[i]) >= leastChance) {
+                action.accept(scope.slots()[i]);
+            }
+        }
+    }
+
+    private void verify(int slot, long nowMillis, Wants out) {
+        if (valuation.isReadable(slot, nowMillis) && !isWanted(slot, out)) {
+            out.add(slot, 1, Purpose.VERIFY);
+        }
+    }
+
+    /** Evidence that only this query finds too old is renewed from the app's own allowance. */
+    private void renew(int slot, Query query, long nowMillis, Wants out) {
+        long ageMillis = valuation.evidenceMillis(slot, nowMillis);
+        if (ageMillis > search.evidence().limitMillis(slot, query) && valuation.isReadable(slot, nowMillis)) {
+            if (ageMillis <= search.evidence().maxAgeMillis()) {
+                out.add(slot, 1, Purpose.VERIFY);
+            } else if (table.misses(slot) < Silences.CONFIRMED_MISSES) {
+                out.add(slot, valuation.renewal(slot, nowMillis), Purpose.QUERY);
+            }
+        }
+    }
+
+    private static boolean isWanted(int slot, Wants wants) {
+        for (int i = 0; i < wants.size(); i++) {
+            if (wants.slot(i) == slot) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void chooseByValue(Query query, Scope scope, long nowMillis, long leftMillis, Wants out) {
         Standing standing = places.standing(query.area(), nowMillis);
         if (!isWorthwhile(query, scope, standing, prices)) {
             return;
@@ -55,25 +121,9 @@ final class Waiting {
             float atStake = weight * stake * Stakes.risk(p) * prices.cost(p > 0.5f, query.mode() == Mode.TOP ? 1 : 0);
             if (atStake >= OWN_PART * price) {
                 float value = valuation.whileWaiting(scope.slots()[i], atStake, nowMillis);
-                if (value >= price) {
+                if (value >= price && !isWanted(scope.slots()[i], out)) {
                     out.add(scope.slots()[i], value, Purpose.QUERY);
                 }
-            }
-        }
-    }
-
-    /** For a query that takes only verified matches: every sensor that may well be in its answer. */
-    void verify(Query query, Scope scope, long nowMillis, Wants out) {
-        float whole = Stakes.whole(query, scope);
-        Stakes stakes = new Stakes(query, scope, table);
-        for (int i = 0; i < scope.size() && out.size() < Wants.MOST; i++) {
-            float matters = stakes.next() / whole;
-            float p = Stakes.known(scope.probabilities()[i]);
-            boolean inAnswer = query.mode() == Mode.TOP ? matters * p >= MAY_MATTER : p >= query.rejectBelow();
-            // Staking a whole query on it leaves out only a sensor that is resting or silent.
-            float value = inAnswer ? valuation.whileWaiting(scope.slots()[i], 1, nowMillis) : 0;
-            if (value >= MAY_MATTER) {
-                out.add(scope.slots()[i], value, Purpose.VERIFY);
             }
         }
     }

@@ -37,36 +37,53 @@ final class Town implements Reads {
     Planner leader;
     Planner follower;
     IntPredicate silent = _ -> false;
-    int changeSeconds = 1800;
+    int changeSeconds;
     double gatewayLoad;
     String app = "";
     long nowMillis = 1_799_020_800_000L;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Forecaster forecaster;
+    private final ShardSearch search;
     private final boolean[] free;
     private final Scope scope = new Scope();
     private int answered;
+    private long steppedBackMillis;
 
     Town(int bays) {
+        this(bays, 1800, KIND.maxAgeSecondsAt(121));
+    }
+
+    /** Every bay is taken, as it has been all day, and stays so. */
+    static Town still(int bays, int maxAgeSeconds) {
+        return new Town(bays, Integer.MAX_VALUE, maxAgeSeconds);
+    }
+
+    private Town(int bays, int changeSeconds, int maxAgeSeconds) {
+        this.changeSeconds = changeSeconds;
+        boolean still = changeSeconds == Integer.MAX_VALUE;
         table = new SensorTable(bays);
         forecaster = new Forecaster(KIND, table);
         free = new boolean[bays];
         for (int bay = 0; bay < bays; bay++) {
             forecaster.add(table.add(Sensor.of("bay" + bay, KIND.name(), "g", bay * DEGREES_APART, 0), 1));
-            free[bay] = random.nextBoolean();
+            free[bay] = random.nextBoolean() && !still;
         }
         table.publish();
         for (int bay = 0; bay < bays; bay++) {
-            learn(bay, nowMillis);
+            for (int hours = still ? 12 : 0; hours >= 0; hours--) {
+                learn(bay, nowMillis - hours * 3_600_000L);
+            }
         }
+        search = new ShardSearch(table, forecaster);
+        search.evidence().setMaxAgeSeconds(maxAgeSeconds);
         leader = newPlanner();
         follower = newPlanner();
         leader.lead(nowMillis);
     }
 
     Planner newPlanner() {
-        return new Planner(KIND, table, forecaster, random.split());
+        return new Planner(KIND, table, forecaster, search, random.split());
     }
 
     /** The free bays within 200 m of one. */
@@ -78,7 +95,7 @@ final class Town implements Reads {
 
     /** Asks the follower, and returns why each read that it wanted was refused. */
     List<Reason> ask(Query query) {
-        new ShardSearch(table, forecaster).scope(query, nowMillis, scope);
+        search.scope(query, nowMillis, scope);
         Wants wants = new Wants();
         follower.choose(query, scope, nowMillis, query.waitMillis(), wants);
         List<Reason> refusals = new ArrayList<>();
@@ -89,7 +106,7 @@ final class Town implements Reads {
             }
         }
         answerReads();
-        new ShardSearch(table, forecaster).scope(query, nowMillis, scope);
+        search.scope(query, nowMillis, scope);
         follower.noteQuery(query, app, scope, 1, nowMillis);
         return refusals;
     }
@@ -100,6 +117,20 @@ final class Town implements Reads {
                         .filter(i -> scope.probabilities()[i] > 0.5f != free[scope.slots()[i]])
                         .count()
                 / scope.size();
+    }
+
+    long ageSeconds(int bay) {
+        return (nowMillis - table.takenAtMillis(bay)) / 1000;
+    }
+
+    void stepClockBack(int seconds) {
+        nowMillis -= seconds * 1000L;
+        steppedBackMillis += seconds * 1000L;
+    }
+
+    /** The ledgers' clock, which never steps. */
+    private long tickMillis() {
+        return nowMillis + steppedBackMillis;
     }
 
     /** Frees or fills one bay in every {@code step}, all at once. */
@@ -136,7 +167,7 @@ final class Town implements Reads {
             leader.onOutcome(slot, value, nowMillis);
             follower.onOutcome(slot, value, nowMillis);
             table.setFlag(slot, SensorTable.CHARGED, false);
-            table.setFullAtMillis(slot, Ledger.afterContact(table.fullAtMillis(slot), nowMillis, 30));
+            table.setFullAtMillis(slot, Ledger.afterContact(table.fullAtMillis(slot), tickMillis(), 30));
             table.setMisses(slot, Double.isNaN(value) ? table.misses(slot) + 1 : 0);
             if (!Double.isNaN(value)) {
                 learn(slot, nowMillis);
@@ -146,12 +177,12 @@ final class Town implements Reads {
 
     private void learn(int slot, long atMillis) {
         forecaster.learn(slot, free[slot] ? 1 : 0, atMillis);
-        table.setReading(slot, free[slot] ? 1 : 0, table.seq(slot) + 1, atMillis, atMillis);
+        table.setReading(slot, free[slot] ? 1 : 0, table.seq(slot) + 1, atMillis, atMillis + steppedBackMillis);
     }
 
     @Override
     public @Nullable Reason refusal(int slot) {
-        return Ledger.allows(table.fullAtMillis(slot), nowMillis) ? null : Reason.BUDGET;
+        return Ledger.allows(table.fullAtMillis(slot), tickMillis()) ? null : Reason.BUDGET;
     }
 
     @Override
@@ -161,7 +192,7 @@ final class Town implements Reads {
 
     @Override
     public double available(int slot) {
-        return Ledger.available(table.fullAtMillis(slot), nowMillis, 30);
+        return Ledger.available(table.fullAtMillis(slot), tickMillis(), 30);
     }
 
     @Override

@@ -61,6 +61,7 @@ final class Registrations {
                 state.hasReading() ? new Reading(last.getValue(), last.getSeq(), last.getTakenAtMs()) : null,
                 detail.getReadsAvailable(),
                 state.getMisses(),
+                detail.getStuck(),
                 state.getModelVersion(),
                 state.getModel());
     }

@@ -47,6 +47,7 @@ public interface Registry {
      *
      * @param readsLeft how many contacts its budget allows right now
      * @param misses how many contacts in a row it has left unanswered
+     * @param stuck whether it has kept to one value far longer than its habits allow
      * @param model empty unless it was asked for
      */
     record Registered(
@@ -55,6 +56,7 @@ public interface Registry {
             @Nullable Reading reading,
             int readsLeft,
             int misses,
+            boolean stuck,
             long modelVersion,
             ByteString model) {}
 

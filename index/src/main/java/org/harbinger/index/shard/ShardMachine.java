@@ -113,6 +113,7 @@ public final class ShardMachine implements StateMachine {
                 .setRegistration(row)
                 .setReadsAvailable((int) Ledger.available(debtMillis, sinceTickMillis, row.getReadsPerHour()))
                 .setNextReadInMs(Ledger.waitMillis(debtMillis, sinceTickMillis))
+                .setStuck(current.contents.forecaster().isStuck(slot))
                 .build();
     }
 
@@ -258,6 +259,10 @@ public final class ShardMachine implements StateMachine {
             return;
         }
         current.contents.movers().forgetOld(clock.monotonicNanos());
+        current.contents
+                .search()
+                .evidence()
+                .setMaxAgeSeconds(shards.topology().maxAgeSeconds(current.kindSpec.getName()));
         shards.shareDemand(group, leading, current.contents.planner());
         tidying.tend(current);
         if (leading) {

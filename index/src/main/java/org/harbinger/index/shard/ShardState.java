@@ -61,6 +61,7 @@ public final class ShardState {
         table = new SensorTable(header.getRows());
         modelVersions = new NarrowColumn(header.getRows());
         Forecaster forecaster = new Forecaster(kind, table);
+        ShardSearch search = new ShardSearch(table, new ServiceOdds(table, forecaster));
         ShardInfo info = header.getInfo();
         contents = new Contents(
                 kind,
@@ -70,8 +71,8 @@ public final class ShardState {
                 header.getOldestChange(),
                 table,
                 forecaster,
-                new Planner(kind, table, forecaster, random),
-                new ShardSearch(table, new ServiceOdds(table, forecaster)),
+                new Planner(kind, table, forecaster, search, random),
+                search,
                 new Movers());
         if (!header.getForecaster().isEmpty()) {
             forecaster.importShared(header.getForecaster().toByteArray());

@@ -56,7 +56,8 @@ public final class SensorRoutes {
 
     public List<Route> routes() {
         return List.of(
-                Route.of("GET /v1/sensors", OPERATOR, this::list).taking("cursor", "limit", "models", "min_misses"),
+                Route.of("GET /v1/sensors", OPERATOR, this::list)
+                        .taking("cursor", "limit", "models", "min_misses", "stuck"),
                 Route.of("POST /v1/sensors", OPERATOR, this::putAll)
                         .taking("dry_run")
                         .withBodyUpTo(JsonLines.MAX_BYTES),
@@ -109,11 +110,12 @@ public final class SensorRoutes {
         int limit = given.integer("limit", DEFAULT_PAGE);
         Refusal.require(limit >= 1 && limit <= Registry.MAX_BATCH, "limit", "must be from 1 to 10000");
         int minMisses = given.integer("min_misses", 0);
+        boolean onlyStuck = given.flag("stuck");
         boolean models = given.flag("models");
         Registry.Page page =
                 registry.list(given.optional("cursor"), limit, models).join();
         List<SensorState> sensors = page.sensors().stream()
-                .filter(sensor -> sensor.misses() >= minMisses)
+                .filter(sensor -> sensor.misses() >= minMisses && (sensor.stuck() || !onlyStuck))
                 .map(sensor -> stateOf(sensor, models))
                 .toList();
         return new SensorState.Page(sensors, page.next());
@@ -196,6 +198,7 @@ public final class SensorRoutes {
                                 reading.value(), reading.seq(), Instant.ofEpochMilli(reading.takenAtMillis())),
                 found.readsLeft(),
                 found.misses(),
+                found.stuck(),
                 found.modelVersion(),
                 withModel ? found.model().toByteArray() : null);
     }

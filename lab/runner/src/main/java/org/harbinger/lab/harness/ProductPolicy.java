@@ -67,7 +67,7 @@ public final class ProductPolicy implements Policy, Reads {
         world.gateways().forEach(_ -> meters.add(new GatewayMeter(capacity, world.nowMillis())));
         search = new ShardSearch(table, forecaster);
         search.evidence().setMaxAgeSeconds(world.kind().maxAgeSecondsAt(Kind.FASTEST_POLL_SECONDS));
-        planner = new Planner(world.kind(), table, forecaster, world.random());
+        planner = new Planner(world.kind(), table, forecaster, search, world.random());
         planner.lead(world.nowMillis());
         world.every(PLAN_MILLIS, () -> planner.plan(world.nowMillis(), this));
     }

@@ -1,0 +1,68 @@
+package org.harbinger.core.plan;
+
+import java.util.Arrays;
+import org.harbinger.core.search.EvidenceAge;
+
+/**
+ * Keeps the evidence of listed sensors younger than their kind's {@code max_age_s}, however sure their forecasts are. No
+ * forecast foresees a lone sensor's jump, so only a reading can bound how long it is claimed wrongly. One thread writes;
+ * any may value a read.
+ */
+final class Renewals {
+    /** A sensor is kept current for two ages after it was last listed, which are counted down in quarters. */
+    private static final byte QUARTERS_KEPT = 8;
+
+    /** Time for a lost packet and a second try, before the evidence expires. */
+    private static final long LEAD_MILLIS = 20_000;
+
+    /** So steep that a read which is a third overdue outbids a full gateway. */
+    private static final int URGENCY = 8;
+
+    /** Among reads that are long overdue, demand decides. */
+    static final float MOST_PRICES = 12;
+
+    private final EvidenceAge evidence;
+    private byte[] quartersLeft = new byte[0];
+    private long uncountedMillis;
+
+    Renewals(EvidenceAge evidence) {
+        this.evidence = evidence;
+    }
+
+    void grow(int slots) {
+        if (quartersLeft.length < slots) {
+            quartersLeft = Arrays.copyOf(quartersLeft, slots + slots / 16);
+        }
+    }
+
+    /** An answer listed the sensor, or would have if it matched. */
+    void noteListed(int slot) {
+        quartersLeft[slot] = QUARTERS_KEPT;
+    }
+
+    boolean isListed(int slot) {
+        return quartersLeft[slot] > 0;
+    }
+
+    void pass(long millis) {
+        uncountedMillis += millis;
+        if (uncountedMillis >= evidence.maxAgeMillis() / 4) {
+            uncountedMillis = 0;
+            for (int slot = 0; slot < quartersLeft.length; slot++) {
+                quartersLeft[slot] = (byte) Math.max(0, quartersLeft[slot] - 1);
+            }
+        }
+    }
+
+    /** The age at which a listed sensor is read. */
+    long dueMillis() {
+        long maxAgeMillis = evidence.maxAgeMillis();
+        return maxAgeMillis - Math.min(LEAD_MILLIS, maxAgeMillis / 4);
+    }
+
+    /** What renewing evidence of this age is worth, as a multiple of the price: nothing until it is due. */
+    float prices(long ageMillis) {
+        double overdue = (double) ageMillis / dueMillis();
+        return overdue < 1 ? 0 : (float) Math.min(MOST_PRICES, StrictMath.pow(overdue, URGENCY));
+    }
+}
