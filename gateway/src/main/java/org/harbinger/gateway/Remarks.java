@@ -24,9 +24,12 @@ final class Remarks {
     private static final Pattern TIME_KEY = Pattern.compile("(.*_)?(time|timestamp|datetime|date|epoch|ts|at|when"
             + "|observed|measured|taken|reported|updated?|modified|sampled|recorded|seen)(_(s|ms|us|ns|utc|unix))?");
     private static final Pattern AGE_KEY = Pattern.compile("(.*_)?(age|ago)(_(?<unit>\\w+))?");
-    private static final Pattern UNRELATED_KEY = Pattern.compile(
-            "(.*_)?(id|serial|sn|mac|imei|iccid|eui|firmware|fw"
-                    + "|version|build|installed|calibrated|calibration|boot|uptime|next|expires)(_.*)?|(up|response)_time.*|max_age.*");
+    private static final Pattern OTHER_EVENT_KEY = Pattern.compile("(last_)?(installed|calibrated|calibration|boot"
+            + "|booted|uptime|up_time|response_time|next|expires|max_age)(_.*)?");
+    /** Such a member is taken for a time only if it reads as one of the past ten years. */
+    private static final Pattern NAME_KEY =
+            Pattern.compile("(.*_)?(id|serial|sn|mac|imei|iccid|eui|firmware|fw|version|build)(_(no|number))?");
+
     private static final Pattern WORKING_KEY =
             Pattern.compile("(is_)?(renting|installed|in_service|online|operational|enabled|active)");
     private static final Pattern CLOSED = Pattern.compile(
@@ -47,6 +50,8 @@ final class Remarks {
     private static final double LEAST_UNIX_SECONDS = 946_684_800;
     /** A larger Unix time is in a finer unit: this is 1973 in milliseconds, and 5138 in seconds. */
     private static final double MOST_UNIX_SECONDS = 1e11;
+
+    private static final long TEN_YEARS_MILLIS = 3_653 * 86_400_000L;
 
     private final long nowMillis;
     private OptionalLong takenMillis = OptionalLong.empty();
@@ -104,7 +109,7 @@ final class Remarks {
             }
             return;
         }
-        if (UNRELATED_KEY.matcher(key).matches()) {
+        if (OTHER_EVENT_KEY.matcher(key).matches()) {
             return;
         }
         Matcher age = AGE_KEY.matcher(key);
@@ -116,6 +121,11 @@ final class Remarks {
             };
             double number = numberIn(member);
             takenBy(unitMillis > 0 && number >= 0 ? nowMillis - (long) (number * unitMillis) : UNREADABLE);
+        } else if (NAME_KEY.matcher(key).matches()) {
+            long millis = unixMillis(member);
+            if (nowMillis - TEN_YEARS_MILLIS < millis && millis < nowMillis) {
+                takenBy(millis);
+            }
         } else if (TIME_KEY.matcher(key).matches() || looksLikeTime(member)) {
             takenBy(unixMillis(member));
         }

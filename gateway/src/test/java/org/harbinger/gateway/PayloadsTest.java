@@ -74,7 +74,7 @@ class PayloadsTest {
     void anAgeOrAWarningDatesAValueToo() {
         assertThat(read("{\"value\": 7, \"age_s\": 60}")).isEqualTo(Reply.aged(7, 59_800));
         assertThat(read("{\"value\": 7, \"ageMs\": 50}")).isEqualTo(Reply.fresh(7));
-        for (String member : new String[] {"\"stale\": true", "\"age_days\": 2", "\"observed_at\": 12"}) {
+        for (String member : new String[] {"\"stale\": true", "\"age_days\": 2", "\"observed_at\": \"dawn\""}) {
             assertThat(read("{\"value\": 7, " + member + "}")).as(member).isEqualTo(Reply.stale(7));
         }
     }
