@@ -15,6 +15,7 @@ public final class LabMain {
             ReplayCommand.class,
             CompareCommand.class,
             StressCommand.class,
+            JudgeCommand.class,
             HarnessCommand.class,
             BurnCommand.class,
             FaultyIndexCommand.class);

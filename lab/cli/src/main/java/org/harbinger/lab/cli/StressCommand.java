@@ -15,8 +15,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "stress",
-        description = "Replays a scenario with a storm, a herd or the loss of a server, and judges the five gates and"
-                + " the event's own targets. Exits 1 unless all hold.",
+        description =
+                "Replays a scenario beside the poller, and judges every gate and the targets of its storm, herd, jumps, outage or lost server. Exits 1 unless all hold.",
         footer = "  harbinger stress scenarios/threshold-herd.yaml --out out/herd")
 @SuppressWarnings("NullAway.Init") // Set by picocli.
 final class StressCommand implements Callable<Integer> {
@@ -32,7 +32,7 @@ final class StressCommand implements Callable<Integer> {
         World world = options.worldOptions.world();
         Files.createDirectories(options.out);
         Stress stress = Stress.run(
-                world, options.models(world), setup, spec.commandLine().getErr()::println);
+                world, options.models(world), setup, 1, spec.commandLine().getErr()::println);
         PrintWriter console = spec.commandLine().getOut();
         console.print(stress.write(options.out));
         console.flush();

@@ -38,7 +38,11 @@ final class WorldOptions {
     }
 
     World world() {
-        Scenario scenario = scenario();
+        return world(seed);
+    }
+
+    World world(@Nullable Long chosenSeed) {
+        Scenario scenario = scenario().overridden(chosenSeed, null);
         Traces.Part part = part();
         return World.of(scenario, Traces.load(scenario, tracesFolder).only(part));
     }

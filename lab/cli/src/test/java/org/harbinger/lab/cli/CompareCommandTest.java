@@ -66,7 +66,7 @@ class CompareCommandTest {
         assertThat(all.at("/ratios/poll").asDouble() * ours).isCloseTo(3600 / 121.0, within(0.05));
         assertThat(all.at("/ratios/best_baseline").asDouble() * ours).isCloseTo(cache, within(1e-6));
         assertThat(all.get("gates").propertyNames())
-                .containsExactlyInAnyOrder("abstaining", "calibration", "verification", "quality", "slices");
+                .containsExactlyInAnyOrder("abstaining", "calibration", "tails", "verification", "quality", "slices");
         var plot = DocumentBuilderFactory.newInstance()
                 .newDocumentBuilder()
                 .parse(folder.resolve("all/comparison.svg").toFile());

@@ -25,6 +25,13 @@ public final class Field {
     private final AtomicIntegerArray contacts;
     private volatile Timeline timeline;
     private volatile boolean radioOn = true;
+    private volatile OfferListener offers = (_, _) -> {};
+
+    /** Hears of each probe that a gateway is asked for, whether it is then sent, refused or left to expire. */
+    @FunctionalInterface
+    public interface OfferListener {
+        void offered(int gateway, long unixMillis);
+    }
 
     /**
      * Makes a field with no gateway running yet.
@@ -56,6 +63,10 @@ public final class Field {
         return contacts.get(sensor);
     }
 
+    public void onOffer(OfferListener listener) {
+        offers = listener;
+    }
+
     public void setTimeline(Timeline other) {
         timeline = other;
     }
@@ -82,8 +93,10 @@ public final class Field {
             this.loop = loop;
         }
 
+        /** The relay asks this once for each new probe, before it looks at its capacity. */
         @Override
         public boolean reaches(String sensor) {
+            offers.offered(gateway, trueUnixMillis.getAsLong());
             return world.city().sensorOf(sensor) != City.UNKNOWN;
         }
 

@@ -17,12 +17,15 @@ import org.harbinger.runtime.PrivateFiles;
 public final class FieldProcess implements AutoCloseable {
     private final Map<String, FieldGateway> gateways = new LinkedHashMap<>();
     private final ContactLog log;
+    private final OfferLog offers;
     private final Field field;
     private final FieldControl control;
 
-    private FieldProcess(World world, Timeline timeline, ContactLog log, Host host) {
+    private FieldProcess(World world, Timeline timeline, ContactLog log, OfferLog offers, Host host) {
+        this.offers = offers;
         this.log = log;
         this.field = new Field(world, timeline, host.clock()::wallMillis, log);
+        field.onOffer(offers);
         this.control = new FieldControl(field, world.city(), gateways);
     }
 
@@ -33,8 +36,12 @@ public final class FieldProcess implements AutoCloseable {
         Path originFile = folder.resolve("field-origin");
         long originMillis = origin.isPresent() ? origin.getAsLong() : savedOrigin(originFile, nowMillis);
         Path logFile = folder.resolve("contacts").resolve("g" + slice.first() + "-" + nowMillis + ".csv");
-        FieldProcess process =
-                new FieldProcess(world, new Timeline(originMillis), new ContactLog(logFile, world.city()), host);
+        FieldProcess process = new FieldProcess(
+                world,
+                new Timeline(originMillis),
+                new ContactLog(logFile, world.city()),
+                new OfferLog(folder.resolve(OfferLog.FOLDER).resolve(logFile.getFileName())),
+                host);
         try {
             for (int gateway = slice.first(); gateway <= slice.last(); gateway++) {
                 process.gateways.put(
@@ -61,7 +68,7 @@ public final class FieldProcess implements AutoCloseable {
     @Override
     public void close() {
         gateways.values().forEach(FieldGateway::kill);
-        try {
+        try (offers) {
             log.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

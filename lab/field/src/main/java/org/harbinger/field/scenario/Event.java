@@ -61,7 +61,17 @@ public sealed interface Event {
     record Split(long atMillis, int shards) implements Event {}
 
     /** A machine fails; for good if {@code lastsMillis} is empty. */
-    record Fault(long atMillis, Action action, Target target, OptionalLong lastsMillis) implements Event {}
+    record Fault(long atMillis, Action action, Target target, OptionalLong lastsMillis) implements Event {
+        /** Whether it stops every server for a time. */
+        public boolean isOutage() {
+            return target == Target.ALL_INDEX && action != Action.CLOCK_JUMP && lastsMillis.isPresent();
+        }
+
+        /** When one that does not last for good is healed. */
+        public long endMillis() {
+            return atMillis + lastsMillis.orElseThrow();
+        }
+    }
 
     enum Action {
         KILL,

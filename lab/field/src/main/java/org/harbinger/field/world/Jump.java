@@ -12,6 +12,10 @@ public record Jump(int sensor, long atMillis, long endMillis, double calm, doubl
         return timeMillis >= atMillis && timeMillis < endMillis;
     }
 
+    public Jump delayed(long millis) {
+        return new Jump(sensor, atMillis + millis, endMillis + millis, calm, level, sway);
+    }
+
     /** What the sensor reads while its trace is at {@code traced}. */
     double disturb(double traced) {
         double drift = traced - calm;

@@ -62,7 +62,7 @@ public final class Truth {
                 value = rounded(storm.disturb(sensor, timeMillis, nature(sensor), value, source.size()));
             }
         }
-        Jump jump = jumps.isEmpty() ? null : jumps.get(sensor);
+        Jump jump = jumpOf(sensor);
         return jump != null && jump.isActive(timeMillis) ? rounded(jump.disturb(value)) : value;
     }
 
@@ -109,7 +109,7 @@ public final class Truth {
 
     /** Null if the sensor never jumps. */
     public @Nullable Jump jumpOf(int sensor) {
-        return jumps.get(sensor);
+        return jumps.isEmpty() ? null : jumps.get(sensor);
     }
 
     /** The scenario's storms, in order of time. */

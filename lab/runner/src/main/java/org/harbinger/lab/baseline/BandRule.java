@@ -68,4 +68,10 @@ final class BandRule extends Rule {
             forecaster.learn(sensor, value, reader.triedAtMillis(sensor));
         }
     }
+
+    /** The baseline that never reads keeps to that. */
+    @Override
+    boolean outrunsMaxAge(long maxAgeMillis) {
+        return !heedsQueries();
+    }
 }

@@ -1,6 +1,7 @@
 package org.harbinger.lab.baseline;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Range;
@@ -14,7 +15,8 @@ final class PollRule extends Rule {
     private final List<IntArrayList> rounds;
     private final long[] turnsTaken;
 
-    PollRule(Reader reader, double periodSeconds) {
+    /** {@code stagger}, from 0 to 1, is how far into its round each gateway starts. */
+    PollRule(Reader reader, double periodSeconds, double stagger) {
         super(reader);
         startMillis = nowMillis();
         periodMillis = periodSeconds * 1000;
@@ -22,6 +24,9 @@ final class PollRule extends Rule {
         turnsTaken = new long[rounds.size()];
         for (int sensor = 0; sensor < reader.sensors(); sensor++) {
             rounds.get(reader.gateway(sensor)).add(sensor);
+        }
+        for (IntArrayList round : rounds) {
+            Collections.rotate(round, (int) (stagger * round.size()));
         }
         reader.world().every(TICK_MILLIS, this::takeTurns);
     }
@@ -37,6 +42,11 @@ final class PollRule extends Rule {
     }
 
     @Override
+    boolean outrunsMaxAge(long maxAgeMillis) {
+        return periodMillis < (double) maxAgeMillis;
+    }
+
+    @Override
     float probability(int sensor, Range range) {
         return reader.lastMatch(sensor, range);
     }
@@ -46,6 +56,8 @@ final class PollRule extends Rule {
         for (int gateway = 0; gateway < rounds.size(); gateway++) {
             IntArrayList round = rounds.get(gateway);
             long due = (long) (periods * round.size());
+            // Turns that an outage or a full gateway held up are not made up for later.
+            turnsTaken[gateway] += Math.max(0, (due - turnsTaken[gateway]) / round.size() - 1) * round.size();
             while (turnsTaken[gateway] < due && reader.hasRoom(gateway)) {
                 reader.read(round.getInt((int) (turnsTaken[gateway]++ % round.size())), Purpose.AHEAD);
             }

@@ -34,6 +34,7 @@ final class Reader {
     private final boolean[] inFlight;
     private final int[] contacts;
     private final int[] freeAtSeconds;
+    private final int[] weakGapMillis;
     private final int[] gateways;
     private final double[] gatewayGapMillis;
     private final double[] gatewayIdleAtMillis;
@@ -51,6 +52,10 @@ final class Reader {
         inFlight = new boolean[sensors];
         contacts = new int[sensors];
         freeAtSeconds = new int[sensors * BUDGET];
+        weakGapMillis = world.sensors().stream()
+                .mapToInt(sensor ->
+                        sensor.readsPerHour() == BUDGET ? 0 : GUARDED_HOUR_SECONDS * 1000 / sensor.readsPerHour())
+                .toArray();
         List<Gateway> all = world.gateways();
         Map<String, Integer> numbers = new HashMap<>();
         all.forEach(gateway -> numbers.put(gateway.id(), numbers.size()));
@@ -78,8 +83,9 @@ final class Reader {
 
     /** A gateway takes a second's worth of reads at once, and then one for each that it has sent. */
     boolean hasRoom(int gateway) {
-        return gatewayIdleAtMillis[gateway] + gatewayGapMillis[gateway] - Math.max(1000, gatewayGapMillis[gateway])
-                <= (double) world.nowMillis();
+        return !world.isDown()
+                && gatewayIdleAtMillis[gateway] + gatewayGapMillis[gateway] - Math.max(1000, gatewayGapMillis[gateway])
+                        <= (double) world.nowMillis();
     }
 
     /** Starts a read, unless one is in flight, the budget is spent or the gateway is full. */
@@ -88,7 +94,7 @@ final class Reader {
         int nowSecond = (int) ((nowMillis - startMillis) / 1000);
         int gateway = gateways[sensor];
         int oldest = sensor * BUDGET + contacts[sensor] % BUDGET;
-        if (inFlight[sensor] || !hasRoom(gateway) || nowSecond < freeAtSeconds[oldest]) {
+        if (inFlight[sensor] || !hasRoom(gateway) || nowSecond < freeAtSeconds[oldest] || isResting(sensor)) {
             return false;
         }
         freeAtSeconds[oldest] = nowSecond + GUARDED_HOUR_SECONDS;
@@ -154,6 +160,11 @@ final class Reader {
             return Float.NaN;
         }
         return range.contains(value) ? 1 : 0;
+    }
+
+    /** A weak battery's few contacts are spread evenly. */
+    private boolean isResting(int sensor) {
+        return weakGapMillis[sensor] > 0 && contacts[sensor] > 0 && sinceTriedMillis(sensor) < weakGapMillis[sensor];
     }
 
     private long sinceTriedMillis(int sensor) {

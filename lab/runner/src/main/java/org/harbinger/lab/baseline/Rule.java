@@ -33,6 +33,11 @@ abstract class Rule {
         return true;
     }
 
+    /** True if {@code max_age_s} calls for no read beyond the rule's own. */
+    boolean outrunsMaxAge(long maxAgeMillis) {
+        return false;
+    }
+
     /** Hears of each query once, as it arrives. */
     void noteDemand(Need need) {}
 

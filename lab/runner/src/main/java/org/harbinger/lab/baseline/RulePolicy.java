@@ -18,20 +18,27 @@ final class RulePolicy implements Policy {
     private final Rule rule;
     private final Reader reader;
     private final Nearby nearby;
+    private final AgeLimit age;
+    private final boolean readsForAge;
     private final IntArrayList needed = new IntArrayList();
 
     RulePolicy(Rule rule) {
         this.rule = rule;
         this.reader = rule.reader;
+        this.age = new AgeLimit(reader);
+        this.readsForAge = !rule.outrunsMaxAge(age.kindsMillis());
         this.nearby = new Nearby(reader.world().sensors());
     }
 
     @Override
     public void ask(Query query, Reply reply) {
-        if (rule.heedsQueries() || reply.isScored()) {
+        if (rule.heedsQueries() || readsForAge || reply.isScored()) {
             Rule.Need need = need(query);
             rule.noteDemand(need);
             rule.readFor(need);
+            if (readsForAge) {
+                age.readFor(need);
+            }
             answerOrWait(query, reply, rule.nowMillis() + query.waitMillis());
         } else {
             reply.send();
@@ -59,12 +66,16 @@ final class RulePolicy implements Policy {
             });
             return;
         }
+        long expiredMillis = age.expiredMillis(query);
         for (int i = 0; reply.isScored() && i < needed.size(); i++) {
-            float probability = rule.probability(needed.getInt(i), query.range());
-            if (probability > 0.5f) {
-                reply.add(needed.getInt(i), Label.PREDICTED_MATCH, probability);
-            } else if (!top) {
-                reply.add(needed.getInt(i), Float.isNaN(probability) ? Label.UNCHECKED : Label.REJECTED, probability);
+            int sensor = needed.getInt(i);
+            float probability = rule.probability(sensor, query.range());
+            if (probability > 0.5f || !top) {
+                boolean unchecked = Float.isNaN(probability) || reader.readAtMillis(sensor) <= expiredMillis;
+                reply.add(
+                        sensor,
+                        unchecked ? Label.UNCHECKED : probability > 0.5f ? Label.PREDICTED_MATCH : Label.REJECTED,
+                        probability);
             }
         }
         reply.send();

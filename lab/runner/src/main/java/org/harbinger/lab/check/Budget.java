@@ -5,9 +5,10 @@ import org.harbinger.lab.evidence.Contact;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Sensors;
 
-/** No sensor is contacted more than 30 times in any hour: contact i + 30 is at least 3,600 s after contact i. */
+/** No sensor is contacted more than 30 times in any hour: contact i + 30 is at least 3,600 s after contact i.
+ * One with a weak battery is held to its own lower number. */
 final class Budget {
-    private static final int LIMIT = 30;
+
     private static final int PRESSED = 25;
 
     private final Findings findings = new Findings();
@@ -28,7 +29,7 @@ final class Budget {
         if (inHour >= PRESSED) {
             pressed.set(contact.sensor());
         }
-        if (inHour > LIMIT) {
+        if (inHour > sensors.readsPerHour(contact.sensor())) {
             findings.violation(() -> sensors.id(contact.sensor()) + " had " + inHour + " contacts in the hour to "
                     + contact.timeMillis());
         }

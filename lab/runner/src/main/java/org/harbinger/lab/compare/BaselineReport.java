@@ -12,6 +12,7 @@ import org.harbinger.lab.compare.Tuning.Tuned;
 import org.harbinger.lab.harness.Result;
 import org.harbinger.lab.report.ContactBook;
 import org.harbinger.lab.report.ReportFiles;
+import org.harbinger.lab.score.Score;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The report of one tuned baseline. No cluster ran, so it has contacts and quality but no promises or latency. */
@@ -56,7 +57,7 @@ public final class BaselineReport {
                         .put("missed", score.errors().missedShare())
                         .put("false", score.errors().falseShare())
                         .put("unchecked", score.unchecked().fraction())
-                        .put("calibration_error", score.calibrationError()));
+                        .put("calibration_error", score.calibration().get(Score.Period.WHOLE_RUN)));
         json.putObject("gates").put("quality", standing.passes());
         json.set("tuning", standing.toJson());
         String summary = ComparisonTable.of(standing(Baseline.POLL, tuned), standing);

@@ -42,15 +42,13 @@ public final class Comparison {
         this.product = standing(PRODUCT, "none", own);
     }
 
-    /** Writes the product's files with the ratios and all five gates, and comparison.md and .svg. Returns the text. */
+    /** Writes the product's files with the ratios and every gate, and comparison.md and .svg. Returns the text. */
     public String write(ReportFiles files, Path folder) throws IOException {
         Gates gates = Gates.of(report.score(), poll.result().score());
         Standing best = bestBaseline();
         List<Standing> policies =
                 Stream.concat(baselines.values().stream(), Stream.of(product)).toList();
-        files.put("gates", gates.passes())
-                .put("gate_failures", gates.failures())
-                .put("ratios.best_baseline", ratio(best.contacts(), product.contacts()));
+        files.besidePoll(poll.result().score()).put("ratios.best_baseline", ratio(best.contacts(), product.contacts()));
         baselines.forEach((baseline, standing) -> files.put("baselines." + baseline.label(), standing.toJson())
                 .put("ratios." + baseline.label().replace('-', '_'), ratio(standing.contacts(), product.contacts())));
         for (String kind : poll.curves().keySet()) {

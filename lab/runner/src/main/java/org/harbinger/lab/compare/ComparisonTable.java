@@ -40,9 +40,9 @@ final class ComparisonTable {
         table.errors(policies.getFirst(), "", "");
         table.errors(product, "", "");
         table.text.append('\n');
-        gates.failures()
-                .forEach((gate, why) -> table.text.append(format(
-                        "- Gate %s: %s\n", gate, why.isEmpty() ? "passed" : "FAILED: " + String.join("; ", why))));
+        gates.describe()
+                .lines()
+                .forEach(line -> table.text.append("- ").append(line).append('\n'));
         if (!gates.allPass() || !promisesKept) {
             table.text.append("\nOur contacts do not count: the run failed a gate or a check.\n");
         }

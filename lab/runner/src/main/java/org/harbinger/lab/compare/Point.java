@@ -1,6 +1,9 @@
 package org.harbinger.lab.compare;
 
+import java.util.List;
+import org.harbinger.lab.score.Errors;
 import org.harbinger.lab.score.Gates;
+import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
 
 /**
@@ -8,7 +11,7 @@ import org.harbinger.lab.score.Score;
  *
  * @param setting of the policy's knob
  * @param contacts for each sensor-hour
- * @param strain the largest of the three errors as a multiple of what the {@code quality} gate allows
+ * @param strain the largest of the errors as a multiple of what the {@code quality} gate allows
  */
 public record Point(
         double setting,
@@ -20,19 +23,16 @@ public record Point(
         boolean passes) {
 
     static Point of(double setting, double contacts, String kind, Score score, Score poll) {
-        Score.OfKind own = score.kinds().get(kind);
-        Score.OfKind reference = poll.kinds().get(kind);
-        if (own == null || reference == null) {
-            // Nobody asked about this kind, so no answer can be wrong.
-            return new Point(setting, contacts, 0, 0, 0, 0, reference == null);
-        }
-        double missed = own.errors().missedShare();
-        double falseClaims = own.errors().falseShare();
-        double labelStrain = Math.max(
-                missed / Gates.qualityAllowance(reference.errors().missedShare()),
-                falseClaims / Gates.qualityAllowance(reference.errors().falseShare()));
-        double strain = Math.max(labelStrain, own.countError() / Gates.qualityAllowance(reference.countError()));
-        boolean passes = Gates.quality(kind, score, poll).isEmpty();
-        return new Point(setting, contacts, missed, falseClaims, own.countError(), strain, passes);
+        // A run too short to judge can still be tuned; the gates of the report then say that it has not passed.
+        List<Limit> limits = Gates.quality(kind, score, poll);
+        Errors errors = score.errorsOf(kind);
+        return new Point(
+                setting,
+                contacts,
+                errors.missedShare(),
+                errors.falseShare(),
+                errors.totals().fraction(),
+                limits.stream().mapToDouble(Limit::strain).max().orElse(0),
+                limits.stream().noneMatch(Limit::isOver));
     }
 }

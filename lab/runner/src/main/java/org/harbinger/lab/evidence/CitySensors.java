@@ -38,4 +38,9 @@ public record CitySensors(City city) implements Sensors {
     public double lon(int sensor) {
         return city.lon(sensor);
     }
+
+    @Override
+    public int readsPerHour(int sensor) {
+        return city.readsPerHour(sensor);
+    }
 }

@@ -5,6 +5,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** When injected faults disturbed the cluster. Thread-safe. */
 public final class FaultLog {
+    /** A fault counts as over this long after it ends, which is the time that a restart may take. */
+    public static final long RECOVERY_MILLIS = 15_000;
+
+    public static final String ALL_SERVERS = "all";
+
     /** A fault, from its start until the cluster has had its time to recover. */
     public record Entry(String action, String target, long fromMillis, long toMillis) {}
 
@@ -16,6 +21,17 @@ public final class FaultLog {
 
     public List<Entry> entries() {
         return List.copyOf(entries);
+    }
+
+    /** The time since the cluster was due back from a fault of all its servers; the largest long before any. */
+    public long sinceOutageMillis(long timeMillis) {
+        long sinceMillis = Long.MAX_VALUE;
+        for (Entry entry : entries) {
+            if (entry.target().equals(ALL_SERVERS) && entry.toMillis() - RECOVERY_MILLIS <= timeMillis) {
+                sinceMillis = Math.min(sinceMillis, timeMillis - entry.toMillis());
+            }
+        }
+        return sinceMillis;
     }
 
     public boolean overlaps(long fromMillis, long toMillis) {

@@ -1,5 +1,7 @@
 package org.harbinger.lab.evidence;
 
+import org.harbinger.api.Sensor;
+
 /** Every sensor that a run may register, by index, at its first place. */
 public interface Sensors {
     int count();
@@ -17,4 +19,9 @@ public interface Sensors {
     double lat(int sensor);
 
     double lon(int sensor);
+
+    /** The most contacts that the sensor allows in any hour. */
+    default int readsPerHour(int sensor) {
+        return Sensor.MAX_READS_PER_HOUR;
+    }
 }

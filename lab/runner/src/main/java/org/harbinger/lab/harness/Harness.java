@@ -5,7 +5,7 @@ import java.util.function.Function;
 import org.harbinger.field.scenario.Scenario;
 
 /**
- * Runs a scenario's traffic, herds, surges and storms against a policy, after a warm-up. Faults and changes to
+ * Runs a scenario's traffic, herds, surges and storms against a policy, after a warm-up. An outage of all servers stops it too. Other faults and changes to
  * the registry are left to the full replay. Any number of runs may go on at once.
  *
  * @param sampleShare the share of clients whose answers are scored

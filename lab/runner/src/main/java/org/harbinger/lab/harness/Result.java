@@ -2,7 +2,6 @@ package org.harbinger.lab.harness;
 
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.harbinger.api.Purpose;
 import org.harbinger.lab.report.ContactBook;
 import org.harbinger.lab.score.Score;
@@ -38,18 +37,8 @@ public record Result(Score score, Map<String, Cost> costs) {
 
     /** Pools this with the result for other kinds. */
     public Result plus(Result other) {
-        Score pooled = new Score(
-                union(score.kinds(), other.score.kinds()),
-                Stream.concat(score.slices().stream(), other.score.slices().stream())
-                        .toList(),
-                score.answered().plus(other.score.answered()),
-                score.verified().plus(other.score.verified()));
-        return new Result(pooled, union(costs, other.costs));
-    }
-
-    private static <T> Map<String, T> union(Map<String, T> first, Map<String, T> second) {
-        Map<String, T> both = new TreeMap<>(first);
-        both.putAll(second);
-        return both;
+        Map<String, Cost> both = new TreeMap<>(costs);
+        both.putAll(other.costs);
+        return new Result(score.plus(other.score), both);
     }
 }

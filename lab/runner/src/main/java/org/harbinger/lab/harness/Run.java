@@ -15,10 +15,12 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.History;
@@ -30,6 +32,7 @@ import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.load.CityModels;
+import org.harbinger.lab.load.Driver;
 import org.harbinger.lab.report.ContactBook;
 import org.harbinger.lab.score.FieldTruth;
 import org.harbinger.lab.score.Scorer;
@@ -58,6 +61,7 @@ final class Run implements World {
 
     private final List<Sensor> sensors;
     private final byte[][] ids;
+    private final List<Event.Fault> outages;
     private final RandomGenerator random;
     private final RecentContacts recent;
     private final ContactBook contacts;
@@ -90,9 +94,18 @@ final class Run implements World {
         random = new SplittableRandom(field.scenario().seed());
         recent = new RecentContacts(city.sensors());
         contacts = new ContactBook(field, timeline);
+        outages = field.scenario().events(Event.Fault.class).stream()
+                .filter(Event.Fault::isOutage)
+                .toList();
+        FaultLog faults = new FaultLog();
+        outages.forEach(outage -> faults.add(new FaultLog.Entry(
+                Event.spelling(outage.action()),
+                FaultLog.ALL_SERVERS,
+                timeline.unixMillis(outage.atMillis()),
+                timeline.unixMillis(outage.endMillis()) + FaultLog.RECOVERY_MILLIS)));
         Roster roster = new Roster(new CitySensors(city));
         scorer = new Scorer(
-                roster, new FieldTruth(field.truth(), timeline), recent, new FaultLog(), timeline.originUnixMillis());
+                roster, new FieldTruth(field.truth(), timeline), recent, faults, timeline.originUnixMillis());
         nowMillis = timeline.unixMillis(-warmUpMillis);
     }
 
@@ -106,7 +119,7 @@ final class Run implements World {
                 city.lon(sensor),
                 "",
                 field.truth().capacity(sensor),
-                Sensor.MAX_READS_PER_HOUR,
+                city.readsPerHour(sensor),
                 false);
     }
 
@@ -114,11 +127,16 @@ final class Run implements World {
         Scenario scenario = field.scenario();
         policy = factory.create(this);
         Traffic traffic = Traffic.of(scenario, field.city(), warmUpMillis, sampleShare);
+        Driver.watchJumps(field, traffic);
         while (traffic.hasNext()) {
             Request request = traffic.next();
             if (request.query().kind().equals(kind.name())) {
                 advanceTo(timeline.unixMillis(Math.floorDiv(request.atNanos(), 1_000_000)));
-                policy.ask(request.query(), new Answering(request));
+                if (isDown()) {
+                    scorer.add(new Exchange(request, nowMillis, nowMillis, List.of(), true));
+                } else {
+                    policy.ask(request.query(), new Answering(request));
+                }
             }
         }
         advanceTo(timeline.unixMillis(scenario.durationMillis() + 5_000));
@@ -152,6 +170,17 @@ final class Run implements World {
         }
         double value = kind.accepts(fate.value()) ? fate.value() : Double.NaN;
         after(fate.delayMillis(), () -> Objects.requireNonNull(policy).onOutcome(sensor, value));
+    }
+
+    @Override
+    public boolean isDown() {
+        long millis = timeline.scenarioMillis(nowMillis);
+        for (Event.Fault outage : outages) {
+            if (millis >= outage.atMillis() && millis < outage.endMillis()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override
@@ -213,6 +242,7 @@ final class Run implements World {
         private final Request request;
         private final long askedMillis = nowMillis;
         private final Rows rows = new Rows(0);
+        private double expectedMatches;
 
         Answering(Request request) {
             this.request = request;
@@ -225,6 +255,10 @@ final class Run implements World {
 
         @Override
         public void add(int sensor, Label label, float probability) {
+            expectedMatches += Float.isNaN(probability) ? 0 : probability;
+            if (request.query().mode() == Mode.COUNT) {
+                return;
+            }
             int row = rows.add(ids[sensor], label, probability);
             // A policy labels as it sends, so a verified row is fresh.
             rows.setVerifiedUntilNanos(row, Long.MAX_VALUE);
@@ -238,7 +272,7 @@ final class Run implements World {
                 waitedMillis += nowMillis - askedMillis;
             }
             if (isScored()) {
-                Answer answer = new Answer(rows.counts(), 0, rows, true, List.of(), null, nowMillis);
+                Answer answer = new Answer(rows.counts(), expectedMatches, rows, true, List.of(), null, nowMillis);
                 scorer.add(Exchange.of(request, askedMillis, answer, nowMillis));
             }
         }

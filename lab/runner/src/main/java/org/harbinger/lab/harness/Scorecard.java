@@ -29,7 +29,7 @@ public final class Scorecard {
         card.out.format(
                 "all: %.3f contacts a sensor-hour, unchecked %.2f, verified %.1f%n",
                 ours.perSensorHour(),
-                100 * ours.score().unchecked(),
+                100 * ours.score().unchecked().fraction(),
                 100 * ours.score().verified().fraction());
         Gates.of(ours.score(), poll)
                 .failures()
@@ -58,19 +58,17 @@ public final class Scorecard {
         }
         writeErrors("whole run", own.errors(), reference.errors());
         out.format(
-                " count %.2f/%.2f unchecked %.2f calibration %.3f storm calibration %.3f%n",
-                100 * own.countError(),
-                100 * reference.countError(),
+                " count %.2f/%.2f unchecked %.2f calibration %.3f storm calibration %.3f tails %.2f%n",
+                100 * own.errors().listings().fraction(),
+                100 * reference.errors().listings().fraction(),
                 100 * own.unchecked().fraction(),
-                own.calibrationError(),
-                own.stormCalibrationError());
+                own.calibrationError(Score.Period.WHOLE_RUN),
+                own.calibrationError(Score.Period.STORM),
+                own.tail().fraction());
         for (Slice slice : ours.score().slices()) {
             boolean hourly = slice.part() == Slice.Part.HOUR;
             if (slice.kind().equals(kind) && (byHour || !hourly)) {
-                writeErrors(
-                        slice.part() + (hourly ? " " + slice.hour() : ""),
-                        slice.errors(),
-                        Gates.counterpart(slice, poll));
+                writeErrors(slice.part() + (hourly ? " " + slice.hour() : ""), slice.errors(), poll.errorsOn(slice));
                 out.format("%n");
             }
         }

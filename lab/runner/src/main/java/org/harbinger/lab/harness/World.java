@@ -28,6 +28,9 @@ public interface World {
 
     RandomGenerator random();
 
+    /** Whether the scenario has every server down now. No query arrives then, and no read may start. */
+    boolean isDown();
+
     /** Runs {@code task} once, after a delay. */
     void after(long delayMillis, Runnable task);
 

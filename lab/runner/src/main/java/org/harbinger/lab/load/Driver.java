@@ -2,6 +2,7 @@ package org.harbinger.lab.load;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Kind;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.evidence.Witness;
 import org.harbinger.lab.evidence.Write;
@@ -28,6 +29,7 @@ public final class Driver {
             CityModels models,
             @Nullable Machines machines,
             Witness witness) {
+        watchJumps(world, traffic);
         CompletableFuture<List<Write>> writes = new RegistryEvents(world, schedule, models, witness).start();
         CompletableFuture<Void> faults = machines == null
                 ? CompletableFuture.allOf()
@@ -38,5 +40,14 @@ public final class Driver {
         CompletableFuture<Void> queries = QuerySender.send(schedule, traffic, witness);
         CompletableFuture<Void> timeUp = schedule.at(world.scenario().durationMillis());
         return CompletableFuture.allOf(faults, queries, timeUp).thenCompose(_ -> writes);
+    }
+
+    /** Has the traffic pick out the queries that time the world's jumps. */
+    public static void watchJumps(World world, Traffic traffic) {
+        List<Kind> kinds = CityModels.kindsOf(world);
+        world.truth()
+                .jumps()
+                .forEach(jump -> traffic.watch(
+                        jump, kinds.get(world.city().kind(jump.sensor())).maxAgeSecondsAt(Kind.FASTEST_POLL_SECONDS)));
     }
 }

@@ -18,8 +18,6 @@ import org.harbinger.lab.evidence.Witness;
 
 /** Begins and ends a scenario's faults on time. One that would outlast the run ends with it, unless it is for good. */
 final class FaultEvents {
-    /** A fault counts as over this long after it ends, which is the time that a restart may take. */
-    private static final long RECOVERY_MILLIS = 15_000;
 
     private static final long OLD_DISK_MILLIS = 15 * 60_000;
     /** The busiest or fullest server is looked up this long ahead, since a status can take two seconds. */
@@ -94,7 +92,12 @@ final class FaultEvents {
                                 : leading(sound, fault.target()));
         // The cluster must get over the loss of a server for good as quickly as over a restart.
         long endMillis = fault.lastsMillis().isEmpty() ? fault.atMillis() : endMillis(fault);
-        log(fault, targets.size() == 1 ? targets.getFirst() : "all", endMillis);
+        log(
+                fault,
+                fault.target() == Event.Target.ALL_INDEX || targets.isEmpty()
+                        ? FaultLog.ALL_SERVERS
+                        : targets.getFirst(),
+                endMillis);
         harmed.addAll(targets);
         targets.forEach(server -> machines.harmServer(fault, server));
         return () -> targets.forEach(server -> {
@@ -129,6 +132,6 @@ final class FaultEvents {
                 Event.spelling(fault.action()),
                 target,
                 schedule.cluster().clock().wallMillis(),
-                schedule.timeline().unixMillis(endMillis + RECOVERY_MILLIS)));
+                schedule.timeline().unixMillis(endMillis + FaultLog.RECOVERY_MILLIS)));
     }
 }

@@ -43,6 +43,7 @@ public final class Rig {
         this.simulation = simulation;
         this.storage = storage;
         this.field = new Field(world, timeline, simulation::nowMillis, this::transmit);
+        field.onOffer(judge::offered);
         for (int number = 0; number < world.city().gateways(); number++) {
             var machine = simulation.addMachine(world.city().gatewayId(number), Role.GATEWAY, 1);
             gateways.add(new SimGateway(simulation, machine, field, number, sent -> judge.contact(Contact.of(sent))));

@@ -1,6 +1,5 @@
 package org.harbinger.lab.report;
 
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,13 +12,13 @@ import org.harbinger.lab.evidence.RecentContacts;
 
 /** Counts the contacts made while a run was measured. Not thread-safe. */
 public final class ContactBook {
-    private static final int WINDOW_SECONDS = 5;
+    private static final long REREAD_MILLIS = 5000;
     private static final long MINUTE_MILLIS = 60_000;
 
     /**
      * The cost of a run.
      *
-     * @param peakGatewayLoad the most that one gateway transmitted in any five seconds, as a share of its capacity
+     * @param peakGatewayLoad the most that one gateway was offered in any five seconds, as a share of its capacity
      * @param rereadWithin5s contacts that came within five seconds of an answered one with the same sensor
      */
     public record Totals(
@@ -38,10 +37,10 @@ public final class ContactBook {
     private final int[] byMinute;
     private final int[][] byGatewaySecond;
     private final long[] lastAnsweredMillis;
-    /** By gateway, the times of its transmissions in the last five seconds. */
-    private final LongArrayFIFOQueue[] windows;
+    private final GatewayLoad offered;
+    /** What was sent was offered, even if the log of offers is missing. */
+    private final GatewayLoad sent;
 
-    private int fullestWindow;
     private long rereads;
 
     public ContactBook(World world, Timeline timeline) {
@@ -51,8 +50,8 @@ public final class ContactBook {
         byKind = new long[world.scenario().kinds().size()];
         byMinute = new int[(int) Math.ceilDiv(durationMillis, MINUTE_MILLIS)];
         byGatewaySecond = new int[world.city().gateways()][(int) Math.ceilDiv(durationMillis, 1000)];
-        windows = new LongArrayFIFOQueue[world.city().gateways()];
-        Arrays.setAll(windows, _ -> new LongArrayFIFOQueue());
+        offered = new GatewayLoad(world.city().gateways());
+        sent = new GatewayLoad(world.city().gateways());
         lastAnsweredMillis = new long[world.city().sensors()];
     }
 
@@ -62,16 +61,18 @@ public final class ContactBook {
             byKind[world.city().kind(contact.sensor())]++;
             byMinute[(int) (millis / MINUTE_MILLIS)]++;
             byGatewaySecond[contact.gateway()][(int) (millis / 1000)]++;
-            LongArrayFIFOQueue window = windows[contact.gateway()];
-            window.enqueue(millis);
-            while (window.firstLong() <= millis - WINDOW_SECONDS * 1000) {
-                window.dequeueLong();
-            }
-            fullestWindow = Math.max(fullestWindow, window.size());
-            rereads += contact.timeMillis() - lastAnsweredMillis[contact.sensor()] < WINDOW_SECONDS * 1000 ? 1 : 0;
+            sent.add(contact.gateway(), millis);
+            rereads += contact.timeMillis() - lastAnsweredMillis[contact.sensor()] < REREAD_MILLIS ? 1 : 0;
         }
         if (contact.answered()) {
             lastAnsweredMillis[contact.sensor()] = contact.timeMillis();
+        }
+    }
+
+    void addOffer(int gateway, long unixMillis) {
+        long millis = timeline.scenarioMillis(unixMillis);
+        if (millis >= 0 && millis < world.scenario().durationMillis()) {
+            offered.add(gateway, millis);
         }
     }
 
@@ -88,7 +89,7 @@ public final class ContactBook {
             rates.put(world.scenario().kinds().get(kind), byKind[kind] / (Math.max(1, sensorsByKind[kind]) * hours));
         }
         long total = Arrays.stream(byKind).sum();
-        double capacity = WINDOW_SECONDS * world.scenario().radio().gatewayReadsPerSecond();
+
         return new Totals(
                 total,
                 total / (city.initialSensors() * hours),
@@ -97,7 +98,8 @@ public final class ContactBook {
                         .flatMapToInt(Arrays::stream)
                         .max()
                         .orElse(0),
-                fullestWindow / capacity,
+                Math.max(offered.peakPerSecond(), sent.peakPerSecond())
+                        / world.scenario().radio().gatewayReadsPerSecond(),
                 rereads,
                 rates,
                 Arrays.stream(byMinute).boxed().toList());

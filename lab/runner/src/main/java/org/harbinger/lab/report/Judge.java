@@ -70,6 +70,11 @@ public final class Judge implements Witness {
         });
     }
 
+    /** A gateway was asked for a probe. Each gateway's must come in order of time. */
+    public void offered(int gateway, long unixMillis) {
+        conveyor.add(() -> contacts.addOffer(gateway, unixMillis));
+    }
+
     @Override
     public void outcome(Outcome outcome) {
         if (isMeasured(outcome.plannedMillis())) {

@@ -4,12 +4,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.harbinger.api.WireNames;
 import org.harbinger.lab.score.Errors;
 import org.harbinger.lab.score.Gates;
+import org.harbinger.lab.score.JumpBook;
 import org.harbinger.lab.score.Score;
+import org.harbinger.lab.score.Share;
 import org.harbinger.lab.score.Slice;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
@@ -28,6 +33,7 @@ public final class ReportFiles {
     private final Report report;
     private final ObjectNode root = JSON.createObjectNode();
     private final Map<String, String> remarks = new LinkedHashMap<>();
+    private Gates gates;
 
     public ReportFiles(Report report) {
         this.report = report;
@@ -54,7 +60,14 @@ public final class ReportFiles {
         put("surges", report.surges());
         put("chores", report.chores());
         put("faults", report.faults());
-        put("gates", Gates.withoutPoll(report.score()).passes());
+        putJumps(report.score().jumps());
+        gates = Gates.withoutPoll(report.score());
+    }
+
+    /** Adds the gates that compare with the poller. */
+    public ReportFiles besidePoll(Score poll) {
+        gates = Gates.of(report.score(), poll);
+        return this;
     }
 
     /** Sets a field of {@code report.json} by its path, such as {@code queries.per_core_s}. */
@@ -77,7 +90,8 @@ public final class ReportFiles {
 
     /** Writes both files, and returns the summary. */
     public String write(Path folder) throws IOException {
-        String summary = Summary.of(report, remarks);
+        put("gates", gates.passes()).put("gates_passed", gates.allPass()).put("gate_failures", gates.failures());
+        String summary = Summary.of(report, gates, remarks);
         Files.createDirectories(folder);
         Files.writeString(folder.resolve("report.json"), JSON.writeValueAsString(root) + "\n");
         Files.writeString(folder.resolve("summary.txt"), summary);
@@ -89,24 +103,37 @@ public final class ReportFiles {
         score.kinds()
                 .forEach((kind, own) -> putErrors(quality.putObject(kind), own.errors())
                         .put("unchecked", own.unchecked().fraction())
-                        .put("calibration_error", own.calibrationError())
-                        .put("count_error", own.countError())
-                        .put("totals_error", own.totalsError().fraction())
-                        .put("storm_calibration_error", own.stormCalibrationError()));
+                        .put("calibration_error", own.calibration().get(Score.Period.WHOLE_RUN))
+                        .put("storm_calibration_error", own.calibration().get(Score.Period.STORM))
+                        .put("tail_wrong", own.tail().part())
+                        .put("tail_stated", own.tail().whole()));
         root.putObject("verification")
                 .put("cases", (long) score.verified().whole())
                 .put("verified", score.verified().fraction());
         ArrayNode slices = root.putArray("slices");
         for (Slice slice : score.slices()) {
             ObjectNode node = slices.addObject().put("kind", slice.kind()).put("part", WireNames.of(slice.part()));
-            putErrors(node.put("hour", slice.hour()), slice.errors())
-                    .put("count_error", slice.errors().meanCountError());
+            putErrors(node.put("hour", slice.hour()), slice.errors());
         }
     }
 
     private static ObjectNode putErrors(ObjectNode node, Errors errors) {
         return node.put("scored_queries", Math.round(errors.weight()))
                 .put("missed", errors.missedShare())
-                .put("false", errors.falseShare());
+                .put("false", errors.falseShare())
+                .put("count_error", mean(errors.totals()))
+                .put("listing_error", mean(errors.listings()));
+    }
+
+    private static @Nullable Double mean(Share errors) {
+        return errors.whole() > 0 ? errors.fraction() : null;
+    }
+
+    private void putJumps(List<JumpBook.Verdict> jumps) {
+        Map<String, Double> longest = new TreeMap<>();
+        jumps.stream()
+                .filter(JumpBook.Verdict::seen)
+                .forEach(jump -> longest.merge(jump.kind(), jump.longestWrongS(), Math::max));
+        put("jumps.longest_wrong_s", longest).put("jumps.each", jumps);
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.harbinger.field.gateway.ContactLogReader;
+import org.harbinger.field.gateway.OfferLog;
 import org.harbinger.field.gateway.Transmission;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
@@ -83,6 +84,8 @@ public final class Review {
                 ContactLogReader reader = new ContactLogReader(file, world.city());
                 opened.add(reader);
                 advance(reader);
+            } else if (file.resolveSibling("").endsWith(OfferLog.FOLDER)) {
+                OfferLog.play(file, judge::offered);
             }
         }
         for (EvidenceFile file : open(EvidenceFile.REGISTRY)) {

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import java.util.Locale;
 import java.util.Map;
 import org.harbinger.lab.score.Gates;
+import org.harbinger.lab.score.Score;
 
 /** A report as text for people. */
 final class Summary {
@@ -14,7 +15,7 @@ final class Summary {
         this.report = report;
     }
 
-    static String of(Report report, Map<String, String> remarks) {
+    static String of(Report report, Gates gates, Map<String, String> remarks) {
         Summary summary = new Summary(report);
         summary.line(
                 "%s, seed %d: %,d sensors on %s traces for %,d s",
@@ -25,13 +26,14 @@ final class Summary {
                 report.scenario().durationMillis() / 1000);
         summary.promises();
         summary.quality();
+        summary.text.append(gates.describe());
         summary.queries();
         summary.faults();
         summary.text.append('\n');
         remarks.forEach((topic, remark) -> summary.line("%s: %s", topic, remark));
         report.failures().forEach(failure -> summary.line("FAILED: %s", failure));
         if (report.failures().isEmpty()) {
-            summary.line("PASSED");
+            summary.line("%s", gates.allPass() ? "PASSED" : "The promises were kept, but not every gate has passed.");
         }
         return summary.text.toString();
     }
@@ -47,23 +49,23 @@ final class Summary {
 
     private void quality() {
         ContactBook.Totals contacts = report.contacts();
-        line("%n%-14s %14s %8s %8s %10s %12s", "Kind", "contacts/hour", "missed", "false", "unchecked", "calibration");
+        line(
+                "%n%-14s %14s %8s %8s %10s %12s %6s",
+                "Kind", "contacts/hour", "missed", "false", "unchecked", "calibration", "tails");
         report.score()
                 .kinds()
                 .forEach((kind, score) -> line(
-                        "%-14s %14.2f %7.2f%% %7.2f%% %9.2f%% %12.3f",
+                        "%-14s %14.2f %7.2f%% %7.2f%% %9.2f%% %12.3f %6.2f",
                         kind,
                         contacts.perSensorHourByKind().getOrDefault(kind, 0.0),
                         100 * score.errors().missedShare(),
                         100 * score.errors().falseShare(),
                         100 * score.unchecked().fraction(),
-                        score.calibrationError()));
+                        score.calibrationError(Score.Period.WHOLE_RUN),
+                        score.tail().fraction()));
         line(
                 "Contacts: %,d, or %.2f a sensor-hour; at most %d in an hour for a sensor, and %d a second for a gateway",
                 contacts.total(), contacts.perSensorHour(), contacts.mostInAnyHour(), contacts.peakGatewayPerS());
-        Gates.withoutPoll(report.score())
-                .failures()
-                .forEach((gate, why) -> line("Gate %s: %s", gate, why.isEmpty() ? "passed" : String.join("; ", why)));
     }
 
     private void queries() {

@@ -14,7 +14,8 @@ final class Calibration {
         statedMinusObserved[bin] += probability - (matched ? 1 : 0);
     }
 
-    /** The mean gap over bins. Small bins pool their absolute errors into one, which counts if it is large enough. */
+    /** The mean gap over bins. Small bins pool their absolute errors into one, which counts if it is large enough.
+     * NaN if none counts. */
     double error() {
         double gaps = 0;
         int judged = 0;
@@ -33,6 +34,6 @@ final class Calibration {
             gaps += pooledError / pooledCases;
             judged++;
         }
-        return Share.of(gaps, judged);
+        return gaps / judged;
     }
 }

@@ -4,7 +4,8 @@ package org.harbinger.lab.score;
  * Sums over scored answers. In the first five, each query has a weight of 1, spread over its sensors.
  *
  * @param weight the queries' weight that fell on this slice
- * @param countError the sum over {@code counts} totals of the error as a share of the scope
+ * @param totals the errors of {@code count} answers, each as a share of its scope, and their number
+ * @param listings the same for the summed probabilities of city-wide listings
  */
 public record Errors(
         double weight,
@@ -12,12 +13,20 @@ public record Errors(
         double missedMatches,
         double claims,
         double falseClaims,
-        long counts,
-        double countError) {
-    public static final Errors NONE = new Errors(0, 0, 0, 0, 0, 0, 0);
+        Share totals,
+        Share listings) {
+    public static final Errors NONE = new Errors(0, 0, 0, 0, 0);
 
-    static Errors ofCount(double error) {
-        return new Errors(0, 0, 0, 0, 0, 1, error);
+    public Errors(double weight, double matches, double missedMatches, double claims, double falseClaims) {
+        this(weight, matches, missedMatches, claims, falseClaims, Share.NONE, Share.NONE);
+    }
+
+    static Errors ofTotal(double error) {
+        return new Errors(0, 0, 0, 0, 0, new Share(error, 1), Share.NONE);
+    }
+
+    static Errors ofListing(double error) {
+        return new Errors(0, 0, 0, 0, 0, Share.NONE, new Share(error, 1));
     }
 
     public Errors plus(Errors other) {
@@ -27,8 +36,8 @@ public record Errors(
                 missedMatches + other.missedMatches,
                 claims + other.claims,
                 falseClaims + other.falseClaims,
-                counts + other.counts,
-                countError + other.countError);
+                totals.plus(other.totals),
+                listings.plus(other.listings));
     }
 
     public double missedShare() {
@@ -37,9 +46,5 @@ public record Errors(
 
     public double falseShare() {
         return Share.of(falseClaims, claims);
-    }
-
-    public double meanCountError() {
-        return Share.of(countError, (double) counts);
     }
 }

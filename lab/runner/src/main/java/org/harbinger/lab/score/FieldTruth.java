@@ -1,6 +1,7 @@
 package org.harbinger.lab.score;
 
 import java.util.List;
+import org.harbinger.field.world.Jump;
 import org.harbinger.field.world.Storm;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.Truth;
@@ -38,5 +39,20 @@ public final class FieldTruth implements GroundTruth {
             }
         }
         return -1;
+    }
+
+    /** The way back is a jump too, so a sensor stays out for as long again. */
+    @Override
+    public boolean isJumping(int sensor, long timeMillis) {
+        Jump jump = truth.jumpOf(sensor);
+        long now = timeline.scenarioMillis(timeMillis);
+        return jump != null && now >= jump.atMillis() && now - jump.endMillis() < jump.endMillis() - jump.atMillis();
+    }
+
+    @Override
+    public List<Jump> jumps() {
+        return truth.jumps().stream()
+                .map(jump -> jump.delayed(timeline.originUnixMillis()))
+                .toList();
     }
 }

@@ -1,174 +1,187 @@
 package org.harbinger.lab.score;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * The five gates that a contact figure must pass. {@code quality} and {@code slices} compare with the score of the
- * {@code poll} baseline on the same queries; the other three stand alone.
+ * The gates that a contact figure must pass. {@code quality} and {@code slices} compare with the score of the {@code
+ * poll} baseline on the same queries; the others stand alone. A gate with too few cases to judge has not passed.
  *
- * @param failures for each gate by name, what failed it; an empty list is a pass
+ * @param limits for each gate by name, all that it asks
  */
-public record Gates(Map<String, List<String>> failures) {
-    /** Below this weight of queries, or this many counts, a slice is pooled with its neighbours. */
-    private static final int LEAST_SLICE_WEIGHT = 200;
-
-    private static final int LEAST_SLICE_COUNTS = 5;
-    private static final double QUALITY_FACTOR = 1.1;
-    private static final double QUALITY_MARGIN = 0.002;
+public record Gates(Map<String, List<Limit>> limits) {
+    private static final int LEAST_ANSWERS = 200;
+    private static final int LEAST_VERIFICATION_CASES = 100;
+    private static final double MOST_CALIBRATION_ERROR = 0.03;
+    private static final double MOST_WRONG_OVER_STATED = 1.5;
+    /** With fewer errors allowed than this, chance decides {@code tails}. */
+    private static final double LEAST_TAIL_ERRORS = 30;
 
     /** Our errors and poll's on the same slice, or pool of slices. */
     private record Pair(String name, Errors ours, Errors poll) {
         Pair plus(Pair other) {
             return new Pair(name + " + " + other.name, ours.plus(other.ours), poll.plus(other.poll));
         }
-
-        boolean isLargeEnough() {
-            return ours.weight() >= LEAST_SLICE_WEIGHT;
-        }
     }
 
-    /** All five gates. */
+    /** Every gate. */
     public static Gates of(Score ours, Score poll) {
-        Map<String, List<String>> failures = new LinkedHashMap<>();
-        List<String> quality = new ArrayList<>();
-        ours.kinds().keySet().forEach(kind -> quality.addAll(quality(kind, ours, poll)));
-        failures.put("quality", quality);
-        List<String> slices = new ArrayList<>();
-        for (Slice.Part part : List.of(Slice.Part.HOUR, Slice.Part.LEAST_ASKED, Slice.Part.HERD, Slice.Part.STORM)) {
-            slices.addAll(slices(part, ours, poll));
-        }
-        failures.put("slices", slices);
-        failures.putAll(withoutPoll(ours).failures());
-        return new Gates(failures);
+        Map<String, List<Limit>> limits = new LinkedHashMap<>();
+        limits.put(
+                "quality",
+                Stream.concat(ours.kinds().keySet().stream(), poll.kinds().keySet().stream())
+                        .distinct()
+                        .flatMap(kind -> quality(kind, ours, poll).stream())
+                        .toList());
+        limits.put(
+                "slices",
+                Stream.concat(slices(Slice.Part.HOUR, ours, poll).stream(), slicesOtherThanHours(ours, poll).stream())
+                        .toList());
+        limits.putAll(withoutPoll(ours).limits());
+        return new Gates(limits);
     }
 
-    /** The three gates that need no baseline. */
+    /** The gates that need no baseline. */
     public static Gates withoutPoll(Score ours) {
-        List<String> abstaining = new ArrayList<>();
-        List<String> calibration = new ArrayList<>();
-        List<String> verification = new ArrayList<>();
-        limit(abstaining, "unchecked", ours.unchecked(), 0.03);
+        List<Limit> abstaining = new ArrayList<>();
+        List<Limit> calibration = new ArrayList<>();
+        List<Limit> tails = new ArrayList<>();
+        abstaining.add(share("city", "unchecked", ours.unchecked(), 0.03, LEAST_ANSWERS));
+        abstaining.add(share("city", "unanswered", ours.answered().rest(), 0.001, LEAST_ANSWERS));
         ours.kinds().forEach((kind, score) -> {
-            limit(abstaining, kind + " unchecked", score.unchecked().fraction(), 0.05);
-            limit(calibration, kind + " calibration error", score.calibrationError(), 0.03);
+            if (score.errors().weight() > 0) {
+                abstaining.add(share(kind, "unchecked", score.unchecked(), 0.05, LEAST_ANSWERS));
+                calibration.add(calibration(kind, score, Score.Period.WHOLE_RUN));
+                tails.add(tail(kind, score.tail()));
+            }
         });
-        limit(abstaining, "unanswered", 1 - ours.answered().fraction(), 0.001);
-        limit(verification, "unverified", 1 - ours.verified().fraction(), 0.1);
-        Map<String, List<String>> failures = new LinkedHashMap<>();
-        failures.put("abstaining", abstaining);
-        failures.put("calibration", calibration);
-        failures.put("verification", verification);
-        return new Gates(failures);
+        Map<String, List<Limit>> limits = new LinkedHashMap<>();
+        limits.put("abstaining", abstaining);
+        limits.put("calibration", calibration);
+        limits.put("tails", tails);
+        limits.put(
+                "verification",
+                List.of(share("city", "unverified", ours.verified().rest(), 0.1, LEAST_VERIFICATION_CASES)));
+        return new Gates(limits);
     }
 
-    /** What fails the {@code quality} gate for one kind. Baselines are tuned against this alone. */
-    public static List<String> quality(String kind, Score ours, Score poll) {
-        Score.OfKind own = ours.kinds().get(kind);
-        Score.OfKind reference = poll.kinds().get(kind);
-        if (own == null || reference == null) {
-            return List.of(kind + " was not scored in both runs");
-        }
-        List<String> failures = new ArrayList<>();
-        compareLabels(failures, new Pair(kind, own.errors(), reference.errors()), QUALITY_FACTOR, QUALITY_MARGIN);
-        limit(failures, kind + " count error", own.countError(), qualityAllowance(reference.countError()));
-        return failures;
+    public static Limit calibration(String subject, Score.OfKind score, Score.Period period) {
+        return new Limit(subject, "calibration error", score.calibrationError(period), MOST_CALIBRATION_ERROR);
     }
 
-    /** The most that the {@code quality} gate allows of an error that {@code poll} makes at this rate. */
-    public static double qualityAllowance(double pollError) {
-        return QUALITY_FACTOR * pollError + QUALITY_MARGIN;
+    /** {@code tail} holds the wrong forecasts among the confident ones, over the number that they stated. */
+    public static Limit tail(String kind, Share tail) {
+        boolean judged = Math.max(tail.part(), MOST_WRONG_OVER_STATED * tail.whole()) >= LEAST_TAIL_ERRORS;
+        return new Limit(
+                kind, "wrong over stated", tail.part() / Math.max(tail.whole(), 1), MOST_WRONG_OVER_STATED, judged);
     }
 
-    /** What fails the {@code slices} gate in one part. Small hours pool within their kind, other parts over kinds. */
-    public static List<String> slices(Slice.Part part, Score ours, Score poll) {
-        Map<String, List<Pair>> families = new LinkedHashMap<>();
-        boolean hourly = part == Slice.Part.HOUR;
-        for (Slice slice : ours.slices()) {
-            if (slice.part() == part) {
-                Pair pair = new Pair(slice.title(), slice.errors(), counterpart(slice, poll));
-                String family = hourly || pair.isLargeEnough() ? slice.kind() : "";
-                families.computeIfAbsent(family, _ -> new ArrayList<>()).add(pair);
+    /** The {@code quality} gate for one kind. Baselines are tuned against this alone. */
+    public static List<Limit> quality(String kind, Score ours, Score poll) {
+        Errors own = ours.errorsOf(kind);
+        Errors reference = poll.errorsOf(kind);
+        List<Limit> limits = new ArrayList<>();
+        for (Measure measure : Measure.values()) {
+            boolean judged = measure.canJudge(own) && measure.canJudge(reference);
+            if (judged || (measure.isRequired() && measure.cases(own.plus(reference)) > 0)) {
+                limits.add(
+                        new Limit(kind, measure.title, measure.of(own), measure.qualityAllowance(reference), judged));
             }
         }
-        List<String> failures = new ArrayList<>();
-        for (List<Pair> family : families.values()) {
-            for (Pair pair : pool(family)) {
-                compareLabels(failures, pair, 1.2, 0.004);
-                if (pair.ours().counts() >= LEAST_SLICE_COUNTS) {
-                    double allowed = 1.2 * pair.poll().meanCountError() + 0.02;
-                    limit(failures, pair.name() + " count error", pair.ours().meanCountError(), allowed);
+        return limits;
+    }
+
+    public static List<Limit> slicesOtherThanHours(Score ours, Score poll) {
+        return Stream.of(Slice.Part.LEAST_ASKED, Slice.Part.HERD, Slice.Part.STORM)
+                .flatMap(part -> slices(part, ours, poll).stream())
+                .toList();
+    }
+
+    /** The {@code slices} gate in one part. Small hours pool within their kind, other parts over kinds. */
+    public static List<Limit> slices(Slice.Part part, Score ours, Score poll) {
+        List<Limit> limits = new ArrayList<>();
+        for (Measure measure : Measure.values()) {
+            Map<String, List<Pair>> families = new LinkedHashMap<>();
+            for (Slice slice : ours.slices()) {
+                if (slice.part() == part && measure.cases(slice.errors()) > 0) {
+                    families.computeIfAbsent(part == Slice.Part.HOUR ? slice.kind() : "", _ -> new ArrayList<>())
+                            .add(new Pair(slice.title(), slice.errors(), poll.errorsOn(slice)));
+                }
+            }
+            for (List<Pair> family : families.values()) {
+                if (part != Slice.Part.HOUR) {
+                    family.sort(Comparator.comparingDouble(pair -> -measure.cases(pair.ours())));
+                }
+                for (Pair pool : pool(family, measure)) {
+                    boolean judged = measure.canJudge(pool.ours());
+                    if (judged || measure.isRequired()) {
+                        limits.add(new Limit(
+                                pool.name(),
+                                measure.title,
+                                measure.of(pool.ours()),
+                                measure.sliceAllowance(pool.poll()),
+                                judged));
+                    }
                 }
             }
         }
-        return failures;
+        return limits;
     }
 
-    /** Whether a part has enough queries, over all kinds, for {@link #slices} to judge any of it. */
-    public static boolean isJudged(Slice.Part part, Score score) {
-        return score.slices().stream()
-                        .filter(slice -> slice.part() == part)
-                        .mapToDouble(slice -> slice.errors().weight())
-                        .sum()
-                >= LEAST_SLICE_WEIGHT;
+    /** For each gate by name, what kept it from passing; an empty list is a pass. */
+    public Map<String, List<String>> failures() {
+        Map<String, List<String>> failures = new LinkedHashMap<>();
+        limits.forEach((gate, own) -> failures.put(
+                gate,
+                own.isEmpty()
+                        ? List.of("there are no cases to judge")
+                        : own.stream()
+                                .filter(limit -> !limit.met())
+                                .map(Limit::complaint)
+                                .toList()));
+        return failures;
     }
 
     /** Each gate's name, and whether it passed. */
     public Map<String, Boolean> passes() {
         Map<String, Boolean> passes = new LinkedHashMap<>();
-        failures.forEach((gate, reasons) -> passes.put(gate, reasons.isEmpty()));
+        failures().forEach((gate, reasons) -> passes.put(gate, reasons.isEmpty()));
         return passes;
     }
 
     public boolean allPass() {
-        return failures.values().stream().allMatch(List::isEmpty);
+        return !passes().containsValue(false);
     }
 
-    /** Joins neighbours until each pool is large enough. A family that is too small even whole is not judged. */
-    private static List<Pair> pool(List<Pair> family) {
+    /** A line for each gate. */
+    public String describe() {
+        StringBuilder text = new StringBuilder();
+        failures()
+                .forEach((gate, why) -> text.append("Gate " + gate + ": "
+                        + (why.isEmpty() ? "passed" : "NOT PASSED: " + String.join("; ", why)) + "\n"));
+        return text.toString();
+    }
+
+    /** Joins neighbours until each pool is large enough. Only a family that is too small even whole leaves a small one. */
+    private static List<Pair> pool(List<Pair> family, Measure measure) {
         List<Pair> pools = new ArrayList<>();
         for (Pair pair : family) {
-            boolean joins = !pools.isEmpty() && !pools.getLast().isLargeEnough();
+            boolean joins =
+                    !pools.isEmpty() && !measure.canJudge(pools.getLast().ours());
             pools.add(joins ? pools.removeLast().plus(pair) : pair);
         }
-        if (!pools.getLast().isLargeEnough()) {
+        if (pools.size() > 1 && !measure.canJudge(pools.getLast().ours())) {
             Pair rest = pools.removeLast();
-            if (!pools.isEmpty()) {
-                pools.add(pools.removeLast().plus(rest));
-            }
+            pools.add(pools.removeLast().plus(rest));
         }
         return pools;
     }
 
-    /** The errors of another run on the same slice. */
-    public static Errors counterpart(Slice slice, Score score) {
-        return score.slices().stream()
-                .filter(other -> other.kind().equals(slice.kind())
-                        && other.part() == slice.part()
-                        && other.hour() == slice.hour())
-                .map(Slice::errors)
-                .reduce(Errors.NONE, Errors::plus);
-    }
-
-    private static void compareLabels(List<String> failures, Pair pair, double factor, double margin) {
-        limit(
-                failures,
-                pair.name() + " missed",
-                pair.ours().missedShare(),
-                factor * pair.poll().missedShare() + margin);
-        limit(
-                failures,
-                pair.name() + " false",
-                pair.ours().falseShare(),
-                factor * pair.poll().falseShare() + margin);
-    }
-
-    private static void limit(List<String> failures, String name, double value, double allowed) {
-        if (value > allowed + 1e-12) {
-            failures.add(String.format(Locale.ROOT, "%s is %.4f, over %.4f", name, value, allowed));
-        }
+    private static Limit share(String subject, String figure, Share share, double allowed, int leastCases) {
+        return new Limit(subject, figure, share.fraction(), allowed, share.whole() >= leastCases);
     }
 }

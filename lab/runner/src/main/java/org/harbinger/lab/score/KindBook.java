@@ -6,22 +6,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.harbinger.api.Range;
 
 /** The running sums for one kind. */
 final class KindBook {
     private static final long CASE_GAP_MILLIS = 60_000;
-    private static final long STORM_CALIBRATED_MILLIS = 120_000;
+    private static final double TAIL_RISK = 0.01;
 
     private final int sensorCount;
     private final Map<Integer, Errors> hours = new TreeMap<>();
     private final Map<Slice.Part, Errors> parts = new EnumMap<>(Slice.Part.class);
-    private final Calibration calibration = new Calibration();
-    private final Calibration stormCalibration = new Calibration();
+    private final Calibration[] calibrations = Stream.generate(Calibration::new)
+            .limit(Score.Period.values().length)
+            .toArray(Calibration[]::new);
     /** For each range and sensor, when it may next be a calibration case, in milliseconds from the start. */
     private final Map<Range, int[]> nextCases = new HashMap<>();
 
-    private Share totalsError = Share.NONE;
+    private long tailErrors;
+    private double statedTailErrors;
     private Share unchecked = Share.NONE;
 
     KindBook(int sensorCount) {
@@ -33,17 +36,13 @@ final class KindBook {
     }
 
     void add(Slice.Part part, Errors errors) {
-        if (errors.weight() > 0 || errors.counts() > 0) {
+        if (errors.weight() > 0) {
             parts.merge(part, errors, Errors::plus);
         }
     }
 
     void clear(Slice.Part part) {
         parts.remove(part);
-    }
-
-    void addTotalsError(double error) {
-        totalsError = totalsError.plus(new Share(error, 1));
     }
 
     void addUnchecked(double share) {
@@ -60,16 +59,27 @@ final class KindBook {
         return true;
     }
 
-    void calibrate(double probability, boolean matched, long stormAgeMillis) {
-        calibration.add(probability, matched);
-        if (stormAgeMillis >= STORM_CALIBRATED_MILLIS) {
-            stormCalibration.add(probability, matched);
+    void calibrate(Score.Period period, double probability, boolean matched) {
+        calibrations[period.ordinal()].add(probability, matched);
+    }
+
+    /** Counts a forecast toward the tail, if it is that confident. */
+    void addForecast(double probability, boolean matched) {
+        double risk = Math.min(probability, 1 - probability);
+        if (risk < TAIL_RISK) {
+            statedTailErrors += risk;
+            tailErrors += matched == (probability > 0.5) ? 0 : 1;
         }
     }
 
     Score.OfKind score() {
+        Map<Score.Period, Double> errors = new EnumMap<>(Score.Period.class);
+        for (Score.Period period : Score.Period.values()) {
+            errors.put(period, calibrations[period.ordinal()].error());
+        }
+        errors.values().removeIf(error -> error.isNaN());
         Errors all = hours.values().stream().reduce(Errors.NONE, Errors::plus);
-        return new Score.OfKind(all, totalsError, unchecked, calibration.error(), stormCalibration.error());
+        return new Score.OfKind(all, unchecked, errors, new Share((double) tailErrors, statedTailErrors));
     }
 
     List<Slice> slices(String kind) {

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
@@ -20,10 +19,13 @@ import org.harbinger.lab.traffic.Request.Origin;
 /**
  * Judges answers against the true values at the moment each was sent. Not thread-safe.
  *
- * <p>A count's totals cover sensors that cannot be scored, so its error is taken from answers that show the
- * probabilities behind one: a city-wide listing, or a count to which a harness attached its rows.
+ * <p>A count's total also covers sensors that are left out, and does not say what it made of them. So its error is the
+ * distance to the nearest total that any truth of theirs allows. City-wide listings show the probabilities behind a
+ * count, and are judged exactly beside it.
  */
 public final class Scorer {
+    private static final long STORM_CALIBRATED_MILLIS = 120_000;
+    private static final long MINUTE_MILLIS = 60_000;
     private static final long STORM_SETTLED_MILLIS = 300_000;
     private static final int VERIFIABLE_BELOW_CONTACTS = 10;
     /** A pause this long between herd queries starts a new burst. */
@@ -35,9 +37,11 @@ public final class Scorer {
     private final FaultLog faults;
     private final long startMillis;
     private final Map<String, KindBook> books = new TreeMap<>();
+    private final JumpBook jumps;
     private Share answered = Share.NONE;
     private Share verified = Share.NONE;
     private long lastHerdMillis;
+    private long lastMillis;
 
     /** The caller adds every contact to {@code contacts}, those of the warm-up too. */
     public Scorer(Roster roster, GroundTruth truth, RecentContacts contacts, FaultLog faults, long startMillis) {
@@ -46,12 +50,22 @@ public final class Scorer {
         this.contacts = contacts;
         this.faults = faults;
         this.startMillis = startMillis;
+        this.jumps = new JumpBook(truth, roster.sensors());
     }
 
     /** Scores an exchange, unless it belongs to the warm-up or is outside the sample. */
     public void add(Exchange exchange) {
-        if (exchange.request().isJudged() && exchange.plannedMillis() >= startMillis) {
-            new Marking(exchange).run();
+        Request request = exchange.request();
+        if (!request.isJudged() || exchange.plannedMillis() < startMillis) {
+            return;
+        }
+        lastMillis = Math.max(lastMillis, exchange.plannedMillis());
+        Statement statement = new Statement(exchange, roster);
+        if (exchange.isAnswered() && request.query().mode() != Mode.COUNT && request.app() == null) {
+            jumps.add(request.query(), statement);
+        }
+        if (request.sampled() || request.origin() != Origin.JUMP) {
+            new Marking(exchange, statement).run();
         }
     }
 
@@ -62,7 +76,7 @@ public final class Scorer {
             kinds.put(kind, book.score());
             slices.addAll(book.slices(kind));
         });
-        return new Score(kinds, slices, answered, verified);
+        return new Score(kinds, slices, answered, verified, jumps.verdicts(books.keySet(), lastMillis - MINUTE_MILLIS));
     }
 
     /** The marking of one answer. */
@@ -78,11 +92,11 @@ public final class Scorer {
         private final Tally storm = new Tally();
         private final Tally settledStorm = new Tally();
 
-        Marking(Exchange exchange) {
+        Marking(Exchange exchange, Statement statement) {
             this.exchange = exchange;
             request = exchange.request();
             query = request.query();
-            statement = new Statement(exchange, roster);
+            this.statement = statement;
             listedValues = new double[statement.size()];
             Arrays.setAll(listedValues, entry -> lookUp(statement.sensor(entry), entry));
             book = books.computeIfAbsent(
@@ -200,6 +214,7 @@ public final class Scorer {
 
         /** Feeds the calibration, and the share of live sensors that are unchecked. */
         private void markProbabilities() {
+            long sinceOutageMillis = faults.sinceOutageMillis(exchange.plannedMillis());
             int live = 0;
             int unchecked = 0;
             for (int entry = 0; entry < statement.size(); entry++) {
@@ -216,7 +231,7 @@ public final class Scorer {
                 }
                 float probability = statement.probability(entry);
                 if (!Float.isNaN(probability) && book.takeCase(query.range(), sensor, sentMillis - startMillis)) {
-                    book.calibrate(probability, query.range().contains(value), stormAgeMillis);
+                    markCase(entry, query.range().contains(value), stormAgeMillis, sinceOutageMillis);
                 }
             }
             if (faultless && live > 0) {
@@ -224,11 +239,29 @@ public final class Scorer {
             }
         }
 
+        private void markCase(int entry, boolean matched, long stormAgeMillis, long sinceOutageMillis) {
+            float probability = statement.probability(entry);
+            book.calibrate(Score.Period.WHOLE_RUN, probability, matched);
+            if (stormAgeMillis >= STORM_CALIBRATED_MILLIS) {
+                book.calibrate(Score.Period.STORM, probability, matched);
+            }
+            if (sinceOutageMillis < MINUTE_MILLIS) {
+                book.calibrate(Score.Period.FIRST_MINUTE_AFTER_OUTAGE, probability, matched);
+            }
+            if (sinceOutageMillis < 10 * MINUTE_MILLIS) {
+                book.calibrate(Score.Period.TEN_MINUTES_AFTER_OUTAGE, probability, matched);
+            }
+            if (statement.label(entry) != Label.VERIFIED_MATCH) {
+                book.addForecast(probability, matched);
+            }
+        }
+
         private void markCount() {
+            int[] scope = scope(false);
             int scored = 0;
             int matches = 0;
             double expected = 0;
-            for (int sensor : scope(false)) {
+            for (int sensor : scope) {
                 int entry = statement.entryOf(sensor);
                 double value = scoredValue(sensor, entry);
                 if (!Double.isNaN(value)) {
@@ -241,14 +274,16 @@ public final class Scorer {
             if (scored == 0) {
                 return;
             }
-            if (statement.size() > 0 || !exchange.isAnswered()) {
-                book.addToHour(hour(), Errors.ofCount(Math.abs(expected - matches) / scored));
-            } else {
-                Answer answer = exchange.pages().getFirst().answer();
-                double stated =
-                        Share.of(answer.expectedMatches(), answer.counts().inScope());
-                book.addTotalsError(Math.abs(stated - (double) matches / scored));
+            if (query.mode() != Mode.COUNT) {
+                book.addToHour(hour(), Errors.ofListing(Math.abs(expected - matches) / scored));
+                return;
             }
+            double total =
+                    exchange.isAnswered() ? exchange.pages().getFirst().answer().expectedMatches() : 0;
+            double error = Double.isNaN(total)
+                    ? scored
+                    : Math.abs(total - Math.clamp(total, matches, matches + scope.length - scored));
+            book.addToHour(hour(), Errors.ofTotal(error / scored));
         }
 
         private void markVerification() {
@@ -258,6 +293,7 @@ public final class Scorer {
                 if (statement.label(entry) != Label.REJECTED
                         && query.range().contains(truth.value(sensor, sentMillis))
                         && truth.stormAgeMillis(sensor, sentMillis) < 0
+                        && !truth.isJumping(sensor, sentMillis)
                         && contacts.countInHourBefore(sensor, exchange.plannedMillis()) < VERIFIABLE_BELOW_CONTACTS) {
                     verified = verified.plus(new Share(statement.label(entry) == Label.VERIFIED_MATCH ? 1 : 0, 1));
                 }
@@ -274,7 +310,7 @@ public final class Scorer {
             boolean excused = !statement.isClaimed(entry)
                     && contacts.wasSilent(sensor, sentMillis)
                     && truth.isJustBack(sensor, sentMillis);
-            return excused ? Double.NaN : truth.value(sensor, sentMillis);
+            return excused || truth.isJumping(sensor, sentMillis) ? Double.NaN : truth.value(sensor, sentMillis);
         }
 
         private int[] scope(boolean byDistance) {

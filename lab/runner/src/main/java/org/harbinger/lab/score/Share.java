@@ -13,6 +13,11 @@ public record Share(double part, double whole) {
         return new Share(part + other.part, whole + other.whole);
     }
 
+    /** The other part of the same whole. */
+    public Share rest() {
+        return new Share(whole - part, whole);
+    }
+
     public double fraction() {
         return of(part, whole);
     }

@@ -28,7 +28,6 @@ final class Tally {
     /** These counts, where the whole query's weight of 1 is spread over {@code spread} sensors. */
     Errors weighted(int spread) {
         double each = 1.0 / spread;
-        return new Errors(
-                Math.min(1, sensors * each), matches * each, missed * each, claims * each, wrong * each, 0, 0);
+        return new Errors(Math.min(1, sensors * each), matches * each, missed * each, claims * each, wrong * each);
     }
 }

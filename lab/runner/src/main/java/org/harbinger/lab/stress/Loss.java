@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Event.Action;
 import org.harbinger.field.scenario.Event.Fault;
 import org.harbinger.field.world.City;
@@ -55,7 +56,7 @@ final class Loss implements Machines {
     static boolean isLoss(Fault fault) {
         return fault.action() == Action.KILL
                 && fault.lastsMillis().isEmpty()
-                && fault.target() != org.harbinger.field.scenario.Event.Target.ANY_GATEWAY;
+                && fault.target() != Event.Target.ANY_GATEWAY;
     }
 
     /** Asks for the cluster's status each second, from just before the fault until it is repaired. */

@@ -31,11 +31,13 @@ public record Request(
         CENSUS,
         HERD,
         /** Added by the lab, to see that an app can have its matches verified. */
-        VERIFICATION
+        VERIFICATION,
+        /** A query of the mix, picked because it shows whether a jump has been noticed. */
+        JUMP
     }
 
     /** Whether the checker and the scorer need its answer. For any other request they need only the outcome. */
     public boolean isJudged() {
-        return sampled || origin == Origin.VERIFICATION || origin == Origin.CENSUS;
+        return sampled || origin == Origin.VERIFICATION || origin == Origin.CENSUS || origin == Origin.JUMP;
     }
 }

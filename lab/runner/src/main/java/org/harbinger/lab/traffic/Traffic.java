@@ -8,6 +8,7 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
@@ -17,13 +18,14 @@ import org.harbinger.api.Refusal;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
+import org.harbinger.field.world.Jump;
 import org.harbinger.lab.traffic.Request.Origin;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A scenario's requests in order of time: the mix with its surges, the verification queries and the herds. They
  * depend on the seed alone, never on the answers. Each source has its own random numbers, so changing a herd leaves
- * the other queries as they were. Not thread-safe.
+ * the other queries as they were, and the length of the warm-up leaves the measured ones. Not thread-safe.
  */
 public final class Traffic implements Iterator<Request> {
     private static final double VERIFICATION_SHARE = 0.001;
@@ -33,6 +35,7 @@ public final class Traffic implements Iterator<Request> {
     private final Scenario scenario;
     private final Places places;
     private final Mix mix;
+    private final JumpWatch jumps;
     private final Slot slot;
     private final int sampledClients;
     private final long fromNanos;
@@ -66,6 +69,19 @@ public final class Traffic implements Iterator<Request> {
                 new Scenario.TrafficSpec(queriesPerSecond, own.clients(), own.placeSkew(), own.queries()));
     }
 
+    /** The scenario with only some lines of its mix, each at the rate that it had. */
+    public static Scenario only(Scenario scenario, Predicate<Scenario.QuerySpec> kept) {
+        Scenario.TrafficSpec own = scenario.traffic();
+        List<Scenario.QuerySpec> lines = own.queries().stream().filter(kept).toList();
+        if (lines.size() == own.queries().size() || lines.isEmpty()) {
+            return scenario;
+        }
+        double share = lines.stream().mapToDouble(Scenario.QuerySpec::share).sum()
+                / own.queries().stream().mapToDouble(Scenario.QuerySpec::share).sum();
+        return scenario.withTraffic(
+                new Scenario.TrafficSpec(share * own.queriesPerSecond(), own.clients(), own.placeSkew(), lines));
+    }
+
     /** One process's share of the requests between two scenario times. */
     public Traffic(Scenario scenario, City city, long fromMillis, long toMillis, double sampleShare, Slot slot) {
         if (slot.count() > scenario.traffic().clients()) {
@@ -73,17 +89,27 @@ public final class Traffic implements Iterator<Request> {
         }
         this.scenario = scenario;
         this.slot = slot;
+        jumps = new JumpWatch(city);
         places = new Places(city, scenario.traffic().placeSkew());
         mix = new Mix(scenario.traffic().queries(), places);
         sampledClients = (int) Math.ceil(sampleShare * scenario.traffic().clients());
         fromNanos = fromMillis * NANOS_PER_MILLI;
         toNanos = toMillis * NANOS_PER_MILLI;
-        List<Source> all = new ArrayList<>(List.of(new Steady(Origin.MIX), new Steady(Origin.VERIFICATION)));
+        List<Source> all = new ArrayList<>();
+        for (Origin origin : List.of(Origin.MIX, Origin.VERIFICATION)) {
+            all.add(new Steady(origin, fromNanos, Math.min(0, toNanos)));
+            all.add(new Steady(origin, Math.max(0, fromNanos), toNanos));
+        }
         for (Event.Herd herd : scenario.events(Event.Herd.class)) {
-            herds.add(new Bursts(herd, all.size()));
+            herds.add(new Bursts(herd, 2 + herds.size()));
             all.add(herds.getLast());
         }
         all.forEach(this::advance);
+    }
+
+    /** Has the answers judged that time a jump. */
+    public void watch(Jump jump, int maxAgeSeconds) {
+        jumps.add(jump, maxAgeSeconds * 1000L);
     }
 
     @Override
@@ -149,9 +175,13 @@ public final class Traffic implements Iterator<Request> {
         private final double highestFactor =
                 surges.stream().mapToDouble(surge -> Math.max(1, surge.times())).reduce(1, (a, b) -> a * b);
 
-        Steady(Origin origin) {
-            super(random(origin == Origin.MIX ? 0 : 1, slot.index() + fromNanos));
+        private final long endNanos;
+
+        Steady(Origin origin, long startNanos, long endNanos) {
+            super(random(origin == Origin.MIX ? 0 : 1, slot.index() + startNanos));
             this.origin = origin;
+            this.dueNanos = startNanos;
+            this.endNanos = endNanos;
         }
 
         @Override
@@ -161,8 +191,8 @@ public final class Traffic implements Iterator<Request> {
             long atNanos = dueNanos;
             do {
                 atNanos += (long) Math.min(1e17, random.nextExponential() * meanGapNanos);
-            } while (atNanos < toNanos && random.nextDouble(highestFactor) >= factorAt(atNanos / NANOS_PER_MILLI));
-            return atNanos;
+            } while (atNanos < endNanos && random.nextDouble(highestFactor) >= factorAt(atNanos / NANOS_PER_MILLI));
+            return atNanos < endNanos ? atNanos : Long.MAX_VALUE;
         }
 
         private double factorAt(long millis) {
@@ -189,7 +219,8 @@ public final class Traffic implements Iterator<Request> {
                 nextCensusNanos = dueNanos + CENSUS_GAP_NANOS;
                 return from(query, Origin.CENSUS, place, drawn.app());
             }
-            return from(query, origin, place, drawn.app());
+            return from(
+                    query, jumps.picks(query, dueNanos / NANOS_PER_MILLI) ? Origin.JUMP : origin, place, drawn.app());
         }
     }
 

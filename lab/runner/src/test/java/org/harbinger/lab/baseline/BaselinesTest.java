@@ -14,6 +14,7 @@ import org.harbinger.lab.harness.Harness;
 import org.harbinger.lab.harness.Result;
 import org.harbinger.lab.load.CityModels;
 import org.harbinger.lab.score.Gates;
+import org.harbinger.lab.score.Limit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -79,7 +80,8 @@ class BaselinesTest {
         assertThat(results)
                 .allMatch(result -> Gates.quality(
                                 KIND, result.score(), results.getLast().score())
-                        .isEmpty());
+                        .stream()
+                        .allMatch(Limit::met));
         assertThat(results).extracting(Result::perSensorHour).isSorted().doesNotHaveDuplicates();
     }
 }

@@ -10,6 +10,7 @@ import org.harbinger.lab.baseline.Baselines;
 import org.harbinger.lab.load.CityModels;
 import org.harbinger.lab.report.ContactBook;
 import org.harbinger.lab.score.Gates;
+import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
 import org.harbinger.lab.score.Slice;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,7 @@ class ProductPolicyTest {
         Score poll = poll(harness);
 
         assertThat(result.perSensorHour()).isLessThan(3600 / 121.0 / 5);
-        assertThat(Gates.quality(KIND, result.score(), poll)).isEmpty();
+        assertThat(Gates.quality(KIND, result.score(), poll)).isNotEmpty().allMatch(Limit::met);
         assertThat(Scorecard.of(result, poll, true)).contains("quality: pass", "abstaining: pass", "HOUR 1");
         assertThat(run(harness)).isEqualTo(result);
     }
@@ -76,6 +77,7 @@ class ProductPolicyTest {
         assertThat(contacts.rereadWithin5s()).isZero();
         assertThat(contacts.mostInAnyHour()).isLessThanOrEqualTo(30);
         assertThat(Gates.slices(Slice.Part.HERD, great.score(), poll(herdOf(1000))))
-                .isEmpty();
+                .isNotEmpty()
+                .allMatch(Limit::met);
     }
 }

@@ -2,9 +2,11 @@ package org.harbinger.lab.score;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.harbinger.lab.stress.FiveSeeds;
 import org.junit.jupiter.api.Test;
 
 class GatesTest {
@@ -15,13 +17,18 @@ class GatesTest {
     private static Score byHour(double weight, double... missed) {
         List<Slice> hours = IntStream.range(0, missed.length)
                 .mapToObj(hour -> new Slice(
-                        "bay",
-                        Slice.Part.HOUR,
-                        hour,
-                        new Errors(weight, weight, weight * missed[hour], weight, 0, 0, 0)))
+                        "bay", Slice.Part.HOUR, hour, new Errors(weight, weight, weight * missed[hour], weight, 0)))
                 .toList();
         Errors all = hours.stream().map(Slice::errors).reduce(Errors.NONE, Errors::plus);
-        return new Score(Map.of("bay", new Score.OfKind(all, Share.NONE, Share.NONE, 0, 0)), hours, ALL, ALL);
+        return new Score(
+                Map.of(
+                        "bay",
+                        new Score.OfKind(
+                                all, new Share(0, 1000), Map.of(Score.Period.WHOLE_RUN, 0.0), new Share(100, 100))),
+                hours,
+                ALL,
+                ALL,
+                List.of());
     }
 
     @Test
@@ -48,10 +55,52 @@ class GatesTest {
     }
 
     @Test
-    void failsAbstainingMiscalibrationAndUnverifiedMatches() {
-        Score.OfKind poor = new Score.OfKind(Errors.NONE, Share.NONE, new Share(4, 100), 0.031, 0);
-        Score score = new Score(Map.of("bay", poor), List.of(), ALL, new Share(89, 100));
-        assertThat(Gates.withoutPoll(score).passes())
-                .isEqualTo(Map.of("abstaining", false, "calibration", false, "verification", false));
+    void failsAbstainingMiscalibrationThinTailsAndUnverifiedMatches() {
+        Score.OfKind poor = new Score.OfKind(
+                POLL.errorsOf("bay"), new Share(40, 1000), Map.of(Score.Period.WHOLE_RUN, 0.031), new Share(151, 100));
+        Score score = new Score(Map.of("bay", poor), List.of(), ALL, new Share(89, 100), List.of());
+        assertThat(Gates.withoutPoll(score).failures())
+                .hasSize(4)
+                .allSatisfy(
+                        (_, why) -> assertThat(why).singleElement().asString().contains("over"));
+    }
+
+    @Test
+    void passesNothingWithoutEvidence() {
+        Errors few = new Errors(50, 50, 0, 50, 0);
+        Score.OfKind thin = new Score.OfKind(few, new Share(0, 50), Map.of(), new Share(0, 2));
+        Score score = new Score(
+                Map.of("bay", thin),
+                List.of(new Slice("bay", Slice.Part.HOUR, 0, few)),
+                new Share(50, 50),
+                new Share(5, 5),
+                List.of());
+        Score silent = new Score(Map.of(), List.of(), Share.NONE, Share.NONE, List.of());
+
+        assertThat(Gates.of(score, score).failures())
+                .hasSize(6)
+                .allSatisfy((_, why) -> assertThat(why).isNotEmpty().allMatch(text -> text.contains("too few cases")));
+        assertThat(Gates.of(silent, silent).passes()).doesNotContainValue(true);
+    }
+
+    private static boolean hoursPass(double... missedBySeed) {
+        List<Score> polls = List.of(byHour(1000, 0.01, 0.03), byHour(1000, 0.03, 0.01));
+        return new FiveSeeds(Arrays.stream(missedBySeed)
+                        .mapToObj(missed -> new FiveSeeds.Seed(
+                                1, 1, Map.of(), List.of(), List.of(), byHour(1000, 0, missed), polls))
+                        .toList())
+                .passed();
+    }
+
+    @Test
+    void letsOneHourInFiveSeedsFailByATenth() {
+        assertThat(hoursPass(0.028, 0.028, 0.028, 0.028, 0.0307)).isTrue();
+        assertThat(hoursPass(0.028, 0.028, 0.028, 0.028, 0.0309)).isFalse();
+        assertThat(hoursPass(0.028, 0.028, 0.028, 0.0281, 0.0281)).isFalse();
+        assertThat(hoursPass(0.028, 0.028, 0.028, 0.028)).as("four seeds").isFalse();
+        assertThat(FiveSeeds.drawnFrom("0123abc"))
+                .hasSize(5)
+                .isEqualTo(FiveSeeds.drawnFrom("0123abcdef"))
+                .isNotEqualTo(FiveSeeds.drawnFrom("0123abd"));
     }
 }

@@ -6,9 +6,13 @@ import static org.harbinger.lab.evidence.Street.*;
 
 import java.util.Arrays;
 import java.util.List;
+import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.harbinger.field.world.Jump;
 import org.harbinger.lab.evidence.Contact;
 import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultLog;
@@ -82,7 +86,7 @@ class ScorerTest implements GroundTruth {
         contacts.add(new Contact(0, 0, 1, 1, Double.NaN, false));
         justBack = true;
         scorer.add(exchange(first(3, Mode.RELIABLE), 100, predicted(0), rejected(1), predicted(2)));
-        assertThat(docks().errors()).isEqualTo(new Errors(1, 1, 0, 1, 0, 0, 0));
+        assertThat(docks().errors()).isEqualTo(new Errors(1, 1, 0, 1, 0));
         justBack = false;
         scorer.add(exchange(first(3, Mode.RELIABLE), 100, predicted(0), rejected(1), predicted(2)));
         assertThat(docks().errors().missedMatches()).isEqualTo(0.5);
@@ -93,7 +97,51 @@ class ScorerTest implements GroundTruth {
         Arrays.fill(values, 2, 11, Double.NaN);
         Query listing = Query.of("bike-dock", Area.EVERYWHERE, AT_LEAST_5, Mode.RELIABLE);
         scorer.add(exchange(listing, 0, unchecked(0, 0.75), unchecked(1, 0.25), unchecked(2, 0.5)));
-        assertThat(docks().countError()).isEqualTo(0.5);
+        assertThat(docks().errors().listings().fraction()).isEqualTo(0.5);
+    }
+
+    @Test
+    void judgesTheTotalOfACountAllowingAnyTruthForSensorsLeftOut() {
+        Arrays.fill(values, 0, 4, 0);
+        Arrays.fill(values, 8, 10, Double.NaN);
+        Request request = request(0, Query.of("bike-dock", Area.EVERYWHERE, AT_LEAST_5, Mode.COUNT));
+        for (double total : new double[] {4, 6, 7, 1}) {
+            scorer.add(Exchange.of(
+                    request, 0, new Answer(new Counts(0, 5, 0, 5), total, new Rows(0), true, List.of(), null, 0), 10));
+        }
+        assertThat(docks().errors().totals()).isEqualTo(new Share((1 + 3) / 8.0, 4));
+    }
+
+    @Test
+    void countsConfidentForecastsThatWereWrongButNoVerifiedEntry() {
+        values[1] = 0;
+        scorer.add(exchange(
+                first(4, Mode.RELIABLE),
+                0,
+                unchecked(0, 0.002),
+                unchecked(1, 0.004),
+                unchecked(2, 0.02),
+                verified(3, 1, 9, 0)));
+        assertThat(docks().tail().part()).isEqualTo(1);
+        assertThat(docks().tail().whole()).isCloseTo(0.006, within(1e-6));
+    }
+
+    @Test
+    void timesAJumpInTopTooAndTakesUncheckedAsWrong() {
+        Scorer timing = new Scorer(new Roster(new Street()), this, contacts, faults, 0);
+        Query top = first(9, Mode.TOP).withLimit(1);
+        timing.add(exchange(first(3, Mode.RELIABLE), 100_000, predicted(0), rejected(1), unchecked(2, 0.9)));
+        timing.add(exchange(top, 150_000, predicted(0)));
+        timing.add(exchange(first(3, Mode.RELIABLE), 200_000, predicted(0), predicted(1), predicted(2)));
+        timing.add(exchange(top, 300_000, predicted(2)));
+        assertThat(timing.score().jumps())
+                .extracting(JumpBook.Verdict::longestWrongS)
+                .containsExactly(290.01, 90.01);
+    }
+
+    @Override
+    public List<Jump> jumps() {
+        return List.of(new Jump(1, 10_000, 900_000, 0, 9, 0), new Jump(2, 10_000, 900_000, 0, 9, 0));
     }
 
     @Test
@@ -101,9 +149,9 @@ class ScorerTest implements GroundTruth {
         for (int i = 0; i < 1998; i++) {
             scorer.add(exchange(first(1, Mode.RELIABLE), i * 30_000L, unchecked(0, 0.75)));
         }
-        assertThat(docks().calibrationError()).isZero();
+        assertThat(docks().calibrationError(Score.Period.WHOLE_RUN)).isNaN();
         scorer.add(exchange(first(1, Mode.RELIABLE), 1998 * 30_000L, unchecked(0, 0.75)));
-        assertThat(docks().calibrationError()).isEqualTo(0.25);
+        assertThat(docks().calibrationError(Score.Period.WHOLE_RUN)).isEqualTo(0.25);
     }
 
     @Test

@@ -18,7 +18,7 @@ import org.harbinger.lab.traffic.Traffic;
 import org.jspecify.annotations.Nullable;
 
 /** One replay, in which the contacts are counted apart for the sensors that a herd asks about or a lost server led. */
-final class Ordeal {
+final class TappedReplay {
     private static final long PROGRESS_MILLIS = 300_000;
 
     /** A count is null if the scenario has no such event. Only the first herd and the first loss are followed. */
@@ -35,7 +35,7 @@ final class Ordeal {
     private final List<Tap> taps = new ArrayList<>();
     private @Nullable Tap orphaned;
 
-    Ordeal(World world, ModelCache models, Replay.Setup setup) {
+    TappedReplay(World world, ModelCache models, Replay.Setup setup) {
         this.world = world;
         this.setup = setup;
         replay = new Replay(world, models, setup);
@@ -62,7 +62,9 @@ final class Ordeal {
                 .findFirst()
                 .ifPresent(loss::follow);
         Schedule schedule = new Schedule(replay.client(), replay.timeline());
-        for (long millis = -setup.warmUp().toMillis(); millis < scenario.durationMillis(); millis += PROGRESS_MILLIS) {
+        for (long millis = -setup.warmUp().toMillis();
+                millis < scenario.durationMillis();
+                millis += Math.max(PROGRESS_MILLIS, scenario.durationMillis() / 12)) {
             String line = (twin ? "The twin" : "The replay") + " is at minute " + millis / 60_000 + ".";
             schedule.at(millis).thenRun(() -> progress.accept(line));
         }

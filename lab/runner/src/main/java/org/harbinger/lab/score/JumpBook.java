@@ -1,0 +1,119 @@
+package org.harbinger.lab.score;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.field.world.Jump;
+import org.harbinger.lab.evidence.Geometry;
+import org.harbinger.lab.evidence.Sensors;
+
+/**
+ * How long answers were wrong about the sensors that jumped. Not thread-safe.
+ *
+ * <p>Each range is followed apart, in listings and in {@code top}. A spell runs to its last wrong answer, from the jump
+ * or, after a right answer, from its first wrong one. An unchecked sensor is wrong, whatever its probability.
+ */
+public final class JumpBook {
+    /**
+     * One sensor's jump.
+     *
+     * @param seen whether any answer was asked about an edge that it crossed
+     * @param firstWrongS the longest of the spells that began with the jump
+     */
+    public record Verdict(String kind, int sensor, boolean seen, double firstWrongS, double longestWrongS) {}
+
+    private record Question(Range range, boolean top) {}
+
+    private static final long RIGHT = Long.MIN_VALUE;
+
+    private static final class Followed {
+        final Jump jump;
+        final Map<Question, Long> wrongSinceMillis = new HashMap<>();
+        boolean seen;
+        long firstWrongMillis;
+        long longestWrongMillis;
+
+        Followed(Jump jump) {
+            this.jump = jump;
+        }
+
+        void note(Question question, long sentMillis, boolean right) {
+            seen |= question.range().contains(jump.calm()) != question.range().contains(jump.level());
+            long since = wrongSinceMillis.getOrDefault(question, jump.atMillis());
+            since = since == RIGHT ? sentMillis : since;
+            wrongSinceMillis.put(question, right ? RIGHT : since);
+            if (!right) {
+                longestWrongMillis = Math.max(longestWrongMillis, sentMillis - since);
+                firstWrongMillis = Math.max(firstWrongMillis, since == jump.atMillis() ? sentMillis - since : 0);
+            }
+        }
+    }
+
+    private final GroundTruth truth;
+    private final Sensors sensors;
+    private final Map<String, List<Followed>> byKind = new TreeMap<>();
+
+    JumpBook(GroundTruth truth, Sensors sensors) {
+        this.truth = truth;
+        this.sensors = sensors;
+        truth.jumps()
+                .forEach(jump -> byKind.computeIfAbsent(sensors.kind(jump.sensor()), _ -> new ArrayList<>())
+                        .add(new Followed(jump)));
+    }
+
+    /** Takes an answer that came in time, to a listing or a {@code top} query. */
+    void add(Query query, Statement statement) {
+        boolean top = query.mode() == Mode.TOP;
+        for (Followed followed : byKind.getOrDefault(query.kind(), List.of())) {
+            int sensor = followed.jump.sensor();
+            if (followed.jump.isActive(statement.sentMillis(Statement.ABSENT))) {
+                int entry = statement.entryOf(sensor);
+                long sentMillis = statement.sentMillis(entry);
+                if (entry != Statement.ABSENT || (top && isWithinReach(sensor, query, statement))) {
+                    boolean unchecked = entry != Statement.ABSENT && statement.label(entry) == Label.UNCHECKED;
+                    boolean matching = query.range().contains(truth.value(sensor, sentMillis));
+                    followed.note(
+                            new Question(query.range(), top),
+                            sentMillis,
+                            !unchecked && matching == statement.isClaimed(entry));
+                }
+            }
+        }
+    }
+
+    /** Whether a {@code top} answer, by leaving the sensor out, says that it does not match. */
+    private boolean isWithinReach(int sensor, Query query, Statement statement) {
+        int[] claims = statement.claimedEntries();
+        double meters = metersOutside(sensor, query);
+        return meters < -1
+                && (claims.length < query.limit()
+                        || IntStream.of(claims)
+                                .anyMatch(entry -> metersOutside(statement.sensor(entry), query) > meters + 1));
+    }
+
+    private double metersOutside(int sensor, Query query) {
+        return Geometry.metersOutside(query.area(), sensors.lat(sensor), sensors.lon(sensor));
+    }
+
+    /** The jumps of these kinds that began before {@code endMillis}. */
+    List<Verdict> verdicts(Set<String> kinds, long endMillis) {
+        return kinds.stream()
+                .flatMap(kind -> byKind.getOrDefault(kind, List.of()).stream()
+                        .filter(followed -> followed.jump.atMillis() < endMillis)
+                        .map(followed -> new Verdict(
+                                kind,
+                                followed.jump.sensor(),
+                                followed.seen,
+                                followed.firstWrongMillis / 1e3,
+                                followed.longestWrongMillis / 1e3)))
+                .toList();
+    }
+}
