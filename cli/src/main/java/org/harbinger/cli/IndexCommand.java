@@ -133,7 +133,7 @@ public class IndexCommand implements Callable<Integer> {
         RealHost real = RealHost.start(threads, own, data);
         Host host = host(real);
         IndexNode node = IndexNode.start(host, config);
-        ApiServer api = new ApiServer(real, host.clock(), node, new StandInToken(own), origins);
+        ApiServer api = new ApiServer(real, node, new StandInToken(own), origins);
         int port = api.listen(httpAddress, tls);
         Runtime.getRuntime().addShutdownHook(new Thread(api::drain, "drain"));
         LoggerFactory.getLogger(IndexCommand.class)

@@ -1,11 +1,5 @@
 package org.harbinger.client;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -13,66 +7,49 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.SuspendWatch;
+import org.harbinger.client.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop with its own links to every server. Lanes share nothing, so nothing is locked. Only {@link #submit} may
- * be called from another thread. One periodic tick serves as the timer of every call and link.
+ * One thread with its own links to every server. Lanes share nothing, so nothing is locked. Only {@link #submit} may
+ * be called from another thread. While calls are under way, one tick serves as the timer of every call and link.
  */
 final class ClientLane {
     private static final int MAX_CALLS = 8192;
 
-    /** Over all lanes. Without a bound a slow server would be sent a storm of new connections, and grow slower still. */
-    private static final int CONNECTIONS_PER_SERVER = 4096;
-
-    private static final long TICK_MILLIS = 10;
-    private static final int CALLS_PER_HEDGE = 50;
-    private static final int MAX_SAVED_HEDGES = 20;
-
-    private static final long STUCK_NANOS = 3_000_000_000L;
+    private static final long TICK_NANOS = 10_000_000;
 
     /** A server is crowded with this many more requests under way than twice the average. */
     private static final int CROWD_SURPLUS = 3;
 
-    private final EventLoop loop;
+    private final Transport transport;
+    private final SuspendWatch suspends;
     private final List<ServerLink> links = new ArrayList<>();
     private final Set<Call<?>> calls = new LinkedHashSet<>();
     private final Holders holders;
-    private byte[] scratch = new byte[0];
+    private final RetryBudget budget = new RetryBudget();
+    private final Throttle throttle = new Throttle();
     private int nextLink;
-    private int hedgeCredit = MAX_SAVED_HEDGES * CALLS_PER_HEDGE;
-    private @Nullable ServerLink stuck;
-    private long stuckSinceNanos;
+    private boolean ticking;
     private boolean closed;
 
-    ClientLane(EventLoop loop, List<URI> servers, @Nullable SslContext tls, long patienceNanos, int lanes) {
-        this.loop = loop;
+    ClientLane(Transport transport, SuspendWatch suspends, List<URI> servers, long patienceNanos) {
+        this.transport = transport;
+        this.suspends = suspends;
         this.holders = new Holders(servers);
-        Bootstrap bootstrap = new Bootstrap()
-                .group(loop)
-                .channel(NioSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 3000);
-        for (URI server : servers) {
-            links.add(new ServerLink(
-                    server,
-                    bootstrap,
-                    server.getScheme().equals("https") ? tls : null,
-                    patienceNanos,
-                    Math.ceilDiv(CONNECTIONS_PER_SERVER, lanes)));
-        }
-        nextLink = ThreadLocalRandom.current().nextInt(links.size());
-        loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        servers.forEach(server -> links.add(new ServerLink(server, transport, patienceNanos)));
+        nextLink = random().nextInt(links.size());
     }
 
     /** Runs {@code start} on this lane, and passes on its outcome. */
     <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> start) {
         try {
-            return CompletableFuture.supplyAsync(start, loop).thenCompose(Function.identity());
+            return CompletableFuture.supplyAsync(start, transport).thenCompose(Function.identity());
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(closedRefusal());
         }
@@ -86,31 +63,37 @@ final class ClientLane {
             return CompletableFuture.failedFuture(
                     new Refusal(Refusal.Code.OVER_QUOTA, "this client has too many requests under way"));
         }
-        Call<T> call = new Call<>(this, request);
+        long nowNanos = nowNanos();
+        Refusal turnedAway =
+                request.kind() == Request.Kind.SEARCH ? throttle.turnAway(random().nextDouble(), nowNanos) : null;
+        if (turnedAway != null) {
+            return CompletableFuture.failedFuture(turnedAway);
+        }
+        Call<T> call = new Call<>(this, request, nowNanos);
         calls.add(call);
-        hedgeCredit = Math.min(hedgeCredit + 1, MAX_SAVED_HEDGES * CALLS_PER_HEDGE);
+        budget.earn(nowNanos);
+        keepTicking();
         return call.start();
     }
 
-    /** Rations second attempts for slowness alone: when every server is slow, they only add to the load. */
-    boolean mayHedge() {
-        if (hedgeCredit < CALLS_PER_HEDGE) {
-            return false;
-        }
-        hedgeCredit -= CALLS_PER_HEDGE;
-        return true;
+    long nowNanos() {
+        return transport.monotonicNanos();
     }
 
-    /**
-     * Whether a request that is overdue at {@code link} may be sent elsewhere too. One stuck server at a time is left
-     * freely. If many seem stuck the cluster is overloaded, and requests at the others are rationed as hedges are.
-     */
-    boolean mayRepeat(ServerLink link, long nowNanos) {
-        if (stuck == null || nowNanos - stuckSinceNanos > STUCK_NANOS) {
-            stuck = link;
-            stuckSinceNanos = nowNanos;
-        }
-        return link.equals(stuck) || mayHedge();
+    RandomGenerator random() {
+        return transport.random();
+    }
+
+    SuspendWatch suspends() {
+        return suspends;
+    }
+
+    RetryBudget budget() {
+        return budget;
+    }
+
+    Throttle throttle() {
+        return throttle;
     }
 
     void ended(Call<?> call) {
@@ -121,7 +104,7 @@ final class ClientLane {
         return holders;
     }
 
-    /** A server that is neither full nor {@code excluded}: a healthy one that holds the place, or else the next in turn. */
+    /** A server that is not {@code excluded}: a healthy one that holds the place, or else the next in turn. */
     @Nullable
     ServerLink pick(List<ServerLink> excluded, Holders.@Nullable Place place, long nowNanos) {
         ServerLink near = pickNear(excluded, holders.of(place), nowNanos);
@@ -132,7 +115,7 @@ final class ClientLane {
         for (int i = 0; i < links.size(); i++) {
             nextLink = (nextLink + 1) % links.size();
             ServerLink link = links.get(nextLink);
-            if (excluded.contains(link) || link.isFull()) {
+            if (excluded.contains(link)) {
                 continue;
             }
             if (link.isPreferred(nowNanos)) {
@@ -154,37 +137,40 @@ final class ClientLane {
             return null;
         }
         int crowd = 2 * calls.size() / links.size() + CROWD_SURPLUS;
-        int first = ThreadLocalRandom.current().nextInt(near.length);
+        int first = random().nextInt(near.length);
         for (int i = 0; i < near.length + links.size(); i++) {
             ServerLink link = links.get(
                     i < near.length ? near[(first + i) % near.length] : (near[0] + i - near.length) % links.size());
-            if (!excluded.contains(link) && !link.isFull() && link.underWay() < crowd && link.isPreferred(nowNanos)) {
+            if (!excluded.contains(link) && link.underWay() < crowd && link.isPreferred(nowNanos)) {
                 return link;
             }
         }
         return null;
     }
 
-    /** Copies {@code content} to the start of an array that the next call reuses. */
-    byte[] copyOf(ByteBuf content) {
-        if (scratch.length < content.readableBytes()) {
-            scratch = new byte[content.readableBytes()];
+    private void keepTicking() {
+        if (!ticking && !calls.isEmpty()) {
+            ticking = true;
+            transport.schedule(TICK_NANOS, this::tick);
         }
-        content.getBytes(content.readerIndex(), scratch, 0, content.readableBytes());
-        return scratch;
     }
 
     private void tick() {
-        long nowNanos = System.nanoTime();
+        ticking = false;
+        long nowNanos = nowNanos();
         links.forEach(link -> link.tick(nowNanos));
         List.copyOf(calls).forEach(call -> call.tick(nowNanos));
+        keepTicking();
     }
 
-    /** Fails every call, present and future. */
-    CompletableFuture<Void> close() {
-        closed = true;
-        List.copyOf(calls).forEach(call -> call.fail(closedRefusal()));
-        return CompletableFuture.allOf();
+    /** Fails every call, present and future, and ends the thread. Any thread may call it. */
+    void close() {
+        submit(() -> {
+            closed = true;
+            List.copyOf(calls).forEach(call -> call.fail(closedRefusal()));
+            return CompletableFuture.allOf();
+        });
+        transport.close();
     }
 
     private static Refusal closedRefusal() {

@@ -1,26 +1,20 @@
 package org.harbinger.client;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import javax.net.ssl.SSLException;
+import java.util.function.Supplier;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
+import org.harbinger.api.SuspendWatch;
+import org.harbinger.client.transport.HttpTransport;
+import org.harbinger.client.transport.Transport;
 import org.harbinger.wire.Format;
 import org.jspecify.annotations.Nullable;
 
@@ -36,24 +30,30 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class HarbingerClient implements AutoCloseable {
-    private final EventLoopGroup group;
+    /** Of HTTP/1.1, to each server. Without a bound a slow one would be sent a storm of them, and grow slower still. */
+    private static final int MOST_CONNECTIONS = 4096;
+
     private final List<ClientLane> lanes = new ArrayList<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final Format format;
-    private final HttpHeaders searchHeaders = new DefaultHttpHeaders();
+    private final Map<String, String> searchHeaders = new LinkedHashMap<>();
+    private final SuspendWatch suspends;
     private final Session defaultSession;
 
-    private HarbingerClient(Builder options) {
+    private HarbingerClient(Builder options, Supplier<Transport> newTransport) {
         format = options.format;
-        searchHeaders.set(HttpHeaderNames.ACCEPT, format.mediaType());
+        searchHeaders.put("accept", format.mediaType());
         if (options.apiKey != null) {
-            searchHeaders.set("x-api-key", options.apiKey);
+            searchHeaders.put("x-api-key", options.apiKey);
         }
-        SslContext tls = options.tls();
-        group = new MultiThreadIoEventLoopGroup(
-                options.threads, new DefaultThreadFactory("harbinger-client", true), NioIoHandler.newFactory());
+        if (options.gzip) {
+            searchHeaders.put("accept-encoding", "gzip");
+        }
+        Transport first = newTransport.get();
+        suspends = new SuspendWatch(first::monotonicNanos, first::wallMillis);
         for (int i = 0; i < options.threads; i++) {
-            lanes.add(new ClientLane(group.next(), options.servers, tls, options.patience.toNanos(), options.threads));
+            Transport transport = i == 0 ? first : newTransport.get();
+            lanes.add(new ClientLane(transport, suspends, options.servers, options.patience.toNanos()));
         }
         defaultSession = newSession();
     }
@@ -72,6 +72,11 @@ public final class HarbingerClient implements AutoCloseable {
         return defaultSession.search(query);
     }
 
+    /** Relabels, in place, the verified rows of a kept answer that have run out, by time or by a suspend. */
+    public Answer demoteExpired(Query query, Answer answer) {
+        return answer.demoteExpired(query, suspends.expiredThroughNanos());
+    }
+
     public Session newSession() {
         return new Session(nextLane(), format, searchHeaders);
     }
@@ -88,8 +93,7 @@ public final class HarbingerClient implements AutoCloseable {
     /** Fails the requests under way, and stops the threads soon after. */
     @Override
     public void close() {
-        lanes.forEach(lane -> lane.submit(lane::close));
-        group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        lanes.forEach(ClientLane::close);
     }
 
     /** A client's options. */
@@ -98,6 +102,8 @@ public final class HarbingerClient implements AutoCloseable {
         private Format format = Format.BINARY;
         private int threads = 1;
         private Duration patience = Duration.ofMillis(60);
+        private boolean http2 = true;
+        private boolean gzip;
         private @Nullable String apiKey;
         private @Nullable Path trusted;
 
@@ -141,6 +147,9 @@ public final class HarbingerClient implements AutoCloseable {
 
         /** Null, the default, uses the anonymous quota. */
         public Builder apiKey(@Nullable String apiKey) {
+            if (apiKey != null && !apiKey.matches("[!-~]*")) {
+                throw new IllegalArgumentException("the API key holds a space or a character that no key has");
+            }
             this.apiKey = apiKey;
             return this;
         }
@@ -151,21 +160,25 @@ public final class HarbingerClient implements AutoCloseable {
             return this;
         }
 
-        public HarbingerClient build() {
-            return new HarbingerClient(this);
+        /** Whether reads try HTTP/2, as they do by default. Turn it off behind a proxy that hangs up on it. */
+        public Builder http2(boolean http2) {
+            this.http2 = http2;
+            return this;
         }
 
-        private @Nullable SslContext tls() {
-            if (servers.stream().noneMatch(server -> server.getScheme().equals("https"))) {
-                return null;
-            }
-            try {
-                // Netty's own default can be turned off for a whole JVM, and some frameworks do so.
-                SslContextBuilder tls = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-                return (trusted == null ? tls : tls.trustManager(trusted.toFile())).build();
-            } catch (SSLException e) {
-                throw new UncheckedIOException(e);
-            }
+        /** Whether to ask for compressed answers, which suits a slow network. Off by default. */
+        public Builder gzip(boolean gzip) {
+            this.gzip = gzip;
+            return this;
+        }
+
+        public HarbingerClient build() {
+            return buildOn(() -> new HttpTransport(http2, trusted, Math.max(1, MOST_CONNECTIONS / threads)));
+        }
+
+        /** Builds a client that uses a transport from {@code newTransport} for each of its threads, in place of HTTP. */
+        public HarbingerClient buildOn(Supplier<Transport> newTransport) {
+            return new HarbingerClient(this, newTransport);
         }
     }
 }

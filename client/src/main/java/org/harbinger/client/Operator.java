@@ -1,9 +1,5 @@
 package org.harbinger.client;
 
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +7,7 @@ import java.util.function.Supplier;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.SensorWrite;
+import org.harbinger.client.transport.Line;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Model;
@@ -39,16 +36,14 @@ public final class Operator {
     private static final String RECOVERIES = "/v1/recoveries";
 
     private final Supplier<ClientLane> lanes;
-    private final HttpHeaders headers = new DefaultHttpHeaders();
+    private final Map<String, String> headers;
 
     Operator(Supplier<ClientLane> lanes, String token) {
         this.lanes = lanes;
         if (!token.matches("[!-~]*")) { // Checked here, since the HTTP library's complaint could quote the token.
             throw new IllegalArgumentException("the operator's token holds a space or a character that no token has");
         }
-        if (!token.isEmpty()) {
-            headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
-        }
+        this.headers = token.isEmpty() ? Map.of() : Map.of("authorization", "Bearer " + token);
     }
 
     /** Registers, changes or moves a sensor. */
@@ -150,17 +145,15 @@ public final class Operator {
     }
 
     private <T> CompletableFuture<T> call(String method, String target, @Nullable Object body, Class<T> replyType) {
-        return send(method, target, body == null ? Request.NO_BODY : Json.MAPPER.writeValueAsBytes(body), replyType);
+        return send(method, target, body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body), replyType);
     }
 
     private <T> CompletableFuture<T> send(String method, String target, byte[] body, Class<T> replyType) {
         Request<T> request = new Request<>(
-                HttpMethod.valueOf(method),
-                spentNanos -> target,
-                headers,
-                body,
+                method.equals("GET") ? Request.Kind.READ : Request.Kind.WRITE,
+                spentNanos -> new Line.Message(method, target, headers, body),
                 target.equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS,
-                (reply, length, server, sentNanos) -> Json.MAPPER.readValue(reply, 0, length, replyType),
+                (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), replyType),
                 reply -> true,
                 null);
         ClientLane lane = lanes.get();

@@ -1,26 +1,21 @@
 package org.harbinger.client;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslContext;
 import java.net.URI;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.harbinger.client.transport.Line;
+import org.harbinger.client.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's connections to one server, and its opinion of that server. Not thread-safe.
+ * One lane's line to one server, and its opinion of that server. Not thread-safe.
  *
- * <p>A slow reply proves nothing, since a query may wait seconds for sensors. Silence does: if requests are under way and
+ * <p>A slow reply proves nothing, since a query may wait seconds for sensors. Silence does: if a request expects life and
  * no byte has come for {@link #QUIET_NANOS}, the link asks for {@code /healthz}, and if the silence lasts for the
  * client's patience as well, the server is <em>down</em>, as it is when a connection breaks. Any byte brings it back.
  */
-final class ServerLink implements ServerConnection.Listener {
+final class ServerLink implements Line.Listener {
+    private static final Line.Message PING = Line.Message.get("/healthz", Map.of());
     private static final long QUIET_NANOS = 30_000_000;
     private static final long PING_PERIOD_WHILE_DOWN_NANOS = 200_000_000;
     private static final long PING_TIMEOUT_NANOS = 2_000_000_000;
@@ -34,42 +29,33 @@ final class ServerLink implements ServerConnection.Listener {
     private static final long LONGEST_RAMP_NANOS = 30_000_000_000L;
 
     private final URI server;
-    private final Bootstrap bootstrap;
-    private final @Nullable SslContext tls;
+    private final RandomGenerator random;
     private final long patienceNanos;
-    private final int mostConnections;
-    private final ConnectionPool pool;
+    private final Line line;
 
     private int underWay;
     private boolean down;
-    private long quietSinceNanos = System.nanoTime();
-    private long shunnedUntilNanos = quietSinceNanos;
+    private long heardNanos;
+    private long shunnedUntilNanos;
     private long shunNanos;
-    private long changedNanos = quietSinceNanos;
+    private long changedNanos;
     private long rampNanos;
-    private long pingSentNanos = quietSinceNanos;
-    private ConnectionPool.@Nullable Exchange ping;
+    private long pingSentNanos;
+    private Line.@Nullable Exchange ping;
 
-    ServerLink(URI server, Bootstrap bootstrap, @Nullable SslContext tls, long patienceNanos, int mostConnections) {
+    ServerLink(URI server, Transport transport, long patienceNanos) {
         this.server = server;
-        this.bootstrap = bootstrap;
-        this.tls = tls;
+        this.random = transport.random();
         this.patienceNanos = patienceNanos;
-        this.mostConnections = mostConnections;
-        this.pool = new ConnectionPool(
-                () -> new ServerConnection(this, bootstrap, tls), this::afterSockets, mostConnections);
+        this.heardNanos = transport.monotonicNanos();
+        this.shunnedUntilNanos = heardNanos;
+        this.changedNanos = heardNanos;
+        this.pingSentNanos = heardNanos;
+        this.line = transport.lineTo(server, () -> heard(transport.monotonicNanos()));
     }
 
     URI server() {
         return server;
-    }
-
-    String host() {
-        return server.getHost();
-    }
-
-    int port() {
-        return server.getPort() >= 0 ? server.getPort() : tls == null ? 80 : 443;
     }
 
     boolean isDown() {
@@ -78,10 +64,6 @@ final class ServerLink implements ServerConnection.Listener {
 
     int underWay() {
         return underWay;
-    }
-
-    boolean isFull() {
-        return underWay >= mostConnections;
     }
 
     boolean isPreferred(long nowNanos) {
@@ -99,7 +81,7 @@ final class ServerLink implements ServerConnection.Listener {
     }
 
     private boolean isInShare(long nowNanos) {
-        return !isRampingUp(nowNanos) || ThreadLocalRandom.current().nextLong(rampNanos + 1) < nowNanos - changedNanos;
+        return !isRampingUp(nowNanos) || random.nextLong(rampNanos + 1) < nowNanos - changedNanos;
     }
 
     void setDown(boolean nowDown, long nowNanos) {
@@ -110,7 +92,7 @@ final class ServerLink implements ServerConnection.Listener {
             // A cold server often falls silent again. It then starts over, with what was left of its ramp.
             rampNanos = Math.max(0, rampNanos - (nowNanos - changedNanos));
         } else {
-            rampNanos = Math.clamp(RAMP_PER_ABSENCE * (nowNanos - changedNanos), rampNanos, LONGEST_RAMP_NANOS);
+            rampNanos = Math.min(Math.max(RAMP_PER_ABSENCE * (nowNanos - changedNanos), rampNanos), LONGEST_RAMP_NANOS);
         }
         down = nowDown;
         changedNanos = nowNanos;
@@ -121,69 +103,60 @@ final class ServerLink implements ServerConnection.Listener {
         long forgivenNanos = nowNanos - shunnedUntilNanos;
         if (forgivenNanos >= 0) {
             boolean relapse = forgivenNanos < LONGEST_SHUN_NANOS;
-            shunNanos = Math.clamp(relapse ? 2 * shunNanos : 0, FIRST_SHUN_NANOS, LONGEST_SHUN_NANOS);
+            shunNanos = Math.min(Math.max(relapse ? 2 * shunNanos : 0, FIRST_SHUN_NANOS), LONGEST_SHUN_NANOS);
             shunnedUntilNanos = nowNanos + shunNanos;
         }
     }
 
     /** Starts an exchange, which the caller ends with {@link #ended}. */
-    ConnectionPool.Exchange start(FullHttpRequest request, ServerConnection.Listener listener, long nowNanos) {
-        if (underWay++ == 0) {
-            quietSinceNanos = nowNanos;
-        }
-        return send(request, listener);
+    Line.Exchange start(Line.Message message, Line.Listener listener) {
+        underWay++;
+        return line.send(message, listener);
     }
 
     void ended() {
         underWay--;
     }
 
-    private ConnectionPool.Exchange send(FullHttpRequest request, ServerConnection.Listener listener) {
-        request.headers().set(HttpHeaderNames.HOST, server.getRawAuthority());
-        return pool.send(request, listener);
+    /** A request has had reason to hear from the server since {@code fromNanos}. */
+    void expectLifeFrom(long fromNanos, long nowNanos) {
+        if (ping == null && !down && Math.min(nowNanos - fromNanos, nowNanos - heardNanos) > QUIET_NANOS) {
+            ping(nowNanos);
+        }
     }
 
     void tick(long nowNanos) {
         long sincePingNanos = nowNanos - pingSentNanos;
-        long quietNanos = nowNanos - quietSinceNanos;
         if (ping == null) {
-            if (down ? sincePingNanos > PING_PERIOD_WHILE_DOWN_NANOS : underWay > 0 && quietNanos > QUIET_NANOS) {
-                pingSentNanos = nowNanos;
-                ping = send(new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/healthz"), this);
+            if (down && sincePingNanos > PING_PERIOD_WHILE_DOWN_NANOS) {
+                ping(nowNanos);
             }
         } else if (sincePingNanos > PING_TIMEOUT_NANOS) {
             ping.cancel();
             ping = null;
-        } else if (Math.min(sincePingNanos, quietNanos) > patienceNanos) {
+        } else if (Math.min(sincePingNanos, nowNanos - heardNanos) > patienceNanos) {
             setDown(true, nowNanos);
         }
     }
 
+    private void ping(long nowNanos) {
+        pingSentNanos = nowNanos;
+        ping = line.send(PING, this);
+    }
+
     @Override
-    public void replied(FullHttpResponse response) {
+    public void replied(Line.Response response) {
         ping = null;
     }
 
     @Override
     public void failed(Throwable cause) {
         ping = null;
+        setDown(true, pingSentNanos);
     }
 
-    void heard() {
-        quietSinceNanos = System.nanoTime();
-        setDown(false, quietSinceNanos);
-    }
-
-    void broke() {
-        setDown(true, System.nanoTime());
-    }
-
-    ConnectionPool pool() {
-        return pool;
-    }
-
-    /** A timer, unlike a queued task, runs after the loop has looked at its sockets. */
-    void afterSockets(Runnable task) {
-        bootstrap.config().group().schedule(task, 0, TimeUnit.NANOSECONDS);
+    private void heard(long nowNanos) {
+        heardNanos = nowNanos;
+        setDown(false, nowNanos);
     }
 }

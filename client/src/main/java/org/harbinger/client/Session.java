@@ -1,12 +1,12 @@
 package org.harbinger.client;
 
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
+import org.harbinger.client.transport.Line;
 import org.harbinger.wire.AnswerDecoder;
 import org.harbinger.wire.Format;
 import org.harbinger.wire.SearchUrl;
@@ -20,10 +20,10 @@ import org.harbinger.wire.SearchUrl;
 public final class Session {
     private final ClientLane lane;
     private final Format format;
-    private final HttpHeaders headers;
+    private final Map<String, String> headers;
     private final Delivery delivery = new Delivery();
 
-    Session(ClientLane lane, Format format, HttpHeaders headers) {
+    Session(ClientLane lane, Format format, Map<String, String> headers) {
         this.lane = lane;
         this.format = format;
         this.headers = headers;
@@ -38,10 +38,12 @@ public final class Session {
     public CompletableFuture<Answer> search(Query query, Consumer<Arrival> observer) {
         return lane.submit(() -> {
             long ticket = delivery.begin();
+            long sleptMillis = lane.suspends().sleptMillis();
             return lane.call(requestFor(query))
                     .thenApply(arrival -> {
                         observer.accept(arrival);
-                        return delivery.deliver(ticket, query, arrival.answer(), System::nanoTime);
+                        return delivery.deliver(
+                                ticket, query, arrival.answer(), () -> expiredThroughNanos(sleptMillis));
                     })
                     .whenComplete((answer, failure) -> {
                         if (failure != null) {
@@ -61,15 +63,22 @@ public final class Session {
         });
     }
 
+    /** A suspend since the request began leaves it unknown how long ago that was, and so verifies nothing. */
+    private long expiredThroughNanos(long sleptBeforeMillis) {
+        long nowNanos = lane.nowNanos();
+        return lane.suspends().sleptMillis() == sleptBeforeMillis ? nowNanos : nowNanos + Long.MAX_VALUE / 2;
+    }
+
     private Request<Arrival> requestFor(Query query) {
         return new Request<>(
-                HttpMethod.GET,
-                spentNanos -> SearchUrl.of(withLessWait(query, spentNanos)),
-                headers,
-                Request.NO_BODY,
+                Request.Kind.SEARCH,
+                spentNanos -> Line.Message.get(SearchUrl.of(withLessWait(query, spentNanos)), headers),
                 TimeUnit.MILLISECONDS.toNanos(query.waitMillis()),
-                (body, length, server, sentNanos) ->
-                        new Arrival(AnswerDecoder.decode(format, body, length, sentNanos), server, sentNanos, length),
+                (response, server, sentNanos) -> new Arrival(
+                        AnswerDecoder.decode(format, response.body(), response.length(), sentNanos),
+                        server,
+                        sentNanos,
+                        response.sentBytes()),
                 arrival -> arrival.answer().complete(),
                 Holders.Place.of(query));
     }

@@ -34,7 +34,7 @@ class ConnectionPoolTest {
         try (ServerSocket server = new ServerSocket(0, 4 * CONNECTIONS, InetAddress.getLoopbackAddress());
                 HarbingerClient client = HarbingerClient.to("http://127.0.0.1:" + server.getLocalPort())
                         .format(Format.JSON)
-                        .threads(1)
+                        .http2(false)
                         .patience(Duration.ofMinutes(1))
                         .build()) {
             CompletableFuture<Void> busy = new CompletableFuture<>();

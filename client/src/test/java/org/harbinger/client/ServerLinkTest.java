@@ -2,9 +2,9 @@ package org.harbinger.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.bootstrap.Bootstrap;
 import java.net.URI;
 import java.util.stream.IntStream;
+import org.harbinger.client.transport.HttpTransport;
 import org.junit.jupiter.api.Test;
 
 class ServerLinkTest {
@@ -12,7 +12,8 @@ class ServerLinkTest {
 
     @Test
     void aServerThatComesBackGetsItsShareByDegrees() {
-        ServerLink link = new ServerLink(URI.create("http://127.0.0.1:1"), new Bootstrap(), null, SECOND_NANOS, 1);
+        ServerLink link =
+                new ServerLink(URI.create("http://127.0.0.1:1"), new HttpTransport(true, null, 1), SECOND_NANOS);
         long nowNanos = System.nanoTime();
         link.setDown(true, nowNanos);
         link.setDown(false, nowNanos + 5 * SECOND_NANOS);
@@ -24,7 +25,8 @@ class ServerLinkTest {
 
     @Test
     void aBriefSilenceDoesNotCutTheRampShort() {
-        ServerLink link = new ServerLink(URI.create("http://127.0.0.1:1"), new Bootstrap(), null, SECOND_NANOS, 1);
+        ServerLink link =
+                new ServerLink(URI.create("http://127.0.0.1:1"), new HttpTransport(true, null, 1), SECOND_NANOS);
         long nowNanos = System.nanoTime();
         link.setDown(true, nowNanos);
         link.setDown(false, nowNanos + 5 * SECOND_NANOS);

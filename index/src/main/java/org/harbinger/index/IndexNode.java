@@ -13,6 +13,7 @@ import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Uplink;
@@ -67,6 +68,9 @@ public interface IndexNode {
 
     /** Where a front counts the answers that it sends, and learns whether the network keeps up. */
     Uplink uplink();
+
+    /** The time that answers are dated and judged by. */
+    ServerClock clock();
 
     Registry registry();
 

@@ -35,6 +35,7 @@ import org.harbinger.index.placement.GroupRole;
 import org.harbinger.index.placement.Membership;
 import org.harbinger.index.placement.Reporter;
 import org.harbinger.index.shard.Shards;
+import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Uplink;
@@ -119,6 +120,11 @@ final class IndexServer implements IndexNode {
     @Override
     public Uplink uplink() {
         return uplink;
+    }
+
+    @Override
+    public ServerClock clock() {
+        return shards.clock();
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
+import org.harbinger.api.SuspendWatch;
 import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
@@ -39,6 +40,7 @@ public final class Relay implements Receiver {
 
     private final String gateway;
     private final Clock clock;
+    private final SuspendWatch suspends;
     private final Loop loop;
     private final Radio radio;
     private final long bootId;
@@ -81,6 +83,7 @@ public final class Relay implements Receiver {
         this.gateway = gateway;
         this.radio = radio;
         this.clock = clock;
+        this.suspends = new SuspendWatch(clock::monotonicNanos, clock::wallMillis);
         this.loop = loop;
         this.bootId = random.nextLong() | 1;
         this.bootNanos = clock.monotonicNanos();
@@ -206,7 +209,8 @@ public final class Relay implements Receiver {
         return nowMillis;
     }
 
+    /** It counts suspected suspends: running fast only makes probes expire, where stopping would send them late. */
     private long nowMillis() {
-        return (clock.monotonicNanos() - bootNanos) / 1_000_000;
+        return (clock.monotonicNanos() - bootNanos) / 1_000_000 + suspends.sleptMillis();
     }
 }

@@ -132,6 +132,19 @@ class RelayTest {
     }
 
     @Test
+    void sendsNoProbeWhoseDeadlinePassedDuringASuspend() {
+        Bench bench = new Bench();
+        bench.ask("g1", List.of(bench.probe(1, 2_000)));
+        bench.machine.suspend();
+        bench.runMillis(3_600_000);
+        bench.machine.resume();
+        bench.runMillis(200);
+
+        assertThat(bench.sentSeqs).isEmpty();
+        assertThat(bench.reports.getLast().getSettledMs()).isGreaterThan(2_000);
+    }
+
+    @Test
     void saysNothingOfAProbeThatItCannotVouchFor() {
         Bench bench = new Bench();
         bench.ask("g2", List.of(bench.probe(1, 1_000)));

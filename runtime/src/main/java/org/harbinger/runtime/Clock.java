@@ -4,7 +4,7 @@ package org.harbinger.runtime;
 public interface Clock {
     /**
      * Nanoseconds since an arbitrary origin, which differs for each process. Never goes back, keeps running while the
-     * process is paused, and runs within 0.1% of true time.
+     * process is paused, and runs within 0.1% of true time, except that it stops while the machine is suspended.
      */
     long monotonicNanos();
 

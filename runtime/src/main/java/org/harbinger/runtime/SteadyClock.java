@@ -60,6 +60,11 @@ public final class SteadyClock implements Clock {
         return clock.monotonicNanos();
     }
 
+    /** Takes the wall clock's time at once. */
+    public void step() {
+        course.set(Course.startingAt(clock.monotonicNanos(), clock.wallMillis()));
+    }
+
     /** Steady milliseconds since 1970. */
     @Override
     @SuppressWarnings("NullAway") // The reference is never null.

@@ -10,10 +10,8 @@ import java.util.List;
 import org.harbinger.api.Query;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.map.Server;
-import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
-import org.harbinger.runtime.SteadyClock;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Route;
 import org.harbinger.server.routes.AccessRoutes;
@@ -33,19 +31,19 @@ public final class ApiServer implements AutoCloseable {
     private final HttpFront front;
     private final IndexNode node;
 
-    ApiServer(RealHost host, Clock clock, IndexNode node, StandInToken standIn) {
-        this(host, clock, node, standIn, Origins.NONE);
+    ApiServer(RealHost host, IndexNode node, StandInToken standIn) {
+        this(host, node, standIn, Origins.NONE);
     }
 
     static SslContext tls(Path certificates, Path key) throws IOException {
         return Https.load(certificates, key, Instant.now());
     }
 
-    /** {@code clock} gives {@code sent_at}. The node must run on {@code host}'s loops. */
-    public ApiServer(RealHost host, Clock clock, IndexNode node, StandInToken standIn, Origins origins) {
+    /** The node must run on {@code host}'s loops. */
+    public ApiServer(RealHost host, IndexNode node, StandInToken standIn, Origins origins) {
         this.node = node;
         Metrics metrics = new Metrics();
-        routes.add(new SearchRoute(node, new SteadyClock(clock)).route());
+        routes.add(new SearchRoute(node).route());
         routes.addAll(new SensorRoutes(node).routes());
         routes.addAll(new CatalogRoutes(node).routes());
         routes.addAll(new AccessRoutes(node, standIn).routes());

@@ -74,7 +74,7 @@ class ApiTest {
         host = RealHost.start(2, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
         node = IndexNode.start(host, new NodeConfig("s1", freeAddress(), "", "", Map.of()));
         standIn = StandInToken.load(folder);
-        server = new ApiServer(host, host.clock(), node, standIn);
+        server = new ApiServer(host, node, standIn);
         url = "http://127.0.0.1:" + server.listen(HostPort.parse("127.0.0.1:0"), null);
         openApi = new OpenApi(fetch("GET", "/openapi.yaml", "", Map.of()).body());
         call(200, "GET", "/healthz", "", Map.of());
@@ -342,7 +342,7 @@ class ApiTest {
                 .buildSelfSigned();
         Path certificate = Files.writeString(folder.resolve("cert.pem"), bundle.getCertificatePEM());
         Path key = Files.writeString(folder.resolve("key.pem"), bundle.getPrivateKeyPEM());
-        try (ApiServer secure = new ApiServer(host, host.clock(), node, standIn)) {
+        try (ApiServer secure = new ApiServer(host, node, standIn)) {
             int port = secure.listen(HostPort.parse("127.0.0.1:0"), ApiServer.tls(certificate, key));
             try (HarbingerClient client = HarbingerClient.to("https://127.0.0.1:" + port)
                     .trust(certificate)

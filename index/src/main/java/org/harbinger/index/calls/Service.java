@@ -18,7 +18,8 @@ public enum Service {
     /** The planners of one shard exchange demand and advice. */
     DEMAND(18),
     CONTACT_AUDIT(19),
-    CONTACT_TOTALS(24);
+    CONTACT_TOTALS(24),
+    CIVIL_TIME(28);
 
     private final int offset;
 

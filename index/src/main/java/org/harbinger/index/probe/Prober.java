@@ -29,10 +29,10 @@ import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.time.ServerClock;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.runtime.Cancellable;
-import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,7 +63,7 @@ public final class Prober implements Reads {
     private final Loop loop;
     private final Beat beat;
     private final Queue<Arrival> inbox = new ConcurrentLinkedQueue<>();
-    private final Clock clock;
+    private final ServerClock clock;
     private final GatewayPort port;
     private final Supplier<Topology> topology;
     private final Reign reign;
@@ -90,7 +90,7 @@ public final class Prober implements Reads {
             Beat beat,
             ShardState state,
             long reignId,
-            Clock clock,
+            ServerClock clock,
             GatewayPort port,
             Supplier<Topology> topology) {
         this.loop = group.loop();

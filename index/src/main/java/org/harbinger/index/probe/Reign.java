@@ -2,6 +2,7 @@ package org.harbinger.index.probe;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Reading;
 import org.harbinger.cluster.Group;
 import org.harbinger.core.search.Vouch;
 import org.harbinger.index.calls.Futures;
@@ -9,7 +10,7 @@ import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.ShardTime;
-import org.harbinger.runtime.Clock;
+import org.harbinger.index.time.ServerClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Shard time goes on from the last tick in the log at the rate of this process's monotonic clock, starting when the
  * reign's first entry is applied. It therefore never runs ahead of true time, and stands still between leaders. Each
  * entry names its reign, so one whose tick was read under an earlier reign changes nothing.
+ *
+ * <p>It stands still through a suspend too, so no ledger refills, and no reading from before one is vouched for.
  */
 final class Reign {
     /** Where this reign's clock began, and the first tick that belongs to it. */
@@ -29,11 +32,11 @@ final class Reign {
 
     private final long id;
     private final Group group;
-    private final Clock clock;
+    private final ServerClock clock;
     private boolean opening;
     private volatile @Nullable Start start;
 
-    Reign(long id, Group group, Clock clock) {
+    Reign(long id, Group group, ServerClock clock) {
         this.id = id;
         this.group = group;
         this.clock = clock;
@@ -43,7 +46,9 @@ final class Reign {
         return id;
     }
 
-    /** Starts the clock once the log shows this reign, and proposes the entry that opens it until then. */
+    /** Starts the clock once the log shows this reign, and proposes the entry that opens it until then.
+     * False also while civil time is in doubt, since a leader dates readings.
+     */
     boolean establish(ShardTime time, Runnable onProgress) {
         if (time.getReign() != id) {
             start = null;
@@ -59,7 +64,7 @@ final class Reign {
         } else if (start == null) {
             start = new Start(time.getTickMs(), clock.monotonicNanos(), time.getReignStartMs());
         }
-        return start != null;
+        return start != null && !clock.isInDoubt();
     }
 
     /** Stops the clock if the log now shows another reign. */
@@ -78,8 +83,12 @@ final class Reign {
     @Nullable
     Vouch vouch() {
         Start from = start;
+        if (from == null) {
+            return null;
+        }
         long nowNanos = clock.monotonicNanos();
-        return from == null ? null : new Vouch(from.tickMillisAt(nowNanos), from.reignStartMillis, nowNanos);
+        long expiredTickMillis = from.tickMillisAt(clock.expiredThroughNanos() - Reading.VERIFIED_NANOS);
+        return new Vouch(from.tickMillisAt(nowNanos), Math.max(from.reignStartMillis, expiredTickMillis + 1), nowNanos);
     }
 
     /** Commits an entry with a tick read now, and gives the number of each of its charges. */

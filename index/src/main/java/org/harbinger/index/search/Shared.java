@@ -37,7 +37,7 @@ final class Shared<K, V> {
 
     /** Completes on {@code loop}, which may be before the work that this call started has ended. */
     CompletableFuture<V> get(K key, Loop loop, Supplier<CompletableFuture<V>> start) {
-        long nowNanos = clock.monotonicNanos();
+        long nowNanos = clock.wallMillis() * 1_000_000; // Civil time counts a suspend.
         if (recent.size() >= mostKeys) {
             recent.clear();
         }
@@ -45,7 +45,9 @@ final class Shared<K, V> {
         Entry<V> entry = recent.merge(
                 key,
                 new Entry<>(fresh, null),
-                (old, _) -> nowNanos - old.newest.startedNanos < renewalNanos ? old : new Entry<>(fresh, old.newest));
+                (old, _) -> Math.abs(nowNanos - old.newest.startedNanos) < renewalNanos
+                        ? old
+                        : new Entry<>(fresh, old.newest));
         if (entry.newest.equals(fresh)) {
             var _ = Futures.attempt(start).whenComplete((value, failure) -> {
                 if (failure == null) {
@@ -60,7 +62,7 @@ final class Shared<K, V> {
 
     private Work<V> soonest(Entry<V> entry, long nowNanos) {
         Work<V> before = entry.before;
-        if (before == null || entry.newest.result.isDone() || nowNanos - before.startedNanos >= lifeNanos) {
+        if (before == null || entry.newest.result.isDone() || Math.abs(nowNanos - before.startedNanos) >= lifeNanos) {
             return entry.newest;
         }
         return before.result.state() == Future.State.SUCCESS ? before : entry.newest;

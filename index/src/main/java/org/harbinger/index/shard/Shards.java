@@ -27,10 +27,9 @@ import org.harbinger.index.search.Coordinator;
 import org.harbinger.index.search.wire.AskReads;
 import org.harbinger.index.search.wire.DemandNews;
 import org.harbinger.index.search.wire.ReadsReply;
-import org.harbinger.runtime.Clock;
+import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
-import org.harbinger.runtime.SteadyClock;
 
 /** All of one server's work on shards: it makes their replicas, gives them what they share, and answers queries. */
 public final class Shards {
@@ -38,7 +37,7 @@ public final class Shards {
     private static final long TIDY_GAP_NANOS = 200_000_000;
 
     private final Host host;
-    private final Clock clock;
+    private final ServerClock clock;
     private final Rpc rpc;
     private final Replicas replicas;
     private final Supplier<Topology> topology;
@@ -51,7 +50,7 @@ public final class Shards {
 
     public Shards(Host host, Rpc rpc, Replicas replicas, Supplier<Topology> topology) {
         this.host = host;
-        this.clock = new SteadyClock(host.clock());
+        this.clock = new ServerClock(host, rpc);
         this.rpc = rpc;
         this.replicas = replicas;
         this.topology = topology;
@@ -103,7 +102,7 @@ public final class Shards {
         return topology.get();
     }
 
-    Clock clock() {
+    public ServerClock clock() {
         return clock;
     }
 

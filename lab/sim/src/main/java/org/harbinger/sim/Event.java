@@ -22,6 +22,9 @@ final class Event implements Cancellable {
     /** Breaks ties in time: first queued, first run. */
     long order;
 
+    /** For a timer, when it is due on {@link SimClock#awakeNanos}. */
+    long dueAwakeNanos;
+
     Event(SimLoop loop, Cause cause, Runnable task) {
         this.loop = loop;
         this.cause = cause;

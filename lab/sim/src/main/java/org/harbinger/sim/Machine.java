@@ -46,6 +46,7 @@ public final class Machine {
 
     /** Kills the process. Its peers see their connections break, and its unsynced writes stay, still unsynced. */
     public void crash() {
+        clock.startOscillator();
         if (process != null) {
             SimHost dying = process;
             process = null;
@@ -74,8 +75,17 @@ public final class Machine {
         }
     }
 
-    /** Ends either kind of pause. */
+    /** Freezes the process, and stops its monotonic clock and its timers. The wall clock runs on. */
+    public void suspend() {
+        if (process != null) {
+            process.pause();
+            clock.stopOscillator();
+        }
+    }
+
+    /** Ends any kind of pause, or a suspend. */
     public void resume() {
+        clock.startOscillator();
         if (process != null) {
             process.resume();
         }

@@ -8,10 +8,13 @@ public final class SimClock {
     public static final int MAX_DRIFT_PPM = 1_000;
 
     private static final long MILLION = 1_000_000;
+    private static final long AWAKE = -1;
 
     private final Simulation simulation;
     private long driftPpm;
     private long wallErrorMillis;
+    private long sleptNanos;
+    private long asleepSinceNanos = AWAKE;
 
     SimClock(Simulation simulation) {
         this.simulation = simulation;
@@ -34,8 +37,26 @@ public final class SimClock {
         return simulation.nowMillis() + wallErrorMillis;
     }
 
+    void stopOscillator() {
+        if (asleepSinceNanos == AWAKE) {
+            asleepSinceNanos = simulation.nowNanos();
+        }
+    }
+
+    void startOscillator() {
+        if (asleepSinceNanos != AWAKE) {
+            sleptNanos += simulation.nowNanos() - asleepSinceNanos;
+            asleepSinceNanos = AWAKE;
+        }
+    }
+
+    /** True time, less what was spent suspended. */
+    long awakeNanos() {
+        return (asleepSinceNanos == AWAKE ? simulation.nowNanos() : asleepSinceNanos) - sleptNanos;
+    }
+
     long oscillatorNanos() {
-        long nanos = simulation.nowNanos();
+        long nanos = awakeNanos();
         return nanos + nanos * driftPpm / MILLION;
     }
 

@@ -141,6 +141,11 @@ final class SimHost implements Host, Clock, Network {
         if (state == State.PAUSED && (event.cause != Event.Cause.FRAME || backlogFrames++ < MAX_BACKLOG_FRAMES)) {
             backlog.add(event);
         }
+        long earlyNanos = event.dueAwakeNanos - machine.clock().awakeNanos();
+        if (state == State.RUNNING && earlyNanos > 0) { // A suspend has put the timer off.
+            simulation.enqueue(simulation.nowNanos() + earlyNanos, event);
+            return false;
+        }
         return state == State.RUNNING;
     }
 

@@ -28,7 +28,10 @@ final class SimLoop implements Loop {
     @Override
     public Cancellable schedule(long delayNanos, Runnable task) {
         long trueDelayNanos = host.machine().clock().trueNanosFor(Math.clamp(delayNanos, 0, MAX_DELAY_NANOS));
-        return add(simulation.nowNanos() + trueDelayNanos + host.machine().drawLagNanos(), Event.Cause.TIMER, task);
+        Event timer =
+                add(simulation.nowNanos() + trueDelayNanos + host.machine().drawLagNanos(), Event.Cause.TIMER, task);
+        timer.dueAwakeNanos = host.machine().clock().awakeNanos() + trueDelayNanos;
+        return timer;
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
@@ -47,13 +48,20 @@ public final class SearchRoute {
     private final Index index;
     private final Function<Query, List<String>> betterServers;
     private final Clock clock;
+    private final LongSupplier expiredThroughNanos;
 
-    public SearchRoute(IndexNode node, Clock clock) {
-        this(node::search, node::betterServersFor, clock);
+    public SearchRoute(IndexNode node) {
+        this(node::search, node::betterServersFor, node.clock(), node.clock()::expiredThroughNanos);
     }
 
     /** For any other index, such as one that is measured against ours. */
     public SearchRoute(Index index, Function<Query, List<String>> betterServers, Clock clock) {
+        this(index, betterServers, clock, clock::monotonicNanos);
+    }
+
+    private SearchRoute(
+            Index index, Function<Query, List<String>> betterServers, Clock clock, LongSupplier expiredThroughNanos) {
+        this.expiredThroughNanos = expiredThroughNanos;
         this.index = index;
         this.betterServers = betterServers;
         this.clock = clock;
@@ -102,7 +110,7 @@ public final class SearchRoute {
             Bytes out = gzip == null ? piece : PACKED.get();
             done = !encoder.nextPiece(piece, PIECE_BYTES);
             if (done) {
-                encoder.appendTail(piece, clock::monotonicNanos, clock::wallMillis, () -> pack(piece, out));
+                encoder.appendTail(piece, expiredThroughNanos, clock::wallMillis, () -> pack(piece, out));
                 SpareRows.giveBack(rows);
             } else {
                 pack(piece, out);

@@ -59,6 +59,8 @@ final class Chaos {
             case POWER_LOSS -> harm(machine, () -> losePower(station), station::start);
             case PAUSE -> harm(machine, machine::pause, station::resume);
             case PAUSE_AT_SEND -> harm(machine, station::pauseAtNextSend, station::resume);
+            case SUSPEND -> harm(machine, machine::suspend, station::resume);
+            case SUSPEND_ALL -> suspendAll();
             case CUT_OFF -> harm(machine, () -> network.isolate(machine), () -> network.rejoin(machine));
             case PARTITION -> partition();
             case ONE_WAY_CUTS -> cutOneWay(station);
@@ -77,6 +79,12 @@ final class Chaos {
             case REPLACE -> replace(server);
             case DRAIN -> harm(server.machine(), () -> operator.drain(server), () -> operator.undrain(server));
         };
+    }
+
+    private Harm suspendAll() {
+        List<Station> stations = random.nextBoolean() ? rig.stations() : List.copyOf(rig.servers());
+        stations.forEach(station -> station.machine().suspend());
+        return new Harm(stations.size() + " machines", () -> stations.forEach(Station::resume));
     }
 
     private Harm partition() {

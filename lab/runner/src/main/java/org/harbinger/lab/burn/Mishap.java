@@ -7,6 +7,10 @@ enum Mishap {
     PAUSE,
     /** A pause between a check and the send that rests on it. */
     PAUSE_AT_SEND,
+    /** A pause that the monotonic clock does not see. */
+    SUSPEND,
+    /** Every server together, and half of the time every gateway too. */
+    SUSPEND_ALL,
     CUT_OFF,
     /** The machines fall into two sides. */
     PARTITION,

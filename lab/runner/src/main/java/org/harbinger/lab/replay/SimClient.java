@@ -3,7 +3,6 @@ package org.harbinger.lab.replay;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -13,18 +12,16 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
-import org.harbinger.api.SpareRows;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.Registry;
-import org.harbinger.index.map.ApiKey;
 import org.harbinger.lab.load.ClusterUnderTest;
 import org.harbinger.lab.traffic.Request;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 
-/** The apps and the operator of a simulated cluster. Each call goes to a server picked at random. */
+/** The apps and the operator of a simulated cluster. Each call of the operator goes to a server picked at random. */
 public final class SimClient implements ClusterUnderTest {
     private static final Duration OPERATOR_TIMEOUT =
             Duration.ofNanos(Registry.PATIENCE_NANOS).plusSeconds(5);
@@ -41,11 +38,13 @@ public final class SimClient implements ClusterUnderTest {
     private static final int BULK_ROWS = 1_000;
 
     private final Rig rig;
+    private final SimApps apps;
     private final RandomGenerator random;
     private Consumer<String> troubles = _ -> {};
 
     SimClient(Rig rig) {
         this.rig = rig;
+        this.apps = new SimApps(rig);
         this.random = rig.simulation().newRandom();
     }
 
@@ -76,21 +75,12 @@ public final class SimClient implements ClusterUnderTest {
 
     @Override
     public CompletableFuture<Answer> search(Request request, Query page) {
-        return new SimSearch(
-                        rig,
-                        page,
-                        Objects.requireNonNullElse(request.app(), ApiKey.ANONYMOUS),
-                        random.nextInt(rig.servers().size()))
-                .start()
-                .whenComplete((answer, failure) -> {
-                    if (failure != null || !answer.complete()) {
-                        troubles.accept("a query of " + page.kind()
-                                + (failure == null ? " is incomplete" : " failed: " + failure));
-                    }
-                    if (failure == null && !request.isJudged()) {
-                        SpareRows.giveBack(answer.rows());
-                    }
-                });
+        return apps.search(request, page).whenComplete((answer, failure) -> {
+            if (failure != null || !answer.complete()) {
+                troubles.accept(
+                        "a query of " + page.kind() + (failure == null ? " is incomplete" : " failed: " + failure));
+            }
+        });
     }
 
     @Override

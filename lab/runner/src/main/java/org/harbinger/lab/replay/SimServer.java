@@ -86,7 +86,7 @@ public final class SimServer implements Station {
         machine.resume();
     }
 
-    /** Makes a call on one of the server's loops. The result completes on the observer's, within {@code timeout}. */
+    /** Makes a call on one of the server's loops. The result completes on the observer's, within {@code timeout}. Cancelling it hangs up. */
     public <T> CompletableFuture<T> call(Duration timeout, BiFunction<Life, Loop, CompletableFuture<T>> request) {
         CompletableFuture<T> result = new CompletableFuture<>();
         Life called = life;
@@ -106,13 +106,13 @@ public final class SimServer implements Station {
         // The reply is a task of its own, so that a pause can fall between the last check and the send.
         begun.thenCompose(work -> work)
                 .whenComplete((value, failure) -> loop.execute(() -> reply(result, value, failure)));
-        Cancellable timer = simulation.after(timeout, () -> {
-            result.completeExceptionally(unavailable("did not answer"));
-            // The client hangs up, which the server learns once it has read the request.
-            loop.schedule(HOP_NANOS, () -> begun.thenAccept(work -> work.cancel(false)));
-        });
+        Cancellable timer =
+                simulation.after(timeout, () -> result.completeExceptionally(unavailable("did not answer")));
         openCalls.put(number, result);
-        result.whenComplete((_, _) -> {
+        result.whenComplete((_, failure) -> {
+            if (failure != null) { // The client hangs up, which the server learns once it has read the request.
+                loop.schedule(HOP_NANOS, () -> begun.thenAccept(work -> work.cancel(false)));
+            }
             timer.cancel();
             openCalls.remove(number);
         });

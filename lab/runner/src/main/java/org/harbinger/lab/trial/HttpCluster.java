@@ -14,12 +14,12 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Query;
-import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
 import org.harbinger.client.Session;
 import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.lab.load.AsSent;
 import org.harbinger.lab.load.ClusterUnderTest;
 import org.harbinger.lab.traffic.Request;
 import org.harbinger.runtime.Clock;
@@ -119,7 +119,7 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
         CompletableFuture<Answer> asSent = new CompletableFuture<>();
         return session.search(page, arrival -> {
                     answerBytes.add(arrival.bytes());
-                    asSent.complete(request.isJudged() ? copy(arrival.answer()) : arrival.answer());
+                    asSent.complete(request.isJudged() ? AsSent.copy(arrival.answer()) : arrival.answer());
                 })
                 .thenCompose(_ -> asSent);
     }
@@ -187,21 +187,5 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
             throw new IllegalStateException(
                     "the cluster refused a row: " + report.refused().getFirst());
         }
-    }
-
-    /** The client changes an answer's rows as it delivers them. */
-    private static Answer copy(Answer answer) {
-        Rows rows = new Rows(answer.rows().size());
-        for (int row = 0; row < answer.rows().size(); row++) {
-            rows.add(answer.rows(), row);
-        }
-        return new Answer(
-                answer.counts(),
-                answer.expectedMatches(),
-                rows,
-                answer.complete(),
-                answer.missing(),
-                answer.nextCursor(),
-                answer.sentAtMillis());
     }
 }

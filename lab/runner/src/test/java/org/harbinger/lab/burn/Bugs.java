@@ -1,8 +1,11 @@
 package org.harbinger.lab.burn;
 
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.IdentityHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.harbinger.api.SuspendWatch;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.ReadPoint;
 import org.harbinger.core.geo.Cells;
@@ -32,6 +35,18 @@ public final class Bugs {
         }
 
         private AgeFromTheReply() {}
+    }
+
+    /** The monotonic clock is taken to run through a suspend. */
+    public static final class UnnoticedSuspend {
+        @Replaces(call = "SuspendWatch.expiredThroughNanos", in = "index.time")
+        public static long expiredThrough(SuspendWatch watch) throws ReflectiveOperationException {
+            Field clock = SuspendWatch.class.getDeclaredField("monotonicNanos");
+            clock.setAccessible(true);
+            return ((LongSupplier) clock.get(watch)).getAsLong();
+        }
+
+        private UnnoticedSuspend() {}
     }
 
     /** The last shard that an area touches is left out. */

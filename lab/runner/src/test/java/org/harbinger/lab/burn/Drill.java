@@ -33,6 +33,19 @@ public enum Drill implements Supplier<Map<String, Long>> {
         }
     },
 
+    /** Every server is suspended at once, as on a laptop, just after fresh readings. */
+    SUSPENDS(Duration.ofMinutes(1), new Event.Surge(0, 20, 60_000)) {
+        @Override
+        void perform(Rig rig) {
+            for (int seconds = 2; seconds <= 8; seconds += 3) {
+                letPass(rig, 7);
+                rig.servers().forEach(server -> server.machine().suspend());
+                letPass(rig, seconds);
+                rig.servers().forEach(SimServer::resume);
+            }
+        }
+    },
+
     /** Sensors change shards, unknown to replicas that are cut off from their groups but not from other shards. */
     MOVES_BEHIND_CUTS(Duration.ofMinutes(1), new Event.Surge(0, 40, 60_000), new Event.Move(5_000, 200, 20_000)) {
         @Override

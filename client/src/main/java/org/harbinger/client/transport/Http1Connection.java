@@ -1,0 +1,133 @@
+package org.harbinger.client.transport;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import org.harbinger.wire.SearchUrl;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/1.1 connection, which carries one exchange at a time. */
+final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
+    private final Dialer dialer;
+    private final Http1Line line;
+    private final ChannelFuture connected;
+    private Line.@Nullable Listener listener;
+    private @Nullable Body body;
+    private boolean keepAlive;
+    private boolean closed;
+
+    Http1Connection(Dialer dialer, Http1Line line) {
+        this.dialer = dialer;
+        this.line = line;
+        HttpDecoderConfig config = new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE);
+        this.connected = dialer.connect(new HttpClientCodec(config, false, false), this);
+    }
+
+    void send(Line.Message message, Line.Listener newListener) {
+        listener = newListener;
+        if (connected.isSuccess()) {
+            write(message);
+        } else {
+            connected.addListener(done -> {
+                if (done.isSuccess()) {
+                    write(message);
+                } else {
+                    dialer.afterSockets(() -> fail(done.cause()));
+                }
+            });
+        }
+    }
+
+    private void write(Line.Message message) {
+        FullHttpRequest request = new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1,
+                HttpMethod.valueOf(message.method()),
+                message.target(),
+                Unpooled.wrappedBuffer(message.body()));
+        request.headers().set(HttpHeaderNames.HOST, dialer.server().getRawAuthority());
+        message.headers().forEach(request.headers()::set);
+        if (!request.method().equals(HttpMethod.GET)) {
+            HttpUtil.setContentLength(request, message.body().length);
+        }
+        connected.channel().writeAndFlush(request).addListener(done -> {
+            if (!done.isSuccess()) {
+                dialer.afterSockets(() -> fail(done.cause()));
+            }
+        });
+    }
+
+    /** Gives up on the exchange too: HTTP/1.1 has no other way to. */
+    void close() {
+        listener = null;
+        if (!closed) {
+            closed = true;
+            line.closed(this);
+            if (connected.channel().isOpen()) { // One that could not even be created has no loop to close it on.
+                connected.channel().close();
+            }
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) throws IOException {
+        Line.Listener waiting = listener;
+        if (waiting == null || part.decoderResult().isFailure()) {
+            throw new IOException("the server's reply was cut short, or is not HTTP");
+        }
+        dialer.onHeard().run();
+        if (part instanceof HttpResponse head) {
+            keepAlive = HttpUtil.isKeepAlive(head);
+            body = new Body(
+                    dialer.spares(),
+                    head.status().code(),
+                    head.headers().get(SearchUrl.HOLDERS_HEADER),
+                    head.headers().get(HttpHeaderNames.CONTENT_ENCODING));
+        }
+        Body reply = body;
+        if (reply != null && part instanceof HttpContent content) {
+            reply.append(content.content());
+        }
+        if (reply != null && part instanceof LastHttpContent) {
+            listener = null;
+            body = null;
+            if (keepAlive) {
+                line.keep(this);
+            } else {
+                close();
+            }
+            reply.deliverTo(waiting);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        fail(new IOException("the server closed the connection"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    private void fail(Throwable cause) {
+        Line.Listener waiting = listener;
+        close();
+        if (waiting != null) {
+            waiting.failed(cause);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package org.harbinger.client.transport;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Carries requests to one server, each once, on its {@link Transport}'s thread. */
+public interface Line {
+    /** The headers' names are in lower case. */
+    record Message(String method, String target, Map<String, String> headers, byte[] body) {
+        public static Message get(String target, Map<String, String> headers) {
+            return new Message("GET", target, headers, new byte[0]);
+        }
+    }
+
+    /**
+     * A whole reply.
+     *
+     * @param holders the value of {@link org.harbinger.wire.SearchUrl#HOLDERS_HEADER}
+     * @param body uncompressed, valid up to {@code length}, and only until the listener returns
+     * @param sentBytes the size of the body as it travelled
+     */
+    record Response(int status, @Nullable String holders, byte[] body, int length, int sentBytes) {}
+
+    /** Hears exactly one outcome, unless the exchange is cancelled first, and never inside {@link #send}. */
+    interface Listener {
+        void replied(Response response);
+
+        void failed(Throwable cause);
+    }
+
+    /** A request under way. */
+    interface Exchange {
+        /** Tells the server that the caller has gone. */
+        void cancel();
+    }
+
+    Exchange send(Message message, Listener listener);
+}

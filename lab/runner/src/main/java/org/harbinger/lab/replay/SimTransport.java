@@ -1,0 +1,136 @@
+package org.harbinger.lab.replay;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Rows;
+import org.harbinger.api.SpareRows;
+import org.harbinger.client.transport.Line;
+import org.harbinger.client.transport.Transport;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.time.ServerClock;
+import org.harbinger.lab.load.AsSent;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
+import org.harbinger.wire.AnswerEncoder;
+import org.harbinger.wire.Bytes;
+import org.harbinger.wire.Format;
+import org.harbinger.wire.Json;
+import org.harbinger.wire.Problem;
+import org.harbinger.wire.SearchUrl;
+import org.harbinger.wire.Url;
+
+/**
+ * Puts the Java client in a simulation. A search travels as its URL, and its answer as the bytes of the servers' own
+ * encoder, so only HTTP's framing is left out. An API key is its app's name.
+ */
+final class SimTransport implements Transport {
+    /** The client gives up long before. */
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private static final Line.Response ALIVE = new Line.Response(200, null, new byte[0], 0, 0);
+
+    private final Rig rig;
+    private final Host host;
+    private final Loop loop;
+    private final RandomGenerator random;
+    private final boolean withRows;
+    private final Bytes scratch = new Bytes();
+
+    /** Answers that nobody judges travel without their rows, which would cost a replay much of its time. */
+    SimTransport(Rig rig, boolean withRows) {
+        this.rig = rig;
+        this.host = rig.simulation().observer();
+        this.loop = host.loops().getFirst();
+        this.random = rig.simulation().newRandom();
+        this.withRows = withRows;
+    }
+
+    @Override
+    public long monotonicNanos() {
+        return host.clock().monotonicNanos();
+    }
+
+    @Override
+    public long wallMillis() {
+        return host.clock().wallMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        loop.schedule(delayNanos, task);
+    }
+
+    @Override
+    public Line lineTo(URI address, Runnable onHeard) {
+        SimServer server = rig.servers().stream()
+                .filter(named -> named.name().equals(address.getHost()))
+                .findFirst()
+                .orElseThrow();
+        return (message, listener) -> {
+            CompletableFuture<Line.Response> reply = server.call(TIMEOUT, (life, on) -> serve(message, life, on));
+            reply.whenComplete((response, failure) -> {
+                if (failure == null) {
+                    onHeard.run();
+                    listener.replied(response);
+                } else if (!reply.isCancelled()) {
+                    listener.failed(failure);
+                }
+            });
+            return () -> reply.cancel(false);
+        };
+    }
+
+    @Override
+    public void close() {}
+
+    private CompletableFuture<Line.Response> serve(Line.Message message, SimServer.Life life, Loop on) {
+        Url url = Url.parse(message.target());
+        if (!url.path().equals(SearchUrl.PATH)) {
+            return CompletableFuture.completedFuture(ALIVE);
+        }
+        ServerClock clock = life.node().clock();
+        long arrivedNanos = clock.monotonicNanos();
+        Query query = SearchUrl.parse(url.parameters());
+        String app = message.headers().getOrDefault("x-api-key", ApiKey.ANONYMOUS);
+        return Futures.attempt(() -> life.node().search(query, app, on))
+                .handle((answer, failure) ->
+                        failure == null ? encode(query, answer, arrivedNanos, clock) : refuse(failure));
+    }
+
+    private Line.Response encode(Query query, Answer found, long arrivedNanos, ServerClock clock) {
+        Answer answer = withRows ? found : AsSent.withRows(found, new Rows(0));
+        AnswerEncoder encoder = new AnswerEncoder(Format.BINARY, query, answer, arrivedNanos);
+        encoder.nextPiece(scratch, Integer.MAX_VALUE);
+        encoder.appendTail(scratch, clock::expiredThroughNanos, rig.simulation()::nowMillis);
+        SpareRows.giveBack(found.rows());
+        return new Line.Response(
+                200, null, Arrays.copyOf(scratch.array(), scratch.size()), scratch.size(), scratch.size());
+    }
+
+    private static Line.Response refuse(Throwable failure) {
+        if (!((failure instanceof CompletionException ? failure.getCause() : failure) instanceof Refusal refusal)) {
+            throw new CompletionException(failure);
+        }
+        byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("detail", String.valueOf(refusal.getMessage())));
+        return new Line.Response(Problem.statusOf(refusal.code()), null, body, body.length, body.length);
+    }
+}
