@@ -30,6 +30,17 @@ describe("the map page", { timeout: 300_000 }, () => {
     return response.json();
   };
 
+  /** @param {() => Promise<void>} steps */
+  const searchesDuring = async (steps) => {
+    /** @type {string[]} */
+    const urls = [];
+    const note = (/** @type {import("playwright-core").Request} */ request) => urls.push(request.url());
+    page.on("request", note);
+    await steps();
+    page.off("request", note);
+    return urls.filter((url) => url.includes("/v1/search"));
+  };
+
   const assertAccessible = async () => {
     await page.evaluate(axe.source);
     assert.deepEqual(await page.evaluate("axe.run().then(r => r.violations.map(v => v.id + v.nodes[0].html))"), []);
@@ -76,7 +87,92 @@ describe("the map page", { timeout: 300_000 }, () => {
     await sees("#headline", /^\d+ match(es)?$/);
     await sees("#sensors li", /Verified +\d+ bikes, \d s ago/);
     await sees("#legend li", /^0 verified/);
+    await sees("#headline", /^[1-9]\d* matched when read$/);
     await page.getByLabel("Show").selectOption("all");
+  });
+
+  it("goes back to a verified search without reading sensors again", async () => {
+    const asked = await searchesDuring(async () => {
+      await page.goBack();
+      await sees("#headline", "Press Search");
+      await page.reload();
+      await sees("#headline", "Press Search");
+    });
+    assert.deepEqual(
+      asked.filter((url) => url.includes("confidence")),
+      [],
+    );
+    assert.ok(await page.getByLabel("Repeat").isDisabled());
+    await page.goForward();
+    await sees("#headline", / among /);
+  });
+
+  it("shows the same question after a reload, and from a shared link", async () => {
+    await page.getByLabel("Find").selectOption("air-monitor");
+    await page.getByLabel("Within").selectOption("2000");
+    const form = () => Promise.all(["kind", "gte", "lte", "radius", "lat"].map((id) => page.inputValue(`#${id}`)));
+    const before = await form();
+    assert.deepEqual(before.slice(0, 4), ["air-monitor", "", "12", "2000"]);
+    const link = page.url();
+    await page.goto("about:blank");
+    await page.goto(link);
+    await sees("#headline", / among /);
+    assert.deepEqual(await form(), before);
+    await sees("#lte-unit", "ug/m3");
+    await page.goto(link.replace("air-monitor", "no-such-kind"));
+    await sees("#warning", "no such kind");
+    await page.getByLabel("Find").selectOption("bike-dock");
+    await page.getByLabel("Within").selectOption("500");
+  });
+
+  it("never leaves an answer up under another question", async () => {
+    await sees("#sensors li", "Predicted");
+    const lat = await page.inputValue("#lat");
+    await page.getByText("Centre: click the map").click();
+    await page.getByLabel("Latitude").fill("");
+    await page.getByLabel("Find").selectOption("parking-bay");
+    await sees("#warning", "The latitude must be");
+    assert.equal(await page.locator("#sensors li").count(), 0);
+    await page.getByLabel("Latitude").fill(lat);
+    await page.getByLabel("Latitude").press("Enter");
+    await sees("#headline", / among /);
+
+    await page.route("**/v1/search?*", () => {}); // It is never answered.
+    await page.getByLabel("Find").selectOption("bike-dock");
+    await sees("#headline", "Searching");
+    assert.equal(await page.locator("#sensors li").count(), 0);
+    await page.unroute("**/v1/search?*");
+    await page.getByRole("button", { name: "Search" }).click();
+  });
+
+  it("zooms to as many nearest as were asked for", async () => {
+    await page.getByLabel("Within").selectOption("20000");
+    await page.getByLabel("Show").selectOption("nearest");
+    await page.getByLabel("How many").fill("3");
+    await page.getByLabel("How many").press("Enter");
+    await sees("#headline", /^[1-3] match(es)?$/);
+    await sees(".leaflet-control-scale-line", /^\d+ m$/);
+    await page.getByLabel("Within").selectOption("500");
+    await page.getByLabel("Show").selectOption("all");
+  });
+
+  it("keeps the focus on its sensor, and the search in place when a popup closes", async () => {
+    await page.locator("#results[aria-busy=false] button").nth(1).press("Enter");
+    const focused = () => page.evaluate("document.activeElement.value");
+    const [id, link] = [await focused(), page.url()];
+    await page.route("**/v1/search?*", async (route) => {
+      const answer = await (await route.fetch()).json();
+      const sensor =
+        answer.candidates.find((/** @type {{id: string}} */ each) => each.id === id) ?? answer.candidates[0];
+      const nearer = [0, 1, 2].map((index) => ({ ...sensor, id: `nearer-${index}`, distance_m: 0 }));
+      await route.fulfill({ json: { ...answer, candidates: [...nearer, { ...sensor, id }] } });
+    });
+    await sees("#sensors li", "nearer-2");
+    await page.unroute("**/v1/search?*");
+    assert.equal(await focused(), id);
+    await page.locator("#map").click({ position: { x: 25, y: 300 } });
+    await page.locator(".leaflet-popup").waitFor({ state: "detached" });
+    assert.equal(page.url(), link);
   });
 
   it("works by keyboard on a phone's screen", async () => {
@@ -103,19 +199,55 @@ describe("the map page", { timeout: 300_000 }, () => {
     await sees(".leaflet-popup", MARKUP_ID);
     await page.getByLabel("At most").fill("2");
     await page.getByLabel("At most").press("Enter");
-    await sees("#warning", "The search failed");
+    await sees("#warning", "Nothing can match");
     assert.equal(await page.locator("#sensors li").count(), 0);
     await page.getByLabel("At most").fill("");
     await page.getByLabel("At most").press("Enter");
   });
 
   it("shows health and savings, and starts a storm", async () => {
-    await page.getByRole("button", { name: "Cluster" }).click();
     await sees("#health", "Healthy");
-    await sees("#saved", /\d+% (fewer|more) contacts/);
+    await sees("#rate", /[\d.]+ a second/);
     await page.getByRole("button", { name: "Start a storm" }).click();
     await sees("#storm-state", "A storm began");
+    await page.getByRole("button", { name: "Cluster" }).click();
+    await sees("#saved", /\d+% (fewer|more) contacts/);
     await assertAccessible();
+  });
+
+  it("takes up another demo's link in an open tab", async () => {
+    for (const link of [`${demo.link}-other`, demo.link]) {
+      await page.evaluate("window.stale = true");
+      await page.goto(link);
+      await page.waitForFunction("!window.stale");
+      await sees("#headline", / among /);
+    }
+  });
+
+  it("serves no page of another site without a key", async () => {
+    const other = await browser.newPage();
+    await other.goto(`${demo.servers[0].url.replace("127.0.0.1", "localhost")}/healthz`);
+    const search = `${demo.servers[0].url}/v1/search?kind=bike-dock&gte=5&mode=count`;
+    for (const mode of ["cors", "no-cors"]) {
+      const response = other.waitForResponse(search);
+      await other.evaluate(`fetch("${search}", { mode: "${mode}" }).catch(() => {})`);
+      assert.equal((await response).status(), 401);
+    }
+    await other.close();
+  });
+
+  it("shows a search's answer on the API page as plain text", async () => {
+    const docs = await browser.newPage();
+    await docs.goto(`${demo.servers[0].url}/docs.html`);
+    await docs.locator(".opblock-summary", { hasText: "/v1/search" }).click();
+    await docs.getByRole("button", { name: "Try it out" }).click();
+    await docs.locator("[data-param-name=kind] input").fill("bike-dock");
+    await docs.locator("[data-param-name=gte] input").fill("5");
+    await docs.getByRole("button", { name: "Execute" }).click();
+    const body = docs.locator(".live-responses-table pre", { hasText: "candidates" });
+    await body.waitFor();
+    assert.ok((await body.locator("*").count()) < 10, "an element for each token freezes the tab");
+    await docs.close();
   });
 
   it("asks for a key when the cluster needs one", async () => {
@@ -123,6 +255,12 @@ describe("the map page", { timeout: 300_000 }, () => {
     await operate("PATCH", "/v1/settings", { anonymous_queries_per_s: 0 });
     await page.reload();
     await page.getByLabel("API key").fill(secret);
+    await page.keyboard.press("Enter");
+    await sees("#sensors li", "Predicted");
+
+    const renewed = await operate("PUT", "/v1/keys/page", { queries_per_s: 100, new_secret: true });
+    await sees("#key-refused", "revoked");
+    await page.getByLabel("API key").fill(renewed.secret);
     await page.keyboard.press("Enter");
     await sees("#sensors li", "Predicted");
   });

@@ -29,6 +29,7 @@ export type Label = "verified-match" | "predicted-match" | "unchecked";
 
 export interface Candidate {
   id: string;
+  name?: string;
   label: Label;
   reason?: string;
   probability: number | null;
@@ -67,6 +68,11 @@ export interface Overview {
   health: "healthy" | "degraded" | "impaired";
   sensors: number;
   poll_s: number;
+  /** Estimates for the last minutes, as fractions; null where too little is known. */
+  quality?: ({ kind: string; meets_aim: boolean } & Record<
+    "missed" | "false" | "poller_missed" | "poller_false" | "unchecked",
+    number | null
+  >)[];
   servers: { name: string; state: string; up_ms: number; contacts: Record<string, number> }[];
 }
 

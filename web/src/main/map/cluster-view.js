@@ -1,7 +1,8 @@
-/** @import { HarbingerClient } from "../client/index.js" */
+/** @import { Connection } from "./connection.js" */
 /** @import { Overview } from "../client/types.js" */
 import { contactsOf, contactsPerSecond } from "./contact-rate.js";
 import { byId, element, setText } from "./dom.js";
+import { showQuality } from "./quality.js";
 import { duration, messageOf, number } from "./words.js";
 
 const REFRESH_MS = 2000;
@@ -9,7 +10,7 @@ const KEPT_OVERVIEWS = 150;
 const AVERAGED_OVERVIEWS = 15;
 
 const HEALTH = {
-  healthy: ["✓ Healthy", "Every shard has a leader and all of its copies."],
+  healthy: ["✓ Healthy", "Every copy is up to date."],
   degraded: ["△ Degraded", "Everything is served, with less to spare. Run “harbinger status” to see what to do."],
   impaired: [
     "✕ Impaired",
@@ -30,23 +31,25 @@ const PURPOSES = {
 
 /** Shows the cluster's health, and its contacts beside those that polling would make. */
 export class ClusterView {
-  #client;
+  #connection;
   /** @type {Overview[]} Oldest first. */
   #history = [];
 
-  /** @param {HarbingerClient} client */
-  constructor(client) {
-    this.#client = client;
+  /** @param {Connection} connection */
+  constructor(connection) {
+    this.#connection = connection;
+    byId("kind").addEventListener("change", () => showQuality(this.#history.at(-1)));
   }
 
   /** Keeps refreshing behind the map too, so that the chart shows what a search cost. */
   async watch() {
     try {
-      if (!document.hidden) this.#show(await this.#client.overview());
+      if (!document.hidden) this.#show(await this.#connection.call((client) => client.overview()));
       setText("cluster-warning", "");
     } catch (error) {
       setText("cluster-warning", `The figures below are out of date: ${messageOf(error)}`);
       showHealth("unknown", "? Unknown", "No server has said.");
+      showQuality(undefined);
     }
     setTimeout(() => void this.watch(), REFRESH_MS);
   }
@@ -59,6 +62,7 @@ export class ClusterView {
     byId("servers").replaceChildren(...overview.servers.map(serverRow));
     showSaving(overview, contactsPerSecond(this.#history.slice(-AVERAGED_OVERVIEWS - 1, -1)[0], overview));
     showChart(this.#history.slice(1).map((later, index) => contactsPerSecond(this.#history[index], later)));
+    showQuality(overview);
     showPurposes(overview);
   }
 }
@@ -108,7 +112,7 @@ function showSaving({ health, sensors, servers, poll_s }, rate) {
 function showChart(rates) {
   if (rates.length === 0) return;
   const peak = Math.max(...rates);
-  setText("rate", `${number(rates[rates.length - 1], 1)} contacts a second`);
+  setText("rate", `${number(rates[rates.length - 1], 1)} a second`);
   setText("peak", `The peak was ${number(peak, 1)} a second.`);
   const step = 300 / Math.max(30, rates.length);
   const tops = rates.flatMap((rate, index) => {

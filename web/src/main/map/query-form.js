@@ -1,15 +1,27 @@
 /** @import { Kind, Query } from "../client/types.js" */
-import { byId, element } from "./dom.js";
+import { byId, element, setText } from "./dom.js";
 
-/** @type {Record<string, Partial<Query>>} */
-const MODES = {
-  all: { limit: 5000 },
-  nearest: { mode: "top" },
-  verified: { mode: "top", confidence: 1, wait_ms: 3000 },
+const FIELDS = ["kind", "gte", "lte", "radius", "mode", "count", "lat", "lon"];
+
+/** @type {Record<string, {gte?: number, lte?: number}>} A first question for each built-in kind. */
+const USUAL_RANGE = {
+  "parking-bay": { gte: 1 },
+  "bike-dock": { gte: 5 },
+  "air-monitor": { lte: 12 },
+  "river-gauge": { gte: 1 },
 };
 
-/** @type {Record<string, number>} A first question for each built-in kind. */
-const USUAL_AT_LEAST = { "parking-bay": 1, "bike-dock": 5, "air-monitor": 10, "river-gauge": 1 };
+/** @type {Record<string, string>} */
+const ADVICE = {
+  gte: "“At least” must be a number.",
+  lte: "“At most” must be a number.",
+  count: "“How many” must be a whole number from 1 to 100.",
+  lat: "The latitude must be a number from -90 to 90.",
+  lon: "The longitude must be a number from -180 to 180.",
+  kind: "This cluster has no such kind of sensor. Choose one.",
+  radius: "Choose how far to look.",
+  mode: "Choose what to show.",
+};
 
 /** @param {string} id */
 const field = (id) => /** @type {HTMLInputElement} */ (byId(id));
@@ -27,21 +39,19 @@ export class QueryForm {
    */
   constructor(kinds, onChange) {
     this.#kinds = kinds;
-    const options = kinds.map(({ name, unit }) => element("option", { value: name }, `${name} (${unit})`));
+    const options = kinds.map(({ name }) => element("option", { value: name }, name));
     byId("kind").replaceChildren(...options);
-    const form = /** @type {HTMLFormElement} */ (byId("query"));
+    const form = byId("query");
     form.addEventListener("change", ({ target }) => {
       const { id } = /** @type {HTMLElement} */ (target);
       if (id === "kind") this.choose(this.kind);
-      field("live").disabled = field("mode").value === "verified";
-      if (form.checkValidity()) onChange(id);
+      this.#fitToChoices();
+      onChange(id);
     });
     form.addEventListener("submit", (event) => {
       event.preventDefault();
       onChange(form.id);
     });
-    // A browser cannot point at a wrong field that is folded away.
-    byId("place").addEventListener("invalid", () => byId("place").setAttribute("open", ""), { capture: true });
   }
 
   get kind() {
@@ -50,9 +60,11 @@ export class QueryForm {
 
   /** @param {Kind} kind whose usual range replaces the last, which means nothing for it */
   choose({ name, min }) {
+    const { gte = "", lte = "" } = Object.hasOwn(USUAL_RANGE, name) ? USUAL_RANGE[name] : { gte: min };
     field("kind").value = name;
-    field("gte").value = String(Object.hasOwn(USUAL_AT_LEAST, name) ? USUAL_AT_LEAST[name] : min);
-    field("lte").value = "";
+    field("gte").value = String(gte);
+    field("lte").value = String(lte);
+    this.#fitToChoices();
   }
 
   /** @param {{lat: number, lon: number}} place */
@@ -61,15 +73,52 @@ export class QueryForm {
     field("lon").value = lon.toFixed(5);
   }
 
-  /** Verifying spends the sensors' budgets, so it is done only when asked. */
-  get repeats() {
-    return field("live").checked && !field("live").disabled;
+  /** The text of each field, which `restore` takes back. */
+  save() {
+    return Object.fromEntries(FIELDS.map((id) => [id, field(id).value]));
   }
 
+  /** @param {URLSearchParams} saved */
+  restore(saved) {
+    /** @type {HTMLFormElement} */ (byId("query")).reset();
+    for (const id of FIELDS) field(id).value = saved.get(id) ?? field(id).value;
+    this.#fitToChoices();
+  }
+
+  /** Verifying spends the sensors' budgets, so it is done only when asked. */
+  get verifies() {
+    return field("mode").value === "verified";
+  }
+
+  get repeats() {
+    return field("live").checked && !this.verifies;
+  }
+
+  /** What must be put right before a search, in words; empty if nothing. It unfolds the field. */
+  problem() {
+    const wrong = FIELDS.find((id) => !field(id).checkValidity());
+    if (wrong) {
+      field(wrong).closest("details")?.setAttribute("open", "");
+      return ADVICE[wrong];
+    }
+    const [gte = -Infinity, lte = Infinity] = ["gte", "lte"].map(optionalNumber);
+    return gte > lte ? "Nothing can match, because “At least” is above “At most”." : "";
+  }
+
+  /** @returns {Query & {lat: number, lon: number, radius: number}} */
   query() {
     const lte = optionalNumber("lte");
     const gte = optionalNumber("gte") ?? (lte === undefined ? this.kind.min : undefined);
-    const [lat, lon, radius] = ["lat", "lon", "radius"].map((id) => Number(field(id).value));
-    return { ...MODES[field("mode").value], kind: this.kind.name, lat, lon, radius, gte, lte };
+    const [lat, lon, radius, limit] = ["lat", "lon", "radius", "count"].map((id) => Number(field(id).value));
+    const range = { kind: this.kind.name, lat, lon, radius, gte, lte };
+    if (field("mode").value === "all") return { ...range, limit: 5000 };
+    return { ...range, mode: "top", limit, ...(this.verifies && { confidence: 1, wait_ms: 3000 }) };
+  }
+
+  #fitToChoices() {
+    const { family, unit } = this.kind;
+    for (const id of ["gte-unit", "lte-unit"]) setText(id, family === "two-state" ? `(1 is ${unit})` : `(${unit})`);
+    field("live").disabled = this.verifies;
+    field("count").disabled = field("mode").value === "all";
   }
 }

@@ -9,6 +9,7 @@ const MOST_LISTED = 40;
 /** One answer on show. It goes on ageing: call `expire` before showing it again. */
 export class Results {
   #arrivedMs = nowMs();
+  #matchesAtFirst;
 
   /**
    * @param {Kind} kind
@@ -19,6 +20,7 @@ export class Results {
     this.kind = kind;
     this.query = query;
     this.answer = answer;
+    this.#matchesAtFirst = matchesIn(answer);
     answer.candidates.sort((a, b) => (a.distance_m ?? 0) - (b.distance_m ?? 0));
   }
 
@@ -33,7 +35,7 @@ export class Results {
   warning() {
     const { complete, missing, next } = this.answer;
     return [
-      !complete && "Incomplete answer: part of the cluster could not confirm its sensors, so they are unchecked.",
+      !complete && "Incomplete answer: some servers are not answering, so their sensors are unchecked.",
       missing.length > 0 && "Sensors inside the dashed boxes are missing altogether.",
       next && "There are too many sensors to draw them all. Narrow the area.",
     ]
@@ -49,7 +51,7 @@ export class Results {
       "span",
       { className: "sensor" },
       symbol(sensor),
-      element("span", {}, element("b", {}, sensor.id), ` · ${distance(sensor.distance_m ?? 0)} `),
+      element("span", {}, element("b", {}, sensor.name ?? sensor.id), ` · ${distance(sensor.distance_m ?? 0)} `),
       element("span", { className: "chance" }, `${LABELS[sensor.label]} ${likelihood} `),
       element("span", { className: "quiet" }, evidence(sensor, this.kind, serverUnixMs)),
     );
@@ -58,13 +60,17 @@ export class Results {
   /** @param {(sensor: Candidate) => void} onSensor */
   render(onSensor) {
     const { counts, candidates, complete, expected_matches } = this.answer;
-    const matches = counts.verified_match + counts.predicted_match;
-    const found = `${number(matches)} ${matches === 1 ? "match" : "matches"}`;
+    const lapsed = this.query.confidence === 1 && matchesIn(this.answer) < this.#matchesAtFirst;
+    const matches = lapsed ? this.#matchesAtFirst : matchesIn(this.answer);
+    const found = `${number(matches)} ${lapsed ? "matched when read" : matches === 1 ? "match" : "matches"}`;
     const scope = this.query.mode === "top" ? "" : ` among ${number(counts.in_scope)}`;
     const empty = complete && counts.in_scope === 0 && this.query.mode !== "top";
     setText("headline", empty ? "No such sensors here" : found + scope + (complete ? "" : ", incomplete"));
     const age = duration(nowMs() - this.#arrivedMs);
-    setText("summary", `About ${number(expected_matches)} expected by the odds · ${age} ago`);
+    setText(
+      "summary",
+      `${lapsed ? "Search again to verify" : `About ${number(expected_matches)} likely to match`} · ${age} ago`,
+    );
     const unlisted = candidates.length - MOST_LISTED;
     setText("more", unlisted > 0 ? `${number(unlisted)} more are on the map.` : "");
     byId("legend").replaceChildren(
@@ -77,24 +83,43 @@ export class Results {
   }
 
   /**
-   * Reuses the buttons, so that the keyboard's focus survives each update.
+   * Each sensor keeps its button, and the focused one never leaves the page, so the keyboard's focus stays on it.
    * @param {Candidate[]} sensors
    * @param {(sensor: Candidate) => void} onSensor
    */
   #renderList(sensors, onSensor) {
     const list = byId("sensors");
-    while (list.children.length > sensors.length) list.lastChild?.remove();
-    while (list.children.length < sensors.length) list.append(element("li", {}, element("button", {})));
-    list.querySelectorAll("button").forEach((button, index) => {
-      button.replaceChildren(this.describe(sensors[index]));
-      button.onclick = () => onSensor(sensors[index]);
+    const old = new Map([...list.querySelectorAll("button")].map((button) => [button.value, button]));
+    const items = sensors.map((sensor) => {
+      const button = old.get(sensor.id) ?? element("button", { value: sensor.id });
+      button.replaceChildren(this.describe(sensor));
+      button.onclick = () => onSensor(sensor);
+      return button.parentElement ?? element("li", {}, button);
     });
+    const focused = items.find((item) => item.contains(document.activeElement));
+    if (focused) {
+      for (const item of [...list.children]) if (item !== focused) item.remove();
+      focused.before(...items.slice(0, items.indexOf(focused)));
+      focused.after(...items.slice(items.indexOf(focused) + 1));
+    } else if (items.length !== list.children.length || items.some((item, index) => item !== list.children[index])) {
+      // Focus whose sensor has left the answer goes to the list, not to another sensor.
+      if (list.contains(document.activeElement)) list.focus({ preventScroll: true });
+      list.replaceChildren(...items);
+    }
   }
 }
 
-/** Empties the panel, for when there is no answer to the question in the form. */
-export function clearResults() {
-  setText("headline", "No answer");
+/** @param {Answer} answer */
+function matchesIn({ counts }) {
+  return counts.verified_match + counts.predicted_match;
+}
+
+/**
+ * Empties the panel, for when there is no answer to the question in the form.
+ * @param {string} headline
+ */
+export function clearResults(headline) {
+  setText("headline", headline);
   for (const id of ["summary", "more", "sensors", "legend"]) byId(id).replaceChildren();
 }
 

@@ -1,33 +1,38 @@
-/** @import { HarbingerClient } from "../client/index.js" */
+/** @import { Connection } from "./connection.js" */
 /** @import { Candidate, Kind } from "../client/types.js" */
+import { addressFields, remember } from "./address.js";
 import { byId, setText } from "./dom.js";
 import { QueryForm } from "./query-form.js";
 import { Results, clearResults } from "./results.js";
 import { SensorMap } from "./sensor-map.js";
 import { messageOf } from "./words.js";
 
+const FIRST_KIND = "bike-dock";
 const REPEAT_MS = 5000;
 const TICK_MS = 1000;
 
 /** Joins the form, the map and the list. It searches only while it can be seen, since searches draw contacts. */
 export class SearchView {
-  #client;
+  #connection;
+  #kinds;
   #form;
   #map;
   #searching = new AbortController();
   /** @type {Results | undefined} */
   #results;
+  #question = "";
   #selectedId = "";
   #repeatTimer = 0;
   #tickTimer = 0;
 
   /**
-   * @param {HarbingerClient} client
+   * @param {Connection} connection
    * @param {Kind[]} kinds
    */
-  constructor(client, kinds) {
-    this.#client = client;
-    this.#form = new QueryForm(kinds, (changed) => this.#ask(["radius", "lat", "lon"].includes(changed)));
+  constructor(connection, kinds) {
+    this.#connection = connection;
+    this.#kinds = kinds;
+    this.#form = new QueryForm(kinds, (changed) => this.#ask(["radius", "lat", "lon", "mode"].includes(changed)));
     this.#map = new SensorMap(
       byId("map"),
       (sensor) => this.#select(sensor),
@@ -37,31 +42,65 @@ export class SearchView {
       },
     );
     document.addEventListener("visibilitychange", () => this.#render());
+    addEventListener("hashchange", () => addressFields().has("kind") && this.#restore());
   }
 
-  /**
-   * Opens on the first of these kinds that has sensors, at a sensor in the midst of a sample.
-   * @param {Kind[]} kinds
-   */
-  async open(kinds) {
-    for (const kind of kinds) {
+  /** Opens on the question in the address, or else in the midst of the first kind that has sensors. */
+  async open() {
+    if (addressFields().has("kind")) return this.#restore();
+    for (const kind of this.#kinds.toSorted((a, b) => Number(b.name === FIRST_KIND) - Number(a.name === FIRST_KIND))) {
       const sample = { kind: kind.name, gte: kind.min, limit: 1000, wait_ms: 0, reject_below: 0 };
-      const { candidates } = await this.#client.search(sample);
+      const { candidates } = await this.#connection.call((client) => client.search(sample));
       this.#form.choose(kind);
       if (candidates.length > 0) {
         this.#form.moveTo(midstOf(candidates));
         break;
       }
     }
+    remember(this.#form.save(), "replace");
     this.#ask(true);
   }
 
-  /** @param {boolean} fit whether to bring the whole area into view */
-  #ask(fit) {
+  /** Shows the question in the address. Arriving at one is no request to read sensors. */
+  #restore() {
+    this.#form.restore(addressFields());
+    remember(this.#form.save(), "replace");
+    this.#ask(true, !this.#form.verifies);
+  }
+
+  /**
+   * @param {boolean} fit whether to bring the whole area into view
+   * @param {boolean} mayRead
+   */
+  #ask(fit, mayRead = true) {
+    clearTimeout(this.#repeatTimer);
+    this.#searching.abort();
+    this.#searching = new AbortController();
+    const problem = this.#form.problem();
+    if (problem) return this.#withdraw("No answer", problem);
+    remember(this.#form.save(), "push");
     const query = this.#form.query();
     this.#map.showArea(query);
     if (fit) this.#map.fitArea();
+    if (!mayRead) return this.#withdraw("Press Search to read these sensors", "");
+    if (JSON.stringify(query) !== this.#question) this.#withdraw("Searching…", "");
+    this.#question = JSON.stringify(query);
     void this.#search(this.#form.kind, query);
+  }
+
+  /**
+   * Takes down an answer that is not one to the question in the form.
+   * @param {string} headline
+   * @param {string} warning
+   */
+  #withdraw(headline, warning) {
+    this.#results = undefined;
+    this.#question = "";
+    clearResults(headline);
+    setText("warning", warning);
+    byId("results").ariaBusy = "false";
+    this.#map.showSensors([], []);
+    this.#map.closePopup();
   }
 
   /**
@@ -69,20 +108,23 @@ export class SearchView {
    * @param {ReturnType<QueryForm["query"]>} query
    */
   async #search(kind, query) {
-    clearTimeout(this.#repeatTimer);
-    this.#searching.abort();
-    const { signal } = (this.#searching = new AbortController());
+    const { signal } = this.#searching;
     byId("results").ariaBusy = "true";
     try {
-      this.#results = new Results(kind, query, await this.#client.search(query, { signal }));
+      const answer = await this.#connection.call(
+        (client) => client.search(query, { signal }),
+        () => this.#withdraw("No answer", ""),
+      );
+      signal.throwIfAborted();
+      if (!this.#results && query.mode === "top") this.#map.fitSensors(answer.candidates);
+      this.#results = new Results(kind, query, answer);
       setText("warning", this.#results.warning());
+      byId("results").ariaBusy = "false";
+      this.#render();
     } catch (error) {
       if (signal.aborted) return;
-      this.#results = undefined;
-      setText("warning", `The search failed: ${messageOf(error)}`);
+      this.#withdraw("No answer", `The search failed: ${messageOf(error)}`);
     }
-    byId("results").ariaBusy = "false";
-    this.#render();
     this.#repeatLater(() => void this.#search(kind, query));
   }
 
@@ -97,12 +139,7 @@ export class SearchView {
   #render() {
     clearTimeout(this.#tickTimer);
     const results = this.#results;
-    if (!results) {
-      clearResults();
-      this.#map.showSensors([], []);
-      this.#map.closePopup();
-      return;
-    }
+    if (!results) return;
     this.#tickTimer = window.setTimeout(() => this.#render(), Math.min(TICK_MS, results.expire()));
     const { candidates, missing } = results.answer;
     results.render((sensor) => this.#select(sensor));

@@ -12,7 +12,7 @@ export class SensorMap {
   #canvas = element("canvas", {});
   #area = L.layerGroup();
   #missing = L.layerGroup();
-  #popup = L.popup({ minWidth: 250, autoPan: false });
+  #popup = L.popup({ minWidth: 250, autoPan: false, closeOnClick: false });
   #bounds = L.latLng(0, 0).toBounds(1);
   /** @type {Candidate[]} */
   #sensors = [];
@@ -45,6 +45,7 @@ export class SensorMap {
     map.on("click", ({ containerPoint, latlng }) => {
       const sensor = this.#sensorNear(containerPoint);
       if (sensor) onSensor(sensor);
+      else if (this.#popup.isOpen()) this.closePopup();
       else onPlace(latlng.wrap());
     });
     container.addEventListener("keydown", ({ key, target }) => {
@@ -69,6 +70,13 @@ export class SensorMap {
 
   fitArea() {
     this.#map.fitBounds(this.#bounds, { padding: [20, 36], animate: false });
+  }
+
+  /** @param {Candidate[]} sensors are brought into view, with the search's centre */
+  fitSensors(sensors) {
+    if (sensors.length === 0) return;
+    const places = [this.#bounds.getCenter(), ...sensors.map((sensor) => this.#placeOf(sensor))];
+    this.#map.fitBounds(L.latLngBounds(places), { padding: [40, 60], animate: false });
   }
 
   /**
@@ -132,7 +140,8 @@ export class SensorMap {
     pen.scale(devicePixelRatio, devicePixelRatio);
     const roomPixels = Math.min(width, height) / Math.sqrt(this.#sensors.length + 1);
     const radius = Math.max(4, Math.min(9, roomPixels / 5));
-    for (const label of ["unchecked", "predicted-match", "verified-match"]) {
+    // The rarer a label, the nearer the top.
+    for (const label of ["predicted-match", "unchecked", "verified-match"]) {
       for (const sensor of this.#sensors) {
         if (sensor.label === label) drawSymbol(pen, sensor, this.#pixelOf(sensor), radius);
       }

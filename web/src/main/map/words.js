@@ -1,16 +1,17 @@
 /** @import { Candidate, Kind } from "../client/types.js" */
+import { HarbingerError } from "../client/index.js";
 
 export const LABELS = { "verified-match": "Verified", "predicted-match": "Predicted", unchecked: "Unchecked" };
 
 /** @type {Record<string, string>} */
 const REASONS = {
-  budget: "no budget to spare",
+  budget: "it has been read too often",
   "gateway-busy": "its gateway is busy",
   "no-reply": "it did not reply",
   "not-waited": "no fresh reading in time",
-  "not-worth-a-read": "not worth a contact",
+  "not-worth-a-read": "not worth its battery",
   "no-model": "no forecast yet",
-  "shard-unavailable": "its shard is unavailable",
+  "shard-unavailable": "its servers are not answering",
 };
 
 /** @param {number} value */
@@ -39,6 +40,9 @@ export function chance(probability) {
 
 /** @param {unknown} error */
 export function messageOf(error) {
+  if (error instanceof HarbingerError && error.status === 429)
+    return "the cluster is too busy, or this key has used its quota";
+  if (error instanceof HarbingerError && error.status >= 500) return "no server is answering";
   return error instanceof Error ? error.message : String(error);
 }
 
@@ -48,8 +52,9 @@ export function messageOf(error) {
  * @param {Kind} kind
  * @param {number} serverUnixMs now, on the cluster's clock
  */
-export function evidence({ reading, reason, probability }, kind, serverUnixMs) {
+export function evidence({ reading, reason, probability, age_s }, kind, serverUnixMs) {
   const why = reason ? ` · ${REASONS[reason] ?? reason}` : "";
+  if (!reading && age_s !== undefined) return `Forecast from a reading ${duration(1000 * age_s)} old${why}`;
   if (!reading) return (probability === null ? "No reading" : "Forecast only") + why;
   const state = reading.value === 1 ? kind.unit : `not ${kind.unit}`;
   const value = kind.family === "two-state" ? state : `${number(reading.value, 2)} ${kind.unit}`;
