@@ -22,7 +22,8 @@ public record Query(
         double rejectBelow,
         int limit,
         @Nullable String cursor,
-        @Nullable Integer maxAgeSeconds) {
+        @Nullable Integer maxAgeSeconds,
+        Projection projection) {
     public static final int DEFAULT_WAIT_MILLIS = 1000;
     public static final int MAX_WAIT_MILLIS = 4000;
     public static final double DEFAULT_CONFIDENCE = 0.9;
@@ -52,7 +53,7 @@ public record Query(
             double rejectBelow,
             int limit,
             @Nullable String cursor) {
-        this(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, null);
+        this(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, null, Projection.USUAL);
     }
 
     public static Query of(String kind, Area area, Range range, Mode mode) {
@@ -69,27 +70,38 @@ public record Query(
     }
 
     public Query withArea(Area area) {
-        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
+        return new Query(
+                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
     }
 
     public Query withWaitMillis(int waitMillis) {
-        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
+        return new Query(
+                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
     }
 
     public Query withThresholds(double confidence, double rejectBelow) {
-        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
+        return new Query(
+                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
     }
 
     public Query withLimit(int limit) {
-        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
+        return new Query(
+                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
     }
 
     public Query withCursor(@Nullable String cursor) {
-        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
+        return new Query(
+                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
     }
 
     public Query withMaxAgeSeconds(@Nullable Integer maxAgeSeconds) {
-        return new Query(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds);
+        return new Query(
+                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
+    }
+
+    public Query withProjection(Projection projection) {
+        return new Query(
+                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
     }
 
     /** The label of a sensor that is not verified and matches with this probability (NaN if unknown). */

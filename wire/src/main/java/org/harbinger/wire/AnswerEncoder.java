@@ -52,8 +52,9 @@ public final class AnswerEncoder {
         out.resize(0);
         int size = rows.size();
         if (step < 0) {
-            syntax.open(out, rows);
-            step = 0;
+            boolean listsRejected = query.projection().listsRejected();
+            syntax.open(out, listsRejected ? size : size - rows.counts().rejected());
+            step = listsRejected ? 0 : size;
         }
         for (; step < size && out.size() < pieceBytes; step++) {
             if (rows.label(step) == Label.REJECTED) {

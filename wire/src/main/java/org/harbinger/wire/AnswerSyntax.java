@@ -8,7 +8,7 @@ import org.harbinger.api.Rows;
  * rejected rows, {@link #openCandidates}, the candidates, {@link #close}.
  */
 interface AnswerSyntax {
-    void open(Bytes out, Rows rows);
+    void open(Bytes out, int rowCount);
 
     void rejected(Bytes out, Rows rows, int row, boolean first);
 

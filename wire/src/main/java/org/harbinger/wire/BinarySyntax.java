@@ -40,10 +40,10 @@ final class BinarySyntax implements AnswerSyntax {
     private final BitSet aged = new BitSet();
 
     @Override
-    public void open(Bytes out, Rows rows) {
+    public void open(Bytes out, int rowCount) {
         out.reserve(2 * Integer.BYTES);
         out.putInt(MAGIC);
-        out.putInt(rows.size());
+        out.putInt(rowCount);
     }
 
     @Override

@@ -66,7 +66,7 @@ final class JsonAnswerReader {
             switch (name) {
                 case "rejected", "candidates" -> {
                     while (in.nextToken() == JsonToken.START_OBJECT) {
-                        row(name.equals("rejected") ? Label.REJECTED : null);
+                        row(name.equals("rejected") ? Label.REJECTED : Label.UNCHECKED);
                     }
                 }
                 case "counts" -> counts = counts();
@@ -89,7 +89,8 @@ final class JsonAnswerReader {
         return new Answer(required(counts, "counts"), expectedMatches, rows, complete, missing, cursor, sentAtMillis);
     }
 
-    private void row(@Nullable Label listLabel) throws MalformedAnswerException {
+    /** {@code listLabel} stands for a row that has none. */
+    private void row(Label listLabel) throws MalformedAnswerException {
         String id = null;
         Label label = listLabel;
         Reason reason = Reason.NOT_WAITED;

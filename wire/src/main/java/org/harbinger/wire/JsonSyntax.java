@@ -7,8 +7,10 @@ import java.util.Arrays;
 import java.util.stream.Collectors;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
+import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
@@ -18,10 +20,12 @@ import org.harbinger.api.WireNames;
 final class JsonSyntax implements AnswerSyntax {
     private static final int MAX_ROW_BYTES = 512 + 2 * Names.MAX_ID_BYTES * JsonText.MAX_ESCAPE_BYTES;
 
-    private static final byte[] OPEN = ascii("{\"rejected\":[");
-    private static final byte[] OPEN_COLLECTION = ascii("{\"type\":\"FeatureCollection\",\"rejected\":[");
-    private static final byte[] CANDIDATES = ascii("],\"candidates\":[");
-    private static final byte[] FEATURES = ascii("],\"features\":[");
+    private static final byte[] OPEN = ascii("{");
+    private static final byte[] REJECTED = ascii("\"rejected\":[");
+    private static final byte[] END_LIST = ascii("],");
+    private static final byte[] OPEN_COLLECTION = ascii("{\"type\":\"FeatureCollection\",");
+    private static final byte[] CANDIDATES = ascii("\"candidates\":[");
+    private static final byte[] FEATURES = ascii("\"features\":[");
     private static final Literal FEATURE = Literal.of("{\"type\":\"Feature\",\"id\":\"");
     private static final byte[] GEOMETRY = ascii("\",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
     private static final Literal PROPERTIES = Literal.of("]},\"properties\":");
@@ -42,10 +46,12 @@ final class JsonSyntax implements AnswerSyntax {
 
     private final boolean geo;
     private final Query query;
+    private final Projection shown;
 
     JsonSyntax(Format format, Query query) {
         this.geo = format == Format.GEOJSON;
         this.query = query;
+        this.shown = query.projection();
     }
 
     private static Literal[] members(String name, Enum<?>[] values) {
@@ -55,9 +61,12 @@ final class JsonSyntax implements AnswerSyntax {
     }
 
     @Override
-    public void open(Bytes out, Rows rows) {
-        out.reserve(OPEN_COLLECTION.length);
+    public void open(Bytes out, int rowCount) {
+        out.reserve(OPEN_COLLECTION.length + REJECTED.length);
         out.put(geo ? OPEN_COLLECTION : OPEN);
+        if (shown.listsRejected()) {
+            out.put(REJECTED);
+        }
     }
 
     @Override
@@ -71,7 +80,10 @@ final class JsonSyntax implements AnswerSyntax {
 
     @Override
     public void openCandidates(Bytes out) {
-        out.reserve(CANDIDATES.length);
+        out.reserve(END_LIST.length + CANDIDATES.length);
+        if (shown.listsRejected()) {
+            out.put(END_LIST);
+        }
         out.put(geo ? FEATURES : CANDIDATES);
     }
 
@@ -83,18 +95,16 @@ final class JsonSyntax implements AnswerSyntax {
         at = id(text, at, rows, row);
         at = label(text, at, rows, row, verifiedForMillis);
         at = probability(text, at, rows.probability(row));
-        if (rows.ageSeconds(row) != Rows.NO_AGE) {
+        if (shown.has(Field.AGE_S) && rows.ageSeconds(row) != Rows.NO_AGE) {
             at = JsonText.integer(text, AGE.write(text, at), rows.ageSeconds(row));
         }
-        if (!geo) {
-            at = degrees(text, LAT.write(text, at), rows.lat(row));
-            at = degrees(text, LON.write(text, at), rows.lon(row));
-        }
+        at = !geo && shown.has(Field.LAT) ? degrees(text, LAT.write(text, at), rows.lat(row)) : at;
+        at = !geo && shown.has(Field.LON) ? degrees(text, LON.write(text, at), rows.lon(row)) : at;
         double distanceMeters = rows.distanceMeters(row);
-        if (!Double.isNaN(distanceMeters)) {
+        if (shown.has(Field.DISTANCE_M) && !Double.isNaN(distanceMeters)) {
             at = JsonText.fourPlaces(text, DISTANCE.write(text, at), 100 * (long) (distanceMeters * 100));
         }
-        at = rows.hasReading(row) ? reading(text, at, rows, row) : at;
+        at = shown.has(Field.READING) && rows.hasReading(row) ? reading(text, at, rows, row) : at;
         at = character(text, at, '}');
         out.resize(geo ? character(text, at, '}') : at);
     }
@@ -119,13 +129,14 @@ final class JsonSyntax implements AnswerSyntax {
                 '"');
     }
 
-    private static int label(byte[] text, int start, Rows rows, int row, long verifiedForMillis) {
+    private int label(byte[] text, int start, Rows rows, int row, long verifiedForMillis) {
         Label label = rows.label(row);
-        int at = LABELS[label.ordinal()].write(text, start);
-        if (label == Label.UNCHECKED) {
+        boolean labelled = shown.has(Field.LABEL);
+        int at = labelled ? LABELS[label.ordinal()].write(text, start) : start;
+        if (label == Label.UNCHECKED && shown.has(Field.REASON)) {
             return REASONS[rows.reason(row).ordinal()].write(text, at);
         }
-        return label == Label.VERIFIED_MATCH
+        return label == Label.VERIFIED_MATCH && labelled
                 ? JsonText.integer(text, VERIFIED_FOR.write(text, at), verifiedForMillis)
                 : at;
     }
@@ -145,7 +156,10 @@ final class JsonSyntax implements AnswerSyntax {
      * Rounds down to four places, so that a printed probability lies on the same side of a threshold as its label says.
      * The small addition undoes the float's own error: 0.9f is a little under 0.9.
      */
-    private static int probability(byte[] text, int start, float probability) {
+    private int probability(byte[] text, int start, float probability) {
+        if (!shown.has(Field.PROBABILITY)) {
+            return start;
+        }
         int at = PROBABILITY.write(text, start);
         return Float.isNaN(probability)
                 ? NULL.write(text, at)

@@ -1,8 +1,13 @@
 package org.harbinger.wire;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.harbinger.api.Area;
+import org.harbinger.api.Field;
 import org.harbinger.api.Mode;
+import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
@@ -15,8 +20,12 @@ public final class SearchUrl {
     public static final String HOLDERS_HEADER = "harbinger-holders";
 
     public static final List<String> PARAMETERS = List.of(
-            "kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below max_age_s limit cursor format"
+            ("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below max_age_s limit cursor format"
+                            + " fields rejected")
                     .split(" "));
+
+    private static final Map<String, Field> FIELDS =
+            Arrays.stream(Field.values()).collect(Collectors.toMap(Field::member, field -> field));
 
     private SearchUrl() {}
 
@@ -53,6 +62,12 @@ public final class SearchUrl {
         if (query.limit() != defaults.limit()) {
             url.append("&limit=").append(query.limit());
         }
+        if (query.projection().fieldBits() != Projection.USUAL.fieldBits()) {
+            url.append("&fields=").append(members(query.projection().fields(), ","));
+        }
+        if (!query.projection().listsRejected()) {
+            url.append("&rejected=count");
+        }
         if (query.cursor() != null) {
             url.append("&cursor=").append(Url.encode(query.cursor()));
         }
@@ -75,7 +90,34 @@ public final class SearchUrl {
                 given.number("reject_below", Math.min(defaults.rejectBelow(), confidence)),
                 given.integer("limit", defaults.limit()),
                 given.optional("cursor"),
-                given.has("max_age_s") ? given.integer("max_age_s", 0) : null);
+                given.has("max_age_s") ? given.integer("max_age_s", 0) : null,
+                projection(given));
+    }
+
+    private static Projection projection(Parameters given) {
+        Projection projection = Projection.USUAL;
+        if (given.has("fields")) {
+            projection =
+                    projection.withFields(Arrays.stream(given.text("fields").split(",", -1))
+                            .map(SearchUrl::field)
+                            .toArray(Field[]::new));
+        }
+        String rejected = given.has("rejected") ? given.text("rejected") : "list";
+        Refusal.require(rejected.equals("list") || rejected.equals("count"), "rejected", "must be list or count");
+        return rejected.equals("list") ? projection : projection.withoutRejected();
+    }
+
+    private static Field field(String member) {
+        Field field = FIELDS.get(member.equals("verified_for_ms") ? "label" : member.strip());
+        if (field == null) {
+            throw Refusal.invalid(
+                    "fields", "has no '" + member + "'; it takes " + members(List.of(Field.values()), ", "));
+        }
+        return field;
+    }
+
+    private static String members(List<Field> fields, String separator) {
+        return fields.stream().map(Field::member).collect(Collectors.joining(separator));
     }
 
     private static Area area(Parameters given) {

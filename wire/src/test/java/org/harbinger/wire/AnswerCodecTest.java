@@ -20,6 +20,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
+import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,37 @@ class AnswerCodecTest {
         rows.add(new byte[] {'a'}, Label.VERIFIED_MATCH, 0.99f);
         new Answer(rows.counts(), 0, rows, true, List.of(), null, 0).demoteExpired(QUERY.withMaxAgeSeconds(3), 1);
         assertThat(rows.label(0)).isEqualTo(Label.UNCHECKED);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"JSON", "GEOJSON"})
+    void rowsHaveOnlyTheFieldsAskedForAndAVerifiedLabelItsTime(Format format) {
+        Query query = SearchUrl.parse(Url.parse(SearchUrl.of(QUERY) + "&fields=label,probability&rejected=count")
+                .parameters());
+        Answer sent = Samples.answer(2, 40);
+
+        JsonNode got = Json.MAPPER.readTree(Samples.encode(format, query, sent, 300, () -> 0));
+
+        assertThat(got.has("rejected")).isFalse();
+        assertThat(got.at("/counts/rejected").intValue())
+                .isEqualTo(sent.counts().rejected());
+        List<JsonNode> rows =
+                format == Format.JSON ? got.path("candidates").valueStream().toList() : got.findValues("properties");
+        assertThat(rows).hasSize(40 - sent.counts().rejected());
+        assertThat(rows.stream()
+                        .map(row -> String.join(",", row.propertyNames()))
+                        .distinct())
+                .containsExactlyInAnyOrder("id,label,probability", "id,label,verified_for_ms,probability");
+        assertThat(SearchUrl.parse(Url.parse(SearchUrl.of(query)).parameters())).isEqualTo(query);
+    }
+
+    @Test
+    void theBinaryFormLeavesOutRejectedRowsWhenAsked() throws IOException {
+        Query query = QUERY.withProjection(Projection.USUAL.withoutRejected());
+        Answer sent = Samples.answer(2, 40);
+        Answer got = decode(Format.BINARY, Samples.encode(Format.BINARY, query, sent, 300, () -> 0));
+        assertThat(got.counts()).isEqualTo(sent.counts());
+        assertThat(got.rows().size()).isEqualTo(40 - sent.counts().rejected());
     }
 
     @Test

@@ -9,6 +9,7 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
+import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Reason;
@@ -92,7 +93,8 @@ final class PartCodec {
                 spec.getRejectBelow(),
                 spec.getLimit(),
                 null,
-                spec.getMaxAgeS() == 0 ? null : spec.getMaxAgeS());
+                spec.getMaxAgeS() == 0 ? null : spec.getMaxAgeS(),
+                Projection.USUAL);
     }
 
     /** A verified row travels with the life that it has left at {@code nowNanos}. */

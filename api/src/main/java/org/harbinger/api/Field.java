@@ -1,0 +1,26 @@
+package org.harbinger.api;
+
+import java.util.Locale;
+
+/** A member of an answer's rows. The order is part of the packed form. */
+public enum Field {
+    ID,
+    /** With it, a verified row also says how long it stays so. */
+    LABEL,
+    REASON,
+    PROBABILITY,
+    AGE_S,
+    LAT,
+    LON,
+    DISTANCE_M,
+    READING;
+
+    /** Its name in JSON, and in the {@code fields} parameter. */
+    public String member() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public int bit() {
+        return 1 << ordinal();
+    }
+}

@@ -1,0 +1,34 @@
+package org.harbinger.api;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * How much of an answer an app is sent. It changes no label and no count.
+ *
+ * @param fieldBits the {@link Field#bit} of each member that rows have; the id is always one
+ * @param listsRejected false to be sent only how many sensors were rejected
+ */
+public record Projection(int fieldBits, boolean listsRejected) {
+    public static final Projection USUAL = new Projection(2 * Field.READING.bit() - 1, true);
+
+    public Projection {
+        fieldBits |= Field.ID.bit();
+    }
+
+    public boolean has(Field field) {
+        return (fieldBits & field.bit()) != 0;
+    }
+
+    public List<Field> fields() {
+        return Arrays.stream(Field.values()).filter(this::has).toList();
+    }
+
+    public Projection withFields(Field... fields) {
+        return new Projection(Arrays.stream(fields).mapToInt(Field::bit).reduce(0, (a, b) -> a | b), listsRejected);
+    }
+
+    public Projection withoutRejected() {
+        return new Projection(fieldBits, false);
+    }
+}
