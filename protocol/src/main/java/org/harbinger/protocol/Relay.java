@@ -8,8 +8,11 @@ import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.harbinger.api.SuspendWatch;
+import org.harbinger.protocol.wire.Arming;
 import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
@@ -37,6 +40,7 @@ public final class Relay implements Receiver {
     private static final int MOST_REMEMBERED = 100_000;
     private static final int MOST_WAITING_REQUESTS = 4_096;
     private static final int MOST_REQUEST_BYTES = 1 << 20;
+    private static final int MOST_WAITING_REPORTS = 4_096;
 
     private final String gateway;
     private final Clock clock;
@@ -51,6 +55,9 @@ public final class Relay implements Receiver {
     private final Set<Key> remembered = new HashSet<>();
     private final PriorityQueue<Job> byDeadline = new PriorityQueue<>(Comparator.comparingLong(Job::deadlineMillis));
     private final ArrayDeque<Job> queue = new ArrayDeque<>();
+    private final HeldArms arms = new HeldArms();
+    private final Crossings<Asker> crossings = new Crossings<>();
+    private long deafUntilMillis;
     private long offered;
     private boolean waitingForAirtime;
 
@@ -60,12 +67,14 @@ public final class Relay implements Receiver {
     private record Asker(Peer peer, long sender, long nonce) {}
 
     private static final class Job {
+        final Probe probe;
         final Key key;
         final long deadlineMillis;
         final Asker asker;
         boolean finished;
 
         Job(Probe probe, Asker asker) {
+            this.probe = probe;
             this.key = new Key(probe.getSensor(), probe.getSeq());
             this.deadlineMillis = probe.getDeadlineMs();
             this.asker = asker;
@@ -88,6 +97,62 @@ public final class Relay implements Receiver {
         this.bootId = random.nextLong() | 1;
         this.bootNanos = clock.monotonicNanos();
         this.airtime = new Airtime(readsPerSecond, bootNanos);
+        radio.listen(new Ear());
+    }
+
+    private final class Ear implements Radio.Listener {
+        private final Semaphore room = new Semaphore(MOST_WAITING_REPORTS);
+        private final AtomicBoolean missing = new AtomicBoolean();
+
+        @Override
+        public void heard(String sensor, long seq, Radio.Reply reply, Consumer<Boolean> answer) {
+            if (!room.tryAcquire()) {
+                missed();
+                return;
+            }
+            loop.execute(() -> {
+                room.release();
+                answer.accept(hear(sensor, seq, reply));
+            });
+        }
+
+        @Override
+        public void missed() {
+            if (!missing.getAndSet(true)) {
+                loop.execute(() -> {
+                    missing.set(false);
+                    deafUntilMillis = nowMillis() + 1;
+                });
+            }
+        }
+    }
+
+    /** Passes on a sensor's report, and says whether its arm goes on. */
+    private boolean hear(String sensor, long seq, Radio.Reply reply) {
+        long nowMillis = nowMillis();
+        offered++;
+        HeldArms.Verdict verdict = arms.heard(sensor, seq, reply, nowMillis);
+        if (verdict == null) {
+            return false;
+        }
+        if (verdict.isNews()) {
+            Radio.Reply dated = reply.result() == Result.RESULT_READING
+                    ? new Radio.Reply(
+                            Result.RESULT_STALE_READING,
+                            reply.value(),
+                            OptionalLong.of(0),
+                            reply.isBoolean(),
+                            reply.hold())
+                    : reply;
+            Outcome crossing = outcome(sensor, seq, dated)
+                    .setArming(verdict.arming())
+                    .setKey(verdict.arm().getKey())
+                    .build();
+            crossings
+                    .add(verdict.arm(), crossing, nowMillis)
+                    .forEach(watcher -> send(watcher, Report.newBuilder().addCrossings(crossing)));
+        }
+        return verdict.arming() == Arming.ARMING_ARMED;
     }
 
     /** Drops a frame that is not a server's well-formed request, or that finds too many others waiting. */
@@ -118,6 +183,11 @@ public final class Relay implements Receiver {
             for (Probe probe : request.getProbesList()) {
                 admit(probe, asker, report);
             }
+            request.getSavedList().forEach(crossings::saved);
+            request.getDroppedList().forEach(arm -> arms.drop(arm.getSensor(), arm.getSeq()));
+            if (request.hasWatch()) {
+                report.addAllCrossings(crossings.watch(asker.sender(), request.getWatch(), asker, nowMillis()));
+            }
         }
         send(asker, report);
     }
@@ -133,9 +203,9 @@ public final class Relay implements Receiver {
         }
         byDeadline.add(job);
         if (!radio.reaches(probe.getSensor())) {
-            refusals.addOutcomes(finish(job, Result.RESULT_UNKNOWN_SENSOR, 0));
+            refusals.addOutcomes(finish(job, unsent(Result.RESULT_UNKNOWN_SENSOR)));
         } else if (queue.size() >= airtime.readsPerWindow()) {
-            refusals.addOutcomes(finish(job, Result.RESULT_BUSY, 0));
+            refusals.addOutcomes(finish(job, unsent(Result.RESULT_BUSY)));
         } else {
             queue.addLast(job);
             transmitWhatFits();
@@ -159,26 +229,46 @@ public final class Relay implements Receiver {
 
     private void transmit(Job job) {
         if (nowMillis() >= job.deadlineMillis) {
-            report(job, new Radio.Reply(Result.RESULT_EXPIRED, 0, OptionalLong.empty()));
+            report(job, unsent(Result.RESULT_EXPIRED));
             return;
         }
         airtime.use(clock.monotonicNanos());
-        radio.transmit(job.key.sensor(), job.key.seq(), reply -> loop.execute(() -> report(job, reply)));
+        Consumer<Radio.Reply> done = reply -> loop.execute(() -> report(job, reply));
+        if (job.probe.hasArm()) {
+            arms.sending(job.probe, nowMillis());
+            radio.transmit(job.key.sensor(), job.key.seq(), job.probe.getArm(), done);
+        } else {
+            radio.transmit(job.key.sensor(), job.key.seq(), done);
+        }
     }
 
     private void report(Job job, Radio.Reply reply) {
-        Outcome.Builder outcome = finish(job, reply.result(), reply.value()).setIsBoolean(reply.isBoolean());
-        reply.ageMillis().ifPresent(outcome::setAgeMs);
-        send(job.asker, Report.newBuilder().addOutcomes(outcome));
+        arms.answered(job.probe, reply);
+        send(job.asker, Report.newBuilder().addOutcomes(finish(job, reply)));
     }
 
-    private static Outcome.Builder finish(Job job, Result result, double value) {
+    private static Radio.Reply unsent(Result why) {
+        return new Radio.Reply(why, 0, OptionalLong.empty());
+    }
+
+    private static Outcome.Builder finish(Job job, Radio.Reply reply) {
         job.finished = true;
-        return Outcome.newBuilder()
-                .setSensor(job.key.sensor())
-                .setSeq(job.key.seq())
-                .setResult(result)
-                .setValue(value);
+        Radio.Hold hold = reply.hold();
+        return outcome(job.key.sensor(), job.key.seq(), reply)
+                .setArming(hold.arming())
+                .setEdges(hold.edges())
+                .setBurst(hold.burst());
+    }
+
+    private static Outcome.Builder outcome(String sensor, long seq, Radio.Reply reply) {
+        Outcome.Builder outcome = Outcome.newBuilder()
+                .setSensor(sensor)
+                .setSeq(seq)
+                .setResult(reply.result())
+                .setValue(reply.value())
+                .setIsBoolean(reply.isBoolean());
+        reply.ageMillis().ifPresent(outcome::setAgeMs);
+        return outcome;
     }
 
     private void send(Asker asker, Report.Builder report) {
@@ -189,7 +279,9 @@ public final class Relay implements Receiver {
                 .setBootId(bootId)
                 .setClockMs(nowMillis)
                 .setSettledMs(settle(nowMillis))
-                .setOffered(offered);
+                .setOffered(offered)
+                .setCanArm(true)
+                .setDeafUntilMs(deafUntilMillis);
         asker.peer().send(report.build().toByteArray());
     }
 

@@ -1,0 +1,39 @@
+package org.harbinger.core.ledger;
+
+/**
+ * How a budget of n contacts an hour is split while its sensor may hold an arm. Half goes to reads, which the {@link
+ * Ledger} keeps as if that were the whole budget. The rest is the sensor's own bucket, for reports and their repeats.
+ *
+ * <p>Neither side needs to know what the other has spent, so a lost report, arm, gateway or leader cannot break the
+ * budget. Each change of regime is safe too. Together the two earn no faster than the whole ledger did, and the sensor
+ * starts with nothing saved. It may have spent its savings just before a cancel, so the ledger then pays for them.
+ */
+public final class SharedBudget {
+    /** A smaller budget cannot be split into reads, a burst and a rate. */
+    public static final int LEAST_BUDGET = 4;
+
+    private SharedBudget() {}
+
+    public static int readsPerHour(int budget) {
+        return Math.max(1, budget / 2);
+    }
+
+    /** How many transmissions the sensor may save up. */
+    public static int burst(int budget) {
+        return Math.max(1, budget / 10);
+    }
+
+    /** The shortest time in which it may earn one. */
+    public static int leastGapMillis(int budget) {
+        return (int) Math.ceilDiv(Ledger.WINDOW_MILLIS, budget - readsPerHour(budget) - burst(budget));
+    }
+
+    /** When the whole budget's bucket is full again, once a sensor has confirmed a cancel. */
+    public static long afterCancel(long fullAtMillis, long nowMillis, int budget) {
+        long afterMillis = fullAtMillis;
+        for (int saved = burst(budget); saved > 0; saved--) {
+            afterMillis = Ledger.afterContact(afterMillis, nowMillis, budget);
+        }
+        return afterMillis;
+    }
+}
