@@ -27,3 +27,22 @@ network's training at 347. Times recur across sensors, so they are remembered: t
 took 79 samples against 117 for parsing the replies. A quick test for ordinary text took the CPU time from 8.0 to 7.0 s,
 which is no better than an earlier run without it and without the profiler; the wall time, 6.1 s before and 10.5 s
 after, followed the machine's load. [Timings](../docs/results.md#loading-memory-and-commands) has two million rows on three servers.
+
+**Guesses.** Small files made after other systems' bug reports showed the importer sure and wrong in five ways, all with exit 0.
+
+- *Two columns for one field.* The field's own name used to beat an alias, so a row number in `id` beat `station_id`.
+  Refusing every such header would refuse feeds that repeat the id, so the candidates are compared in each row instead.
+- *Flags.* The first idea was a list of good and bad values. It cannot be made: 0 is good under `flag` and bad under
+  `valid`, and 1, 2 and 3 are all good in one agency's `validity`. The rule needs no list: within a kind, every row must
+  say the same, or the operator chooses. A short list remains only for a file whose rows are all marked bad. Such
+  columns are found by the words of their names. Treating every column of few values as one would refuse a weekday.
+- *Units* are never converted unasked, though the message works out the factor. Fault codes are checked before the
+  conversion too, since -999 cm is -9.99 m, which a gauge can read.
+- *Two values at one time.* The first was kept. But the usual cause is a second quantity under a name that is not known, so now neither is.
+- *Zone letters.* Java reads `EST` as New York, with summer time. They are a table of fixed offsets here.
+- *Taken ids.* The guard was for GBFS alone, and for a file as a whole. A file of two towns passed it, so each row is checked too.
+
+**A restore is a state of the cluster.** It was only a command, so nothing knew that sensors were still to come, least of
+all after the command was killed. The map now says so, from before the file is checked until the last sensor is in.
+A sensor arrives in one step with its model, reading and misses. Its reading gets a new number: the old one could be
+below what a client has seen, and hiding the reading made a dead gauge look merely unread.

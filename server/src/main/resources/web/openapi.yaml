@@ -364,6 +364,31 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/current:
+    put:
+      tags: [Cluster]
+      summary: Say that a restore is under way
+      description: No answer is complete until it is deleted. `existed` says whether one was under way already.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Cluster]
+      summary: End or abandon the restore
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/current/sensors:
+    post:
+      tags: [Cluster]
+      summary: Add a backup's sensors that are not registered
+      description: One on each line, with its reading, misses and model. It needs `POST /v1/restores` first.
+      requestBody:
+        required: true
+        content: {application/jsonl: {schema: {$ref: "#/components/schemas/SensorState"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkReport"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:
       tags: [Cluster]

@@ -3,8 +3,6 @@ package org.harbinger.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
-import org.harbinger.api.Sensor;
+import org.harbinger.api.Refusal;
 import org.harbinger.cli.BackupFile.Catalog;
 import org.harbinger.client.Operator;
 import org.harbinger.transfer.Pipeline;
@@ -25,56 +23,79 @@ import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "restore",
         description = "Adds whatever a backup has and the cluster lacks, and replaces nothing. Stop the old cluster"
-                + " first. Budgets count as spent, and sequence numbers jump ahead. It is safe to run again.",
+                + " first. No answer is complete until it has finished. It is safe to run again.",
         footer = "  harbinger restore monday.jsonl.gz")
 final class RestoreCommand implements Runnable {
+    private static final String CURRENT = "/v1/restores/current";
+
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
 
-    @Parameters(paramLabel = "FILE", description = "A file that `backup` wrote.")
+    @Parameters(paramLabel = "FILE", arity = "0..1", description = "A file that `backup` wrote.")
     @Nullable
     Path file;
 
+    @Option(
+            names = "--abandon",
+            description = "Give up on an unfinished restore, and go on with the sensors that it added.")
+    boolean abandon;
+
     @Override
     public void run() {
+        Refusal.require(abandon == (file == null), "FILE", "or --abandon is needed, and not both");
+        if (abandon) {
+            System.out.println(
+                    cluster.asOperator(operator -> mark(operator, "DELETE"))
+                            ? "The restore is abandoned. Answers no longer say that sensors are missing."
+                            : "No restore was under way.");
+            return;
+        }
         long added = cluster.asOperator(operator -> restore(operator, Objects.requireNonNull(file)));
         System.out.println("Restored " + added + " sensors that the cluster lacked.");
     }
 
     /** Gives the number of sensors added. The file is read through once first, so a damaged one changes nothing. */
     static long restore(Operator operator, Path file) {
+        boolean resumed = mark(operator, "PUT");
         AtomicLong highestSeq = new AtomicLong();
-        AtomicLong added = new AtomicLong();
+        Catalog saved;
         try {
-            Catalog saved = BackupFile.read(
+            saved = BackupFile.read(
                     file,
                     batch -> batch.stream()
                             .map(SensorState::reading)
                             .filter(Objects::nonNull)
                             .forEach(reading -> highestSeq.accumulateAndGet(reading.seq(), Math::max)));
-            operator.call("POST", "/v1/restores", Map.of("highest_seq", highestSeq.get()))
-                    .join();
-            restoreCatalog(operator, saved);
-            try (Pipeline pipeline = new Pipeline()) {
-                BackupFile.read(
-                        file, batch -> pipeline.submit(() -> restoreSensors(operator, batch), added::addAndGet));
-                pipeline.finish();
-            }
         } catch (IOException e) {
+            if (!resumed) {
+                mark(operator, "DELETE");
+            }
             throw new UncheckedIOException(e.getMessage(), e);
         }
-        return added.get();
+        restoreCatalog(operator, saved);
+        operator.call("POST", "/v1/restores", Map.of("highest_seq", highestSeq.get()))
+                .join();
+        long added = restoreSensors(operator, file);
+        mark(operator, "DELETE");
+        return added;
+    }
+
+    /** Says whether a restore was under way before. */
+    private static boolean mark(Operator operator, String method) {
+        return operator.call(method, CURRENT, null).join().path("existed").asBoolean();
     }
 
     private static void restoreCatalog(Operator operator, Catalog saved) {
         Catalog present = BackupCommand.catalogOf(operator);
-        // A cluster with sensors is in use. It keeps its settings, and a key that it lacks has been revoked.
-        if (operator.status().join().path("sensors").asLong() == 0) {
+        // A cluster with sensors is in use. It keeps its settings and kinds, and a key that it lacks has been revoked.
+        boolean unused = operator.status().join().path("sensors").asLong() == 0;
+        if (unused) {
             operator.changeSettings(saved.settings()).join();
             for (BackupFile.Key key : lacking(saved.keys(), present.keys(), BackupFile.Key::name)) {
                 operator.call(
@@ -84,8 +105,8 @@ final class RestoreCommand implements Runnable {
                         .join();
             }
         }
-        lacking(saved.kinds(), present.kinds(), Kind::name)
-                .forEach(kind -> operator.putKind(kind).join());
+        (unused ? saved.kinds() : lacking(saved.kinds(), present.kinds(), Kind::name))
+                .forEach(kind -> operator.putKind(asPut(kind, saved)).join());
         lacking(saved.kindModels(), present.kindModels(), Model::id)
                 .forEach(model ->
                         operator.putKindModel(model.id(), model.model()).join());
@@ -95,34 +116,30 @@ final class RestoreCommand implements Runnable {
         }
     }
 
-    private static long restoreSensors(Operator operator, List<SensorState> batch) {
-        Map<String, SensorState> present = new HashMap<>();
-        operator.sensors(batch.stream().map(state -> state.sensor().id()).toList(), false)
-                .join()
-                .forEach(state -> present.put(state.sensor().id(), state));
-        List<Sensor> sensors = new ArrayList<>();
-        List<Model> models = new ArrayList<>();
-        for (SensorState saved : batch) {
-            SensorState now = present.get(saved.sensor().id());
-            if (now == null) {
-                sensors.add(saved.sensor());
-            }
-            if (saved.model() != null && (now == null || awaitsModel(now, saved))) {
-                models.add(Model.of(saved.sensor().id(), saved.model()));
-            }
-        }
-        if (!sensors.isEmpty()) {
-            requireAllSaved(operator.putSensors(sensors, false).join());
-        }
-        if (!models.isEmpty()) {
-            requireAllSaved(operator.putModels(models).join());
-        }
-        return sensors.size();
+    /** A backup shows the age in force. One that was only the default must go on following the settings. */
+    private static Kind asPut(Kind kind, Catalog saved) {
+        Kind usual = kind.withMaxAgeSeconds(null);
+        double pollSeconds = saved.settings()
+                .getOrDefault("quality_poll_s", Kind.FASTEST_POLL_SECONDS)
+                .doubleValue();
+        return kind.maxAgeSecondsAt(pollSeconds) == usual.maxAgeSecondsAt(pollSeconds) ? usual : kind;
     }
 
-    /** Whether an interrupted restore added the sensor, and stopped before its model. */
-    private static boolean awaitsModel(SensorState now, SensorState saved) {
-        return now.modelVersion() == 0 && now.reading() == null && now.sensor().equals(saved.sensor());
+    private static long restoreSensors(Operator operator, Path file) {
+        AtomicLong added = new AtomicLong();
+        try (Pipeline pipeline = new Pipeline()) {
+            BackupFile.read(
+                    file,
+                    batch ->
+                            pipeline.submit(() -> operator.restoreSensors(batch).join(), report -> {
+                                requireAllSaved(report);
+                                added.addAndGet(report.created());
+                            }));
+            pipeline.finish();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+        return added.get();
     }
 
     private static void requireAllSaved(BulkReport report) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +15,12 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
+import org.harbinger.wire.Json;
 import org.harbinger.wire.SensorState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Backs up one real server and restores into another, through HTTP. */
 @Timeout(120)
@@ -25,6 +28,8 @@ class BackupTest {
     private static final List<Sensor> SENSORS = IntStream.range(0, 50)
             .mapToObj(n -> new Sensor("é/" + n, n % 2 == 0 ? "noise" : "bike-dock", "g", n, -n, "\"" + n, n, 12, false))
             .toList();
+    private static final SensorState.LastReading READING =
+            new SensorState.LastReading(1, 7, Instant.parse("2026-01-01T00:00:00Z"));
 
     @Test
     void restoresWhatIsMissingFromAWholeFileAndNothingFromADamagedOne(@TempDir Path folder) throws IOException {
@@ -48,6 +53,20 @@ class BackupTest {
             assertThatThrownBy(() -> RestoreCommand.restore(fresh.operator, cut))
                     .hasMessageContaining("damaged");
             assertThat(fresh.operator.gateways().join()).isEmpty();
+            assertThat(isComplete(fresh)).isTrue();
+
+            Path halting = folder.resolve("halting");
+            SensorState stray = old.operator.sensor("é/1").join();
+            BackupFile.Catalog catalog = BackupCommand.catalogOf(old.operator);
+            BackupFile.write(
+                    halting,
+                    catalog,
+                    List.of(List.of(withHistory(stray, new byte[] {1}))).iterator());
+            assertThatThrownBy(() -> RestoreCommand.restore(fresh.operator, halting))
+                    .hasMessageContaining("stopped at sensor");
+            assertThatThrownBy(() -> RestoreCommand.restore(fresh.operator, cut))
+                    .hasMessageContaining("damaged");
+            assertThat(isComplete(fresh)).isFalse();
 
             assertThat(RestoreCommand.restore(fresh.operator, file)).isEqualTo(SENSORS.size());
             assertThat(BackupCommand.catalogOf(fresh.operator)).isEqualTo(BackupCommand.catalogOf(old.operator));
@@ -57,11 +76,39 @@ class BackupTest {
             assertThat(restored).extracting(SensorState::sensor).isEqualTo(SENSORS);
             assertThat(restored).allMatch(state -> state.readsLeft() == 0 && state.modelVersion() == 1);
 
+            assertThat(isComplete(fresh)).isTrue();
+
             Sensor moved = Sensor.of("é/1", "bike-dock", "g", 60, 60);
             fresh.operator.putSensor(moved).join();
             fresh.operator.deleteSensor("é/2").join();
             assertThat(RestoreCommand.restore(fresh.operator, file)).isOne();
             assertThat(fresh.operator.sensor("é/1").join().sensor()).isEqualTo(moved);
+
+            Path read = folder.resolve("read");
+            BackupFile.write(
+                    read, catalog, List.of(List.of(withHistory(stray, null))).iterator());
+            fresh.operator.deleteSensor("é/1").join();
+            RestoreCommand.restore(fresh.operator, read);
+            SensorState back = fresh.operator.sensor("é/1").join();
+            assertThat(back.misses()).isEqualTo(3);
+            assertThat(back.reading())
+                    .usingRecursiveComparison()
+                    .ignoringFields("seq")
+                    .isEqualTo(READING);
         }
+    }
+
+    private static SensorState withHistory(SensorState state, byte[] model) {
+        ObjectNode json = Json.MAPPER.valueToTree(state);
+        json.put("misses", 3).put("model", model).set("reading", Json.MAPPER.valueToTree(READING));
+        return Json.MAPPER.treeToValue(json, SensorState.class);
+    }
+
+    private static boolean isComplete(OneServer server) {
+        return server.operator
+                .call("GET", "/v1/search?kind=bike-dock&gte=1&mode=count", null)
+                .join()
+                .path("complete")
+                .asBoolean();
     }
 }

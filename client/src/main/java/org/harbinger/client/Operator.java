@@ -56,6 +56,11 @@ public final class Operator {
         return send("POST", "/v1/sensors?dry_run=" + dryRun, Json.lines(sensors), BulkReport.class);
     }
 
+    /** Adds those of a backup's sensors that are not registered, during a restore. */
+    public CompletableFuture<BulkReport> restoreSensors(List<SensorState> saved) {
+        return send("POST", "/v1/restores/current/sensors", Json.lines(saved), BulkReport.class);
+    }
+
     public CompletableFuture<SensorState> sensor(String id) {
         return call("GET", sensorPath(id), null, SensorState.class);
     }

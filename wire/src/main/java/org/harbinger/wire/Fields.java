@@ -1,5 +1,7 @@
 package org.harbinger.wire;
 
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import org.harbinger.api.Refusal;
@@ -110,6 +112,19 @@ public final class Fields {
         } catch (IllegalArgumentException e) {
             throw Refusal.invalid(name, "must be Base64");
         }
+    }
+
+    public long timeMillis(String name) {
+        try {
+            return Instant.parse(text(name)).toEpochMilli();
+        } catch (DateTimeException | ArithmeticException e) {
+            throw Refusal.invalid(name, "must be a time like 2027-01-04T08:01:10Z");
+        }
+    }
+
+    public Fields object(String name) {
+        Refusal.require(required(name).isObject(), name, "must be a JSON object");
+        return new Fields(required(name));
     }
 
     public List<String> texts(String name) {

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.map.ApiKey;
 import org.harbinger.index.map.Settings;
@@ -65,10 +66,16 @@ public interface Admin {
     CompletableFuture<List<String>> forceRecovery(List<String> lostServers);
 
     /**
-     * Prepares for a backup to be loaded through {@link Registry}: every sensor, present or future, starts with its
+     * Prepares for a backup to be loaded: every sensor, present or future, starts with its
      * budget spent and numbers its readings above any that the backed-up cluster can have reached since.
      *
      * @param highestSeq the highest sequence number in the backup
      */
     CompletableFuture<Void> beginRestore(long highestSeq);
+
+    /** Says whether a restore is under way, during which no answer is complete. Gives whether one was before. */
+    CompletableFuture<Boolean> markRestore(boolean underWay);
+
+    /** Adds those of a backup's sensors that are not registered, between {@link #beginRestore} and the restore's end. */
+    CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors);
 }

@@ -76,6 +76,12 @@ final class Diagnosis {
                     "This server has not joined a cluster.",
                     "Check that its seeds are running and can be reached, or create the cluster with init.");
         }
+        if (topology.cluster().getRestoring()) {
+            note(
+                    Health.IMPAIRED,
+                    "A restore has not finished, so no answer is complete.",
+                    "If it has stopped, run it again, or go on without the rest with: harbinger restore --abandon");
+        }
         checkLeaders();
         topology.servers().forEach(this::checkServer);
         checkCopies();

@@ -22,7 +22,9 @@ import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.calls.Service;
+import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Directory;
+import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.map.ApiKey;
@@ -46,12 +48,16 @@ public final class MapAdmin implements Admin {
     private static final int MAX_KINDS = 1_000;
     private static final Duration SPLIT_TIMEOUT = Duration.ofSeconds(10);
 
+    /** A city-wide count is served for this long, so one taken during a restore must lapse before that ends. */
+    private static final long COUNT_LIFE_NANOS = 1_100_000_000;
+
     private final Host host;
     private final Rpc rpc;
     private final MapCache map;
     private final MapWatch watch;
     private final Reporter reporter;
     private final ShardCalls shards;
+    private final Directory directory;
     private final ForcedRecovery recovery;
 
     public MapAdmin(
@@ -68,6 +74,7 @@ public final class MapAdmin implements Admin {
         this.watch = watch;
         this.reporter = reporter;
         this.shards = shards;
+        this.directory = directory;
         this.recovery = new ForcedRecovery(host, cluster.replicas(), map, watch, reporter, shards, directory);
     }
 
@@ -196,6 +203,36 @@ public final class MapAdmin implements Admin {
     @Override
     public CompletableFuture<Void> beginRestore(long highestSeq) {
         return Futures.attempt(() -> recovery.distrustAll(highestSeq));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> markRestore(boolean underWay) {
+        return map.serve(patience -> Futures.after(map.loop(), underWay ? 0 : COUNT_LIFE_NANOS)
+                .thenCompose(_ -> patience.retry(map::refresh))
+                .thenCompose(before -> map.edit(
+                                patience,
+                                seen -> List.of(
+                                        Entries.of(seen.cluster().toBuilder().setRestoring(underWay))))
+                        .thenCompose(saved -> Futures.each(
+                                saved.serverNames(), server -> awaitVersion(server, saved.version(), patience)))
+                        .thenApply(_ -> before.cluster().getRestoring())));
+    }
+
+    @Override
+    public CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors) {
+        return directory.restore(sensors);
+    }
+
+    /** Servers answer by their own copies of the map. One that is silent is given up on once it is marked as down. */
+    private CompletableFuture<Void> awaitVersion(String server, long version, Patience patience) {
+        return patience.retry(() -> map.topology().isDown(server)
+                ? Futures.done()
+                : watch.consult(server).handle((reply, failure) -> {
+                    if (failure != null || reply.getDelta().getVersion() < version) {
+                        throw Patience.notYet("server " + server + " has not heard of it yet");
+                    }
+                    return null;
+                }));
     }
 
     private static List<Entry> kindEntries(Topology topology, Kind kind, List<String> alive) {

@@ -1,17 +1,23 @@
 package org.harbinger.index.directory;
 
 import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Names;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.BulkRows.Outcome;
@@ -68,7 +74,10 @@ public final class Directory implements Registry {
             UnaryOperator<Sensor> checked = old -> {
                 Sensor changed = change.apply(old);
                 Refusal.require(changed.id().equals(id), "id", "cannot be changed");
-                check(changed, map.topology());
+                // This server's map may not have the sensor's present gateway yet.
+                if (!changed.kind().equals(old.kind()) || !changed.gateway().equals(old.gateway())) {
+                    check(changed, map.topology());
+                }
                 return changed;
             };
             return sensors.change(id, checked, patience);
@@ -157,6 +166,48 @@ public final class Directory implements Registry {
                 .thenApply(ShardReply::getKindModel));
     }
 
+    /** See {@link org.harbinger.index.admin.Admin#restoreSensors}. */
+    public CompletableFuture<BulkResult> restore(List<BackedUp> rows) {
+        return map.serve(patience -> patience.retry(map::refresh)
+                .thenComposeAsync(
+                        topology -> {
+                            long seqFloor = topology.cluster().getSeqFloor();
+                            if (!topology.cluster().getRestoring() || seqFloor == 0) {
+                                throw new Refusal(Refusal.Code.CONFLICT, "no restore is under way; start it again");
+                            }
+                            BulkRows<BackedUp> bulk =
+                                    new BulkRows<>(rows, row -> row.sensor().id(), row -> check(row, topology));
+                            return Futures.inSlices(
+                                            bulk.accepted(), sliceRows(), slice -> restore(slice, seqFloor, patience))
+                                    .thenApply(saved -> bulk.result(
+                                            saved.stream().map(Outcome::of).toList()));
+                        },
+                        host.background()));
+    }
+
+    /** A sensor that was registered again since the backup, and has learnt nothing yet, gets its model back. */
+    private CompletableFuture<List<Saved>> restore(List<BackedUp> rows, long seqFloor, Patience patience) {
+        return sensors.restore(rows, seqFloor, patience).thenCompose(saved -> {
+            Map<Sensor, ByteString> present = new LinkedHashMap<>();
+            for (int i = 0; i < rows.size(); i++) {
+                if (saved.get(i).change() == Change.UNCHANGED
+                        && !rows.get(i).model().isEmpty()) {
+                    present.put(rows.get(i).sensor(), rows.get(i).model());
+                }
+            }
+            return registered(present.keySet().stream().map(Sensor::id).toList(), false, patience)
+                    .thenCompose(found -> models.put(
+                            found.stream()
+                                    .filter(now -> now.modelVersion() == 0 && now.reading() == null)
+                                    .flatMap(now -> Stream.ofNullable(present.get(now.sensor()))
+                                            .map(model ->
+                                                    new ModelUpload(now.sensor().id(), model)))
+                                    .toList(),
+                            patience))
+                    .thenApply(_ -> saved);
+        });
+    }
+
     /** Makes the directory and the shards agree again, after either may have lost entries. Gives the rows relearnt. */
     public CompletableFuture<Integer> reconcile() {
         return reconciler.run();
@@ -217,6 +268,19 @@ public final class Directory implements Registry {
         topology.requireKind(sensor.kind());
         if (topology.gateway(sensor.gateway()) == null) {
             throw Refusal.invalid("gateway", sensor.gateway() + " is not known; add the gateway first");
+        }
+    }
+
+    /** A shard takes a carried model on trust. */
+    private static void check(BackedUp row, Topology topology) {
+        check(row.sensor(), topology);
+        if (!row.model().isEmpty()) {
+            requireSize(row.model(), MAX_MODEL_BYTES);
+            Kind kind = topology.requireKind(row.sensor().kind());
+            // The range may have been narrowed since the model's last reading, which the shard then forgets.
+            double max = kind.family() == Family.TWO_STATE ? 1 : Double.MAX_VALUE;
+            Kind widest = new Kind(kind.name(), "", kind.family(), kind.family() == Family.CONTINUOUS ? -max : 0, max);
+            Forecaster.validateModel(widest, row.model().toByteArray());
         }
     }
 

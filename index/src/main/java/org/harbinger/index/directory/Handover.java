@@ -127,6 +127,8 @@ final class Handover {
                 row.getIntent().getSensor().toBuilder().setId(row.getId()).setVersion(row.getEpoch() + 1L);
         if (frozen != null) {
             registration.setCarried(frozen);
+        } else if (registration.hasCarried()) {
+            return registration.build(); // From a backup.
         } else if (row.hasTombstone()) {
             registration.setCarried(row.getTombstone());
         } else if (row.getEpoch() > 0 || map.topology().cluster().getSeqFloor() > 0) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.harbinger.api.Sensor;
@@ -58,11 +59,25 @@ final class SensorWriter {
                 }));
     }
 
+    /** Saves those of a backup's sensors that are not registered. */
+    CompletableFuture<List<Saved>> restore(List<BackedUp> sensors, long seqFloor, Patience patience) {
+        return patience.untilAll(
+                sensors,
+                CONTENDED,
+                open -> resolve(open.stream().<SensorWrite>map(BackedUp::sensor).toList(), patience)
+                        .thenCompose(found -> tryAll(
+                                found,
+                                i -> found.get(i).sensor() == null ? Change.CREATED : Change.UNCHANGED,
+                                i -> open.get(i).intent(found.get(i).row().getTombstone(), seqFloor),
+                                patience)));
+    }
+
     /** What {@link #put} would do. */
     CompletableFuture<List<Saved>> check(List<SensorWrite> sensors, Patience patience) {
         return resolve(sensors, patience)
                 .thenApply(found -> IntStream.range(0, sensors.size())
-                        .mapToObj(i -> outcomeOf(over(sensors.get(i), found.get(i)), found.get(i)))
+                        .mapToObj(i ->
+                                outcomeOf(changeOf(over(sensors.get(i), found.get(i)), found.get(i)), found.get(i)))
                         .toList());
     }
 
@@ -87,16 +102,28 @@ final class SensorWriter {
     /** Saves each sensor over what was found for it; gives no result where that has changed since. */
     private CompletableFuture<List<Optional<Saved>>> tryPut(
             List<Sensor> sensors, List<Found> found, Patience patience) {
+        return tryAll(
+                found,
+                i -> changeOf(sensors.get(i), found.get(i)),
+                i -> Registrations.intentFor(sensors.get(i)),
+                patience);
+    }
+
+    private CompletableFuture<List<Optional<Saved>>> tryAll(
+            List<Found> found, IntFunction<Change> changeAt, IntFunction<Intent> intentAt, Patience patience) {
         List<Row> intents = new ArrayList<>();
-        for (int i = 0; i < sensors.size(); i++) {
-            if (changeOf(sensors.get(i), found.get(i)) != Change.UNCHANGED) {
-                intents.add(withIntent(found.get(i), Registrations.intentFor(sensors.get(i))));
+        List<Saved> outcomes = new ArrayList<>();
+        for (int i = 0; i < found.size(); i++) {
+            outcomes.add(outcomeOf(changeAt.apply(i), found.get(i)));
+            if (outcomes.getLast().change() != Change.UNCHANGED) {
+                intents.add(withIntent(found.get(i), intentAt.apply(i)));
             }
         }
         return carryOut(intents, patience)
-                .thenApply(overtaken -> IntStream.range(0, sensors.size())
-                        .mapToObj(i -> Optional.of(outcomeOf(sensors.get(i), found.get(i)))
-                                .filter(_ -> !overtaken.contains(sensors.get(i).id())))
+                .thenApply(overtaken -> IntStream.range(0, found.size())
+                        .mapToObj(i -> Optional.of(outcomes.get(i))
+                                .filter(_ ->
+                                        !overtaken.contains(found.get(i).row().getId())))
                         .toList());
     }
 
@@ -135,8 +162,7 @@ final class SensorWriter {
         return found.row().toBuilder().setIntent(intent).build();
     }
 
-    private static Saved outcomeOf(Sensor sensor, Found found) {
-        Change change = changeOf(sensor, found);
+    private static Saved outcomeOf(Change change, Found found) {
         return new Saved(change, found.row().getEpoch() + (change == Change.UNCHANGED ? 0L : 1L));
     }
 

@@ -82,8 +82,21 @@ public final class Coordinator {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "the kind " + query.kind() + " is still being set up");
         }
         Room.Claim claim = room.claim();
-        return gather(query, map, new Gathering(this, query, app, claim, loop), loop)
+        CompletableFuture<Answer> answer = gather(query, map, new Gathering(this, query, app, claim, loop), loop)
                 .whenComplete((_, _) -> claim.close());
+        return map.cluster().getRestoring() ? answer.thenApply(found -> duringRestore(found, query)) : answer;
+    }
+
+    /** Nobody knows where the sensors are that a restore has yet to add. */
+    private static Answer duringRestore(Answer found, Query query) {
+        return new Answer(
+                found.counts(),
+                found.expectedMatches(),
+                found.rows(),
+                false,
+                List.of(Cells.bounds(query.area(), 0, Cells.END)),
+                found.nextCursor(),
+                found.sentAtMillis());
     }
 
     private CompletableFuture<Answer> gather(Query query, Topology map, Gathering gathering, Loop loop) {

@@ -51,7 +51,7 @@ public final class Accounts {
                 .toList();
     }
 
-    static void distrust(ShardState state, long seqFloor) {
+    static void distrust(ShardState state, long seqFloor, boolean keepsReadings) {
         if (seqFloor == state.time.getSeqFloor()) {
             return;
         }
@@ -63,7 +63,11 @@ public final class Accounts {
             if (table.isLive(slot)) {
                 state.owe(slot, Ledger.spentMillis(table.readsPerHour(slot)), table.change());
                 table.setLastSeq(slot, Math.max(table.lastSeq(slot) + LOST_CHARGES, seqFloor));
-                table.setReading(slot, Double.NaN, 0, 0, 0);
+                if (keepsReadings && table.seq(slot) != 0) {
+                    table.setReading(slot, table.value(slot), table.lastSeq(slot), table.takenAtMillis(slot), 0);
+                } else {
+                    table.setReading(slot, Double.NaN, 0, 0, 0);
+                }
                 table.setFlag(slot, SensorTable.CHARGED, false);
             }
         }

@@ -193,7 +193,11 @@ public final class ShardMachine implements StateMachine {
             case DEPART -> result.addAllRows(registrar.depart(command.getDepart()));
             case UPLOAD_MODELS -> result.addAllRows(registrar.upload(command.getUploadModels()));
             case UPLOAD_KIND_MODEL -> result.addAllRows(registrar.upload(command.getUploadKindModel()));
-            case DISTRUST -> Accounts.distrust(current, command.getDistrust().getSeqFloor());
+            case DISTRUST ->
+                Accounts.distrust(
+                        current,
+                        command.getDistrust().getSeqFloor(),
+                        command.getDistrust().getKeepsReadings());
             case OPEN -> redefine(current, command.getOpen().getKind());
             case SEAL ->
                 result.setState(splitting.seal(current, command.getSeal().getAtCell(), leading));

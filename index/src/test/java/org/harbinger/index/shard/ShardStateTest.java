@@ -113,7 +113,7 @@ class ShardStateTest {
     void distrustSpendsTheLedgerHidesTheReadingAndRaisesTheNumber() {
         place(1, null);
         read(10);
-        Accounts.distrust(state, 1L << 40);
+        Accounts.distrust(state, 1L << 40, false);
 
         assertThat(state.table.seq(0)).isZero();
         assertThat(read(1_000_000)).isZero();

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
@@ -33,7 +34,7 @@ public final class ClusterRoutes {
     }
 
     public List<Route> routes() {
-        return List.of(
+        List<Route> own = List.of(
                 Route.onLoop("GET /healthz", ANYONE, _ -> ok()),
                 Route.onLoop("GET /readyz", ANYONE, this::readiness).taking("caught_up"),
                 Route.of("GET /v1/status", OPERATOR, _ -> admin.status().join()),
@@ -45,8 +46,9 @@ public final class ClusterRoutes {
                 Route.of("PATCH /v1/servers/{name}", OPERATOR, this::drain),
                 Route.of("DELETE /v1/servers/{name}", OPERATOR, this::removeServer),
                 Route.of("POST /v1/splits", OPERATOR, this::split),
-                Route.of("POST /v1/recoveries", OPERATOR, this::forceRecovery),
-                Route.of("POST /v1/restores", OPERATOR, this::beginRestore));
+                Route.of("POST /v1/recoveries", OPERATOR, this::forceRecovery));
+        return Stream.concat(own.stream(), new RestoreRoutes(admin).routes().stream())
+                .toList();
     }
 
     public static boolean isReady(IndexNode node) {
@@ -106,12 +108,5 @@ public final class ClusterRoutes {
     private Map<String, List<String>> forceRecovery(Request request) {
         List<String> lost = request.fields().allowOnly(List.of("lost_servers")).texts("lost_servers");
         return Map.of("done", request.write(() -> admin.forceRecovery(lost)));
-    }
-
-    private Map<String, Integer> beginRestore(Request request) {
-        long highestSeq = request.fields().allowOnly(List.of("highest_seq")).wholeNumber("highest_seq");
-        Refusal.require(highestSeq >= 0 && highestSeq < 1L << 52, "highest_seq", "must be from 0 to 2^52");
-        request.write(() -> admin.beginRestore(highestSeq));
-        return Map.of("saved", 1);
     }
 }

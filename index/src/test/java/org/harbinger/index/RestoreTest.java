@@ -1,0 +1,118 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Reading;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.admin.ClusterStatus.Health;
+import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.directory.Registry.Registered;
+import org.junit.jupiter.api.Test;
+
+/** A restore from backup, on a simulated cluster. */
+class RestoreTest {
+    @Test
+    void shouldGiveNoCompleteAnswerUntilTheRestoreEndsEvenAcrossARestart() {
+        TestCluster cluster = new TestCluster(1, 3);
+        Random random = new Random(1);
+        List<BackedUp> backup = IntStream.range(0, 20)
+                .mapToObj(n -> new BackedUp(TestCluster.sensor("s" + n, random), null, 0, ByteString.EMPTY))
+                .toList();
+        assertThat(cluster.refusal(cluster.admin().restoreSensors(backup)).code())
+                .isEqualTo(Refusal.Code.CONFLICT);
+
+        assertThat(cluster.await(cluster.admin().markRestore(true))).isFalse();
+        assertEveryAnswer(cluster, false);
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.await(cluster.admin().restoreSensors(backup.subList(0, 10)));
+        assertEveryAnswer(cluster, false);
+
+        List<String> servers = cluster.running();
+        servers.forEach(server -> cluster.machine(server).losePower());
+        servers.forEach(cluster::start);
+        cluster.runSeconds(20);
+        assertEveryAnswer(cluster, false);
+        assertThat(cluster.status().health()).isEqualTo(Health.IMPAIRED);
+
+        assertThat(cluster.await(cluster.admin().restoreSensors(backup)).created())
+                .isEqualTo(10);
+        assertThat(cluster.await(cluster.admin().markRestore(false))).isTrue();
+        assertEveryAnswer(cluster, true);
+        cluster.assertHolds(backup.stream().map(BackedUp::sensor).toList());
+    }
+
+    @Test
+    void shouldKeepReadingsAndMissesUnderNewNumbers() {
+        TestCluster old = new TestCluster(2, 3);
+        List<Sensor> sensors = old.register(3);
+        sensors.forEach(old::demand);
+        List<Registered> saved =
+                old.await(old.registry().getAll(sensors.stream().map(Sensor::id).toList(), true));
+
+        TestCluster cluster = new TestCluster(3, 3);
+        cluster.await(cluster.registry().put(sensors.getLast()));
+        cluster.demand(sensors.getLast());
+        Reading own =
+                cluster.await(cluster.registry().get(sensors.getLast().id())).reading();
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(1));
+        cluster.await(cluster.admin()
+                .restoreSensors(saved.stream()
+                        .map(one -> new BackedUp(one.sensor(), one.reading(), 4, one.model()))
+                        .toList()));
+        cluster.await(cluster.admin().markRestore(false));
+
+        for (Registered before : saved) {
+            boolean lacked = !before.equals(saved.getLast());
+            Reading kept = lacked ? before.reading() : own;
+            Registered now =
+                    cluster.await(cluster.registry().get(before.sensor().id()));
+            assertThat(now.reading())
+                    .usingRecursiveComparison()
+                    .ignoringFields("seq")
+                    .isEqualTo(kept);
+            assertThat(now.reading().seq()).isGreaterThan(kept.seq() + 1_000_000);
+            assertThat(now.misses()).isEqualTo(lacked ? 4 : 0);
+            assertThat(now.readsLeft()).isZero();
+            Answer answer = cluster.demand(before.sensor());
+            assertThat(answer.rows().label(0)).isEqualTo(Label.UNCHECKED);
+        }
+    }
+
+    @Test
+    void shouldRefuseADamagedModelBeforeAShardSeesIt() {
+        TestCluster cluster = new TestCluster(4, 1);
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        BackedUp damaged = new BackedUp(TestCluster.sensor("s", new Random(1)), null, 0, ByteString.copyFromUtf8("x"));
+        assertThat(cluster.await(cluster.admin().restoreSensors(List.of(damaged)))
+                        .refused())
+                .hasSize(1);
+    }
+
+    private static void assertEveryAnswer(TestCluster cluster, boolean complete) {
+        for (String server : cluster.running()) {
+            for (Mode mode : Mode.values()) {
+                for (Area area : List.of(Area.EVERYWHERE, TestCluster.nearby().area())) {
+                    Answer answer = cluster.search(
+                            server,
+                            Query.of(TestCluster.KIND, area, Range.atLeast(5), mode)
+                                    .withWaitMillis(0));
+                    assertThat(answer.complete()).as("%s on %s", mode, server).isEqualTo(complete);
+                    assertThat(answer.missing().isEmpty()).isEqualTo(complete);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package org.harbinger.server.routes;
+
+import static org.harbinger.server.http.Route.Access.OPERATOR;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Reading;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.admin.Admin;
+import org.harbinger.index.directory.BackedUp;
+import org.harbinger.server.http.Request;
+import org.harbinger.server.http.Route;
+import org.harbinger.wire.Bodies;
+import org.harbinger.wire.Fields;
+
+/** The steps of a restore: say that it is under way, prepare budgets and numbers, add the sensors, and end it. */
+final class RestoreRoutes {
+    private final Admin admin;
+
+    RestoreRoutes(Admin admin) {
+        this.admin = admin;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.of("PUT /v1/restores/current", OPERATOR, request -> mark(request, true)),
+                Route.of("DELETE /v1/restores/current", OPERATOR, request -> mark(request, false)),
+                Route.of("POST /v1/restores", OPERATOR, this::prepare),
+                Route.of(
+                                "POST /v1/restores/current/sensors",
+                                OPERATOR,
+                                request -> JsonLines.parse(request.body(), RestoreRoutes::backedUp)
+                                        .writeTo(request, admin::restoreSensors))
+                        .withBodyUpTo(JsonLines.MAX_BYTES));
+    }
+
+    private Map<String, Boolean> mark(Request request, boolean underWay) {
+        return Map.of("existed", request.write(() -> admin.markRestore(underWay)));
+    }
+
+    private Map<String, Integer> prepare(Request request) {
+        long highestSeq = request.fields().allowOnly(List.of("highest_seq")).wholeNumber("highest_seq");
+        Refusal.require(highestSeq >= 0 && highestSeq < 1L << 52, "highest_seq", "must be from 0 to 2^52");
+        request.write(() -> admin.beginRestore(highestSeq));
+        return Map.of("saved", 1);
+    }
+
+    private static BackedUp backedUp(Fields fields) {
+        Fields reading = fields.has("reading") ? fields.object("reading") : null;
+        int misses = fields.integer("misses", 0);
+        Refusal.require(misses >= 0, "misses", "must not be negative");
+        return new BackedUp(
+                Bodies.sensor(fields, null).over(null),
+                reading == null ? null : new Reading(reading.number("value"), 0, reading.timeMillis("taken_at")),
+                misses,
+                fields.has("model") ? ByteString.copyFrom(fields.base64("model")) : ByteString.EMPTY);
+    }
+}
