@@ -87,7 +87,7 @@ final class LoadCommand implements Callable<Integer> {
         Trial.Options options = loadOptions.options(false, false);
         World world = loadOptions.applyTo(worldOptions.world());
         String token = System.getenv().getOrDefault("HARBINGER_TOKEN", "");
-        try (HttpCluster cluster = new HttpCluster(urls, token, options.format(), options.clientThreads())) {
+        try (HttpCluster cluster = new HttpCluster(urls, token, options.sending())) {
             LoadSteps steps = new LoadSteps(world, cluster, options, System.out::println);
             switch (chosen) {
                 case CITY -> steps.city(timeline, fieldHosts, basePort);

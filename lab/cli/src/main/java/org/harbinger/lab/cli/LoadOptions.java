@@ -5,6 +5,7 @@ import org.harbinger.core.forecast.Fitter;
 import org.harbinger.field.scenario.Durations;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.traffic.Traffic;
+import org.harbinger.lab.trial.Sending;
 import org.harbinger.lab.trial.Trial;
 import org.harbinger.wire.Format;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,14 @@ final class LoadOptions {
 
     @Option(names = "--format", description = "The form of the answers: binary or json.")
     Format format = Format.BINARY;
+
+    @Option(
+            names = "--client",
+            description = "java, or plain: HTTP/1.1 to a random server, with no routing or retries.")
+    Sending.Client client = Sending.Client.JAVA;
+
+    @Option(names = "--gzip", description = "Ask for compressed answers.")
+    boolean gzip;
 
     @Option(names = "--client-threads", paramLabel = "N", description = "Threads that send and decode.")
     int clientThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
@@ -53,6 +62,11 @@ final class LoadOptions {
         Refusal.require(clientThreads >= 1, "--client-threads", "must be at least 1");
         Refusal.require(format != Format.GEOJSON, "--format", "must be binary or json");
         return new Trial.Options(
-                warmUpMillis, sampledPerSecond, format, clientThreads, effort, queriesWhileLoading, risingRate);
+                warmUpMillis,
+                sampledPerSecond,
+                new Sending(client, format, gzip, clientThreads),
+                effort,
+                queriesWhileLoading,
+                risingRate);
     }
 }

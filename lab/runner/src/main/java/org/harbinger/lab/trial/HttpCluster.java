@@ -6,10 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -17,9 +16,9 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
-import org.harbinger.client.Session;
+import org.harbinger.client.transport.HttpTransport;
+import org.harbinger.client.transport.Transport;
 import org.harbinger.index.admin.ClusterStatus;
-import org.harbinger.lab.load.AsSent;
 import org.harbinger.lab.load.ClusterUnderTest;
 import org.harbinger.lab.traffic.Request;
 import org.harbinger.runtime.Clock;
@@ -31,30 +30,36 @@ import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Format;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Url;
+import org.jspecify.annotations.Nullable;
 
-/** A real cluster, reached through the Java client. Each of a scenario's clients has a session of its own. */
+/** A real cluster, reached over HTTP. Each app has its own connections, and its judged searches have too. */
 public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
+    /** Of HTTP/1.1, to each server. */
+    private static final int MOST_CONNECTIONS = 4096;
+
+    private record App(@Nullable String name, boolean judged) {}
+
     private final DefaultEventLoop thread = new DefaultEventLoop(new DefaultThreadFactory("driver", true));
     private final CompletableFuture<Void> aborted = new CompletableFuture<>();
     private final Loop loop = new NettyLoop(thread, (_, cause) -> abort(cause));
-    private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
     private final LongAdder answerBytes = new LongAdder();
     private final HarbingerClient client;
     private final Operator operator;
-    private final Map<String, CompletableFuture<Session>> apps = new ConcurrentHashMap<>();
-    private final List<HarbingerClient> appClients = new CopyOnWriteArrayList<>();
-    private final Function<String, HarbingerClient> clientWithKey;
+    private final Map<App, CompletableFuture<Searcher>> searchers = new ConcurrentHashMap<>();
+    private final List<String> urls;
     private final String token;
+    private final Sending sending;
 
     public HttpCluster(List<String> urls, String token, Format format, int threads) {
-        client = HarbingerClient.to(urls).format(format).threads(threads).build();
-        operator = client.operator(token);
-        clientWithKey = secret -> HarbingerClient.to(urls)
-                .format(format)
-                .threads(1)
-                .apiKey(secret)
-                .build();
+        this(urls, token, Sending.throughJavaClient(format, threads));
+    }
+
+    public HttpCluster(List<String> urls, String token, Sending sending) {
+        this.urls = urls;
         this.token = token;
+        this.sending = sending;
+        client = HarbingerClient.to(urls).threads(sending.threads()).build();
+        operator = client.operator(token);
     }
 
     /** Makes {@link #await} fail, now and from now on. */
@@ -94,34 +99,44 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
 
     @Override
     public CompletableFuture<Answer> search(Request request, Query page) {
-        if (request.app() != null) {
-            return apps.computeIfAbsent(request.app(), this::enrol)
-                    .thenCompose(session -> search(session, request, page));
-        }
-        return search(sessions.computeIfAbsent(request.client(), _ -> client.newSession()), request, page);
-    }
-
-    /** Gives an app a key. The secret follows from the token, so that every part of a load arrives at the same. */
-    private CompletableFuture<Session> enrol(String app) {
-        String secret = Secrets.hash(token + " " + app);
-        return operator.call(
-                        "PUT",
-                        "/v1/keys/" + Url.encode(app),
-                        Map.of("queries_per_s", 1_000_000, "secret_hash", Secrets.hash(secret)))
-                .thenApply(_ -> {
-                    HarbingerClient own = clientWithKey.apply(secret);
-                    appClients.add(own);
-                    return own.newSession();
+        return searchers
+                .computeIfAbsent(new App(request.app(), request.isJudged()), this::enrol)
+                .thenCompose(searcher -> searcher.search(request.client(), page))
+                .thenApply(arrival -> {
+                    answerBytes.add(arrival.bytes());
+                    return arrival.answer();
                 });
     }
 
-    private CompletableFuture<Answer> search(Session session, Request request, Query page) {
-        CompletableFuture<Answer> asSent = new CompletableFuture<>();
-        return session.search(page, arrival -> {
-                    answerBytes.add(arrival.bytes());
-                    asSent.complete(request.isJudged() ? AsSent.copy(arrival.answer()) : arrival.answer());
-                })
-                .thenCompose(_ -> asSent);
+    /** Gives a named app a key. The secret follows from the token, so that every part of a load arrives at the same. */
+    private CompletableFuture<Searcher> enrol(App app) {
+        if (app.name() == null) {
+            return CompletableFuture.completedFuture(newSearcher(null, app.judged()));
+        }
+        String secret = Secrets.hash(token + " " + app.name());
+        return operator.call(
+                        "PUT",
+                        "/v1/keys/" + Url.encode(app.name()),
+                        Map.of("queries_per_s", 1_000_000, "secret_hash", Secrets.hash(secret)))
+                .thenApply(_ -> newSearcher(secret, app.judged()));
+    }
+
+    private Searcher newSearcher(@Nullable String apiKey, boolean judged) {
+        boolean plain = sending.client() == Sending.Client.PLAIN;
+        Supplier<Transport> newTransport = () -> {
+            Transport http = new HttpTransport(!plain, null, Math.ceilDiv(MOST_CONNECTIONS, sending.threads()));
+            return judged || sending.format() != Format.JSON ? http : new Skimming(http);
+        };
+        return plain
+                ? new PlainSearcher(urls, apiKey, sending, newTransport)
+                : new JavaSearcher(
+                        HarbingerClient.to(urls)
+                                .format(sending.format())
+                                .gzip(sending.gzip())
+                                .threads(sending.threads())
+                                .apiKey(apiKey)
+                                .buildOn(newTransport),
+                        judged);
     }
 
     @Override
@@ -178,7 +193,7 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     @Override
     public void close() {
         client.close();
-        appClients.forEach(HarbingerClient::close);
+        searchers.values().forEach(searcher -> searcher.thenAccept(Searcher::close));
         thread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 

@@ -33,7 +33,6 @@ import org.harbinger.lab.report.ReportFiles;
 import org.harbinger.lab.report.Review;
 import org.harbinger.lab.traffic.Slot;
 import org.harbinger.lab.traffic.Traffic;
-import org.harbinger.wire.Format;
 
 /** One scenario on real processes in real time: start, load the city, play, read back, stop, and judge. */
 public final class Trial {
@@ -53,8 +52,7 @@ public final class Trial {
     public record Options(
             long warmUpMillis,
             double sampledPerSecond,
-            Format format,
-            int clientThreads,
+            Sending sending,
             Fitter.Effort effort,
             boolean queriesWhileLoading,
             boolean risingRate) {}
@@ -101,7 +99,7 @@ public final class Trial {
         CompletableFuture<IOException> death = new CompletableFuture<>();
         try (var cluster =
                         new LocalCluster(layout, scenario, token, guess.originUnixMillis(), faulty, death::complete);
-                var http = new HttpCluster(cluster.urls(), token, options.format(), options.clientThreads())) {
+                var http = new HttpCluster(cluster.urls(), token, options.sending())) {
             death.thenAccept(http::abort);
             ModelCache models = new ModelCache(world, guess, options.effort(), null);
             cluster.awaitReady();
@@ -210,7 +208,7 @@ public final class Trial {
                 "%.2f cores over all servers; %.1f MB of answers a second, in %s",
                 use.cpuSeconds() / seconds,
                 use.answerBytes() / seconds / 1e6,
-                options.format().mediaType());
+                options.sending().format().mediaType() + (options.sending().gzip() ? " with gzip" : ""));
         findings.add(files -> files.put("servers", use).remark("Cost", text));
     }
 

@@ -1,0 +1,39 @@
+package org.harbinger.lab.trial;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.harbinger.api.Query;
+import org.harbinger.client.Arrival;
+import org.harbinger.client.HarbingerClient;
+import org.harbinger.client.Session;
+import org.harbinger.lab.load.AsSent;
+
+/** Searches through the Java client, in a session for each user. */
+final class JavaSearcher implements Searcher {
+    private final HarbingerClient client;
+    private final boolean judged;
+    private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
+
+    JavaSearcher(HarbingerClient client, boolean judged) {
+        this.client = client;
+        this.judged = judged;
+    }
+
+    @Override
+    public CompletableFuture<Arrival> search(int user, Query page) {
+        CompletableFuture<Arrival> asSent = new CompletableFuture<>();
+        return sessions.computeIfAbsent(user, _ -> client.newSession())
+                .search(page, arrival -> asSent.complete(judged ? copy(arrival) : arrival))
+                .thenCompose(_ -> asSent);
+    }
+
+    private static Arrival copy(Arrival arrival) {
+        return new Arrival(AsSent.copy(arrival.answer()), arrival.server(), arrival.sentNanos(), arrival.bytes());
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

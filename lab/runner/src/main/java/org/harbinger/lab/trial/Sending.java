@@ -1,0 +1,16 @@
+package org.harbinger.lab.trial;
+
+import org.harbinger.wire.Format;
+
+/** How searches travel to real servers. */
+public record Sending(Client client, Format format, boolean gzip, int threads) {
+    public enum Client {
+        JAVA,
+        /** HTTP/1.1 to a random server, once. */
+        PLAIN
+    }
+
+    public static Sending throughJavaClient(Format format, int threads) {
+        return new Sending(Client.JAVA, format, false, threads);
+    }
+}
