@@ -1,6 +1,7 @@
 package org.harbinger.core.search;
 
 import org.harbinger.api.Query;
+import org.harbinger.api.Range;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -16,9 +17,15 @@ public final class EvidenceAge {
     /** Servers' clocks may differ by this much. A reading that is further ahead was dated by a clock since set back. */
     private static final long SKEW_MILLIS = 5_000;
 
+    /** How long a sensor's last word lasts for a range, given its kind's limit. An arm can stretch that. */
+    public interface Stretch {
+        long limitMillis(int slot, Range range, long maxAgeMillis);
+    }
+
     private final SensorTable table;
     private final ShardSearch.Odds odds;
     private volatile long maxAgeMillis = 3_600_000;
+    private Stretch stretch = (_, _, kindsMillis) -> kindsMillis;
 
     EvidenceAge(SensorTable table, ShardSearch.Odds odds) {
         this.table = table;
@@ -32,6 +39,11 @@ public final class EvidenceAge {
         }
     }
 
+    /** Call it before the shard is searched. */
+    public void setStretch(Stretch stretch) {
+        this.stretch = stretch;
+    }
+
     /** The kind's limit. */
     public long maxAgeMillis() {
         return maxAgeMillis;
@@ -40,7 +52,12 @@ public final class EvidenceAge {
     /** How old a sensor's evidence may be for a query. */
     public long limitMillis(int slot, Query query) {
         Integer ownSeconds = query.maxAgeSeconds();
-        return ownSeconds == null ? maxAgeMillis : ownSeconds * 1000L;
+        return ownSeconds == null ? limitMillis(slot, query.range()) : ownSeconds * 1000L;
+    }
+
+    /** The same, for a query that has no limit of its own: the kind's, or more while an arm decides the range. */
+    public long limitMillis(int slot, Range range) {
+        return stretch.limitMillis(slot, range, maxAgeMillis);
     }
 
     /** The age of a sensor's newest reading by the wall clock, history included, or {@link #UNKNOWN_MILLIS}. */

@@ -4,6 +4,7 @@ import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +44,17 @@ public final class SensorTable {
     /** It can be armed. */
     public static final int REPORTS = 1 << 14;
 
+    /** It may hold an arm, so its reads have only {@linkplain org.harbinger.core.ledger.SharedBudget part of its budget}. */
+    public static final int REPORTING = 1 << 15;
+    /** It refused an arm. */
+    public static final int UNARMABLE = 1 << 24;
+    /** It did not keep to an arm. */
+    public static final int OFFENDER = 1 << 25;
+    /** Its gateway is paused, or does not answer. */
+    public static final int CUT_OFF = 1 << 26;
+
     /** It may not be read. */
-    public static final int PAUSED = MARKED_PAUSED | MARKED_OUT;
+    public static final int PAUSED = MARKED_PAUSED | MARKED_OUT | CUT_OFF;
     /** It matches nothing. */
     public static final int OUT_OF_SERVICE = MARKED_OUT | ANSWERED_OUT;
 
@@ -240,6 +250,11 @@ public final class SensorTable {
     /** Writer thread only. */
     public String gatewayId(int slot) {
         return gatewayIds.get(gateway(slot));
+    }
+
+    /** Every gateway that a slot has had. Writer thread only. */
+    public List<String> gatewayIds() {
+        return Collections.unmodifiableList(gatewayIds);
     }
 
     /** A small number for the slot's gateway, dense from 0 within this table. */
