@@ -3,7 +3,6 @@ package org.harbinger.lab.cli;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
-import org.harbinger.api.Refusal;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
@@ -35,10 +34,6 @@ final class HarnessCommand implements Runnable {
     @Mixin
     WorldOptions worldOptions;
 
-    @Option(names = "--kinds", paramLabel = "KIND", split = ",", description = "Runs only these kinds.")
-    @Nullable
-    List<String> kinds;
-
     @Option(names = "--by-hour", description = "Also prints each hour's errors.")
     boolean byHour;
 
@@ -49,9 +44,7 @@ final class HarnessCommand implements Runnable {
     @Override
     public void run() {
         World world = worldOptions.world();
-        List<String> known = world.scenario().kinds();
-        List<String> chosen = kinds == null ? known : kinds.stream().distinct().toList();
-        Refusal.require(known.containsAll(chosen), "--kinds", "must be among " + String.join(", ", known));
+        List<String> chosen = world.scenario().kinds();
         CityModels models =
                 new ModelCache(world, Timeline.virtual(world.scenario()), Fitter.Effort.THOROUGH, modelCache).models();
         Harness harness = new Harness(world, Replay.Setup.usualSampleShare(world.scenario()));

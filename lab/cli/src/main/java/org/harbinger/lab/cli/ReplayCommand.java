@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.harbinger.api.Refusal;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.baseline.Baseline;
 import org.harbinger.lab.baseline.Baselines;
@@ -41,7 +42,7 @@ final class ReplayCommand implements Callable<Integer> {
             names = "--policy",
             paramLabel = "NAME",
             description = "Tunes and scores a baseline in place of the servers: poll, poll-tuned, cache, demand-poll,"
-                    + " demand-cache, band, rank, naive, never or oracle.")
+                    + " demand-cache, band, band-gated, rank, report-all, report-demand, naive, never or oracle.")
     String policy = Comparison.PRODUCT;
 
     @Override
@@ -49,6 +50,10 @@ final class ReplayCommand implements Callable<Integer> {
         Baseline baseline = policy.equals(Comparison.PRODUCT) ? null : Baseline.named(policy);
         Replay.Setup setup = options.setup();
         World world = options.worldOptions.world();
+        Refusal.require(
+                baseline == null || baseline.appliesTo(world.scenario()),
+                "--policy",
+                policy + " needs a scenario with city.reporting");
         Files.createDirectories(options.out);
         PrintWriter console = spec.commandLine().getOut();
         if (baseline != null) {

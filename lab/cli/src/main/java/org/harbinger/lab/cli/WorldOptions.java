@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.harbinger.field.scenario.Durations;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.trace.Traces;
@@ -33,8 +34,27 @@ final class WorldOptions {
     @Option(names = "--sources", description = "Which source sensors to replay: all, tuning or held-out.")
     String sources = "all";
 
+    @Option(
+            names = "--kinds",
+            paramLabel = "KIND",
+            split = ",",
+            description = "A quicker city with only these kinds, which have the gateways to themselves.")
+    @Nullable
+    List<String> kinds;
+
+    @Option(
+            names = "--max-age",
+            paramLabel = "AGE",
+            description = "Overrides every kind's max_age_s, such as 30m; 365d is as good as none.")
+    @Nullable
+    String maxAge;
+
     Scenario scenario() {
-        return Scenario.read(file).overridden(seed, duration);
+        Scenario whole = Scenario.read(file).overridden(seed, duration);
+        Scenario part = kinds == null ? whole : whole.only(kinds);
+        return maxAge == null
+                ? part
+                : part.withMaxAgeSeconds(Math.clamp(Durations.parseMillis(maxAge) / 1000, 0, Integer.MAX_VALUE));
     }
 
     World world() {
@@ -58,6 +78,12 @@ final class WorldOptions {
         }
         if (duration != null) {
             arguments.add("--duration=" + duration);
+        }
+        if (kinds != null) {
+            arguments.add("--kinds=" + String.join(",", kinds));
+        }
+        if (maxAge != null) {
+            arguments.add("--max-age=" + maxAge);
         }
         return arguments;
     }

@@ -1,18 +1,21 @@
 package org.harbinger.field.gateway;
 
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.harbinger.field.scenario.Event;
-import org.harbinger.field.world.City;
 import org.harbinger.field.world.Contact;
+import org.harbinger.field.world.Device;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
-import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.Relay;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The city's sensors as gateways see them. It counts and logs every contact and prevents none: any gateway reaches any
@@ -23,6 +26,9 @@ public final class Field {
     private final LongSupplier trueUnixMillis;
     private final Consumer<Transmission> listener;
     private final AtomicIntegerArray contacts;
+    private final Device.Timers timers;
+    private final Map<Integer, Device> devices = new ConcurrentHashMap<>();
+    private final Map<Integer, Mast> masts = new ConcurrentHashMap<>();
     private volatile Timeline timeline;
     private volatile boolean radioOn = true;
     private volatile OfferListener offers = (_, _) -> {};
@@ -37,9 +43,26 @@ public final class Field {
      * Makes a field with no gateway running yet.
      *
      * @param trueUnixMillis a clock that no injected fault moves
-     * @param listener hears of each transmission as it leaves, on its gateway's loop
+     * @param listener hears of each transmission as it leaves, from any thread
+     * @param sensorsLoop runs the timers of armed sensors; no injected fault stops it
      */
-    public Field(World world, Timeline timeline, LongSupplier trueUnixMillis, Consumer<Transmission> listener) {
+    public Field(
+            World world,
+            Timeline timeline,
+            LongSupplier trueUnixMillis,
+            Consumer<Transmission> listener,
+            Loop sensorsLoop) {
+        this.timers = new Device.Timers() {
+            @Override
+            public long nowMillis() {
+                return Field.this.nowMillis();
+            }
+
+            @Override
+            public void after(long delayMillis, Runnable task) {
+                sensorsLoop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
+            }
+        };
         this.world = world;
         this.timeline = timeline;
         this.trueUnixMillis = trueUnixMillis;
@@ -55,7 +78,7 @@ public final class Field {
                 host.network(),
                 host.loops().get(gateway % host.loops().size()),
                 hostPort,
-                loop -> new Relay(id, readsPerSecond, new Mast(gateway, loop), host.clock(), loop, host.newRandom()));
+                loop -> new Relay(id, readsPerSecond, raiseMast(gateway, loop), host.clock(), loop, host.newRandom()));
     }
 
     /** How often this field has contacted a sensor. */
@@ -73,9 +96,9 @@ public final class Field {
 
     /** A front starts now to cross the city, or 300,000 sensors of a larger one, in 20 s. It stays three minutes. */
     public void startStorm() {
-        long nowMillis = timeline.scenarioMillis(trueUnixMillis.getAsLong());
         int sensors = Math.min(world.city().initialSensors(), 300_000);
-        world.truth().startStorm(new Event.Storm(nowMillis, sensors, 20_000, 180_000));
+        world.truth().startStorm(new Event.Storm(nowMillis(), sensors, 20_000, 180_000));
+        devices.values().forEach(Device::watch);
     }
 
     /** With the radio off, nothing is transmitted or logged, and no sensor replies. */
@@ -83,40 +106,64 @@ public final class Field {
         radioOn = on;
     }
 
-    /** One gateway's radio. */
-    private final class Mast implements Radio {
-        private final int gateway;
-        private final Loop loop;
+    boolean isRadioOn() {
+        return radioOn;
+    }
 
-        Mast(int gateway, Loop loop) {
-            this.gateway = gateway;
-            this.loop = loop;
-        }
+    /** In scenario time. */
+    long nowMillis() {
+        return timeline.scenarioMillis(trueUnixMillis.getAsLong());
+    }
 
-        /** The relay asks this once for each new probe, before it looks at its capacity. */
-        @Override
-        public boolean reaches(String sensor) {
-            offers.offered(gateway, trueUnixMillis.getAsLong());
-            return world.city().sensorOf(sensor) != City.UNKNOWN;
-        }
+    void noteOffer(int gateway) {
+        offers.offered(gateway, trueUnixMillis.getAsLong());
+    }
 
-        @Override
-        public void transmit(String id, long seq, Consumer<Reply> done) {
-            if (!radioOn) {
-                done.accept(Reply.NONE);
-                return;
+    /** Transmits to a sensor, and logs it. */
+    Contact probe(int gateway, int sensor, long seq) {
+        long unixMillis = trueUnixMillis.getAsLong();
+        Contact contact = world.radio().contact(sensor, timeline.scenarioMillis(unixMillis));
+        log(new Transmission(unixMillis, gateway, sensor, contact.outcome(), seq, contact.value()));
+        return contact;
+    }
+
+    /** Null for a sensor that cannot report. */
+    @Nullable
+    Device device(int sensor) {
+        return world.city().reports(sensor)
+                ? devices.computeIfAbsent(sensor, _ -> new Device(world, timers, sensor))
+                : null;
+    }
+
+    /** Leads to whichever boot of the gateway is the latest. */
+    Device.Uplink uplink(int gateway) {
+        return (sensor, seq, report, answer) -> {
+            if (radioOn) {
+                Mast mast = Objects.requireNonNull(masts.get(gateway));
+                noteOffer(gateway);
+                boolean heard = report.outcome() != Contact.Outcome.REPORT_LOST && mast.hasRoomForReport();
+                log(new Transmission(
+                        trueUnixMillis.getAsLong(),
+                        gateway,
+                        sensor,
+                        heard ? report.outcome() : Contact.Outcome.REPORT_LOST,
+                        seq,
+                        heard ? report.value() : Double.NaN));
+                if (heard) {
+                    mast.hear(sensor, seq, report, answer);
+                }
             }
-            int sensor = world.city().sensorOf(id);
-            long nowMillis = trueUnixMillis.getAsLong();
-            Contact contact = world.radio().contact(sensor, timeline.scenarioMillis(nowMillis));
-            contacts.incrementAndGet(sensor);
-            listener.accept(new Transmission(nowMillis, gateway, sensor, contact.outcome(), seq, contact.value()));
-            Reply reply = switch (contact.outcome()) {
-                case READING, GARBLED -> Reply.fresh(contact.value());
-                case RESTARTED -> Reply.stale(contact.value());
-                case REQUEST_LOST, REPLY_LOST, SILENT -> Reply.NONE;
-            };
-            loop.schedule(TimeUnit.MILLISECONDS.toNanos(contact.delayMillis()), () -> done.accept(reply));
-        }
+        };
+    }
+
+    private void log(Transmission row) {
+        contacts.incrementAndGet(row.sensor());
+        listener.accept(row);
+    }
+
+    private Mast raiseMast(int gateway, Loop loop) {
+        Mast mast = new Mast(this, world, gateway, loop);
+        masts.put(gateway, mast);
+        return mast;
     }
 }

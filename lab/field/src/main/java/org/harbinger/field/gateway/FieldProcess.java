@@ -24,7 +24,8 @@ public final class FieldProcess implements AutoCloseable {
     private FieldProcess(World world, Timeline timeline, ContactLog log, OfferLog offers, Host host) {
         this.offers = offers;
         this.log = log;
-        this.field = new Field(world, timeline, host.clock()::wallMillis, log);
+        this.field = new Field(
+                world, timeline, host.clock()::wallMillis, log, host.loops().getFirst());
         field.onOffer(offers);
         this.control = new FieldControl(field, world.city(), gateways);
     }
@@ -67,6 +68,7 @@ public final class FieldProcess implements AutoCloseable {
     /** Stops the gateways first, so that the log is whole. Safe to repeat. */
     @Override
     public void close() {
+        field.setRadioOn(false);
         gateways.values().forEach(FieldGateway::kill);
         try (offers) {
             log.close();

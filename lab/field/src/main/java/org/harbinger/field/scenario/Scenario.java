@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,56 @@ public record Scenario(
         return new Scenario(name, seed, startOfWeekMillis, historyMillis, durationMillis, city, radio, traffic, others);
     }
 
+    public Scenario withMaxAgeSeconds(int seconds) {
+        return withCity(city.with(city.sensors(), city.mix(), OptionalInt.of(seconds)));
+    }
+
+    private Scenario withCity(CitySpec other) {
+        return new Scenario(
+                name, seed, startOfWeekMillis, historyMillis, durationMillis, other, radio, traffic, events);
+    }
+
+    /** With only some lines of the mix, each at the rate that it had. At least one must be kept. */
+    public Scenario withLines(Predicate<QuerySpec> kept) {
+        List<QuerySpec> lines = traffic.queries().stream().filter(kept).toList();
+        double share = lines.stream().mapToDouble(QuerySpec::share).sum()
+                / traffic.queries().stream().mapToDouble(QuerySpec::share).sum();
+        return withTraffic(
+                new TrafficSpec(share * traffic.queriesPerSecond(), traffic.clients(), traffic.placeSkew(), lines));
+    }
+
+    /**
+     * A city of only some kinds, each with as many sensors and queries as before, at the same places. Its sensors are drawn
+     * anew and have the gateways to themselves, so it is for quick trials and not for results.
+     */
+    public Scenario only(List<String> kept) {
+        if (!kinds().containsAll(kept) || traffic.queries().stream().noneMatch(line -> kept.contains(line.kind()))) {
+            throw new IllegalArgumentException(
+                    "the kinds must be among " + String.join(", ", kinds()) + ", and be asked about");
+        }
+        List<KindShare> mix =
+                city.mix().stream().filter(kind -> kept.contains(kind.kind())).toList();
+        double share = mix.stream().mapToDouble(KindShare::share).sum();
+        IntUnaryOperator scaled = sensors -> Math.max(1, (int) Math.round(share * sensors));
+        return withCity(city.with(
+                        Math.max(city.gateways(), scaled.applyAsInt(city.sensors())),
+                        mix.stream()
+                                .map(kind -> new KindShare(kind.kind(), kind.share() / share))
+                                .toList(),
+                        city.maxAgeSeconds()))
+                .withLines(line -> kept.contains(line.kind()))
+                .withEvents(events.stream()
+                        .filter(event -> !(event instanceof Event.Herd herd) || kept.contains(herd.kind()))
+                        .map(event -> event instanceof Event.Storm storm
+                                ? new Event.Storm(
+                                        storm.atMillis(),
+                                        scaled.applyAsInt(storm.sensors()),
+                                        storm.overMillis(),
+                                        storm.lastsMillis())
+                                : event)
+                        .toList());
+    }
+
     /** The events of one type, in order of time. */
     public <T extends Event> List<T> events(Class<T> type) {
         return events.stream().filter(type::isInstance).map(type::cast).toList();
@@ -86,6 +138,8 @@ public record Scenario(
      *
      * @param recordedDays for some kinds, the date of the recording on which measuring starts
      * @param reporting for some kinds, the share of sensors that can be armed
+     * @param places where queries are centred
+     * @param maxAgeSeconds every kind's {@code max_age_s}, if not their own
      */
     public record CitySpec(
             int sensors,
@@ -96,7 +150,34 @@ public record Scenario(
             Likeness truth,
             Map<String, LocalDate> recordedDays,
             WeakBatteries weakBatteries,
-            Map<String, Double> reporting) {}
+            Map<String, Double> reporting,
+            Firmware firmware,
+            int places,
+            OptionalInt maxAgeSeconds) {
+        private CitySpec with(int newSensors, List<KindShare> newMix, OptionalInt newMaxAge) {
+            return new CitySpec(
+                    newSensors,
+                    gateways,
+                    widthMeters,
+                    centres,
+                    newMix,
+                    truth,
+                    recordedDays,
+                    weakBatteries,
+                    reporting,
+                    firmware,
+                    places,
+                    newMaxAge);
+        }
+    }
+
+    /** What a sensor that reports can do. */
+    public enum Firmware {
+        /** All that an arm can ask. */
+        FULL,
+        /** What CoAP's conditional attributes can say: two edges, and a least gap that starts again with each arm. */
+        STOCK_COAP
+    }
 
     /** Which sensors move alike. */
     public enum Likeness {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -36,6 +37,7 @@ final class ScenarioReader {
             Pattern.compile("(" + String.join("|", DAYS) + ") ([01]?\\d|2[0-3]):([0-5]\\d)");
     private static final Pattern KIND = Pattern.compile("[a-z0-9][a-z0-9_-]{0,63}");
     private static final int MOST_SENSORS = 100_000_000;
+    private static final int SENSORS_PER_PLACE = 200;
     private static final int MOST_KINDS = 100;
     private static final double MOST_METERS = 2_000_000;
     private static final double MOST_VALUE = 1e12;
@@ -102,7 +104,8 @@ final class ScenarioReader {
                 "truth",
                 "recorded_day",
                 "weak_batteries",
-                "reporting");
+                "reporting",
+                "firmware");
         Section mix = city.section("mix");
         List<KindShare> shares =
                 mix.keys().stream().map(kind -> kindShare(mix, kind)).toList();
@@ -124,7 +127,10 @@ final class ScenarioReader {
                 truth,
                 byKind(city, "recorded_day", mix.keys(), Section::date),
                 weakBatteries(city),
-                byKind(city, "reporting", mix.keys(), (shareOf, kind) -> shareOf.number(kind, 0, 1)));
+                byKind(city, "reporting", mix.keys(), (shareOf, kind) -> shareOf.number(kind, 0, 1)),
+                city.has("firmware") ? city.constant("firmware", Scenario.Firmware.values()) : Scenario.Firmware.FULL,
+                Math.ceilDiv(sensors, SENSORS_PER_PLACE),
+                OptionalInt.empty());
     }
 
     private static <T> Map<String, T> byKind(

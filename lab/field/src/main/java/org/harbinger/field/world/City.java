@@ -14,7 +14,6 @@ import org.harbinger.field.world.Density.Point;
 public final class City {
     public static final int UNKNOWN = -1;
 
-    private static final int SENSORS_PER_PLACE = 200;
     private static final double MIDDLE_LAT = 51.5;
     private static final double MIDDLE_LON = -0.12;
     private static final double METERS_PER_DEGREE_NORTH = Math.toRadians(6_371_008.8);
@@ -55,7 +54,7 @@ public final class City {
         this.districts = new Districts(east, north, initialSensors(), gateways());
         SplittableRandom placing = luck.about("places").stream(0, 0);
         this.places = Stream.generate(() -> spot(density.draw(placing)))
-                .limit(Math.ceilDiv(initialSensors(), SENSORS_PER_PLACE))
+                .limit(scenario.city().places())
                 .toList();
     }
 

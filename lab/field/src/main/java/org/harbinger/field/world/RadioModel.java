@@ -33,7 +33,15 @@ public final class RadioModel {
 
     /** Transmits to a sensor. It takes its reading when the request arrives, even if the reply is then held up. */
     public Contact contact(int sensor, long timeMillis) {
-        SplittableRandom random = luck.stream(sensor, timeMillis);
+        return draw(sensor, timeMillis, luck.stream(sensor, timeMillis));
+    }
+
+    /** The fate of a report, in a probe's terms: the report is the request, and its acknowledgement the reply. */
+    Contact report(int sensor, long timeMillis) {
+        return draw(sensor, timeMillis, luck.stream(~sensor, timeMillis));
+    }
+
+    private Contact draw(int sensor, long timeMillis, SplittableRandom random) {
         double latency = spec.medianMillis() * StrictMath.exp(sigma * random.nextGaussian());
         int delayMillis = (int) Math.clamp(latency, 1, LONGEST_DELAY_MILLIS);
         double value = truth.value(sensor, timeMillis + delayMillis / 2);

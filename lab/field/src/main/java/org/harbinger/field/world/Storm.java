@@ -10,6 +10,8 @@ public final class Storm {
     /** How long a level takes to rise, and to fall again. */
     private static final long RISE_MILLIS = 240_000;
 
+    private static final long RISE_STEP_MILLIS = 2_000;
+
     private final Event.Storm event;
     private final City city;
     private final Luck luck;
@@ -72,6 +74,22 @@ public final class Storm {
     /** When the last trace of the storm is gone. */
     public long endMillis() {
         return event.atMillis() + event.overMillis() + event.lastsMillis() + RISE_MILLIS;
+    }
+
+    /** The next time after this at which the storm may change what the sensor reads; the largest long if never. */
+    long nextChangeMillis(int sensor, long timeMillis, Nature nature) {
+        if (covers(sensor)) {
+            long arrivalMillis = arrivalMillis(sensor);
+            for (long turnMillis : new long[] {arrivalMillis, arrivalMillis + event.lastsMillis()}) {
+                if (timeMillis < turnMillis) {
+                    return turnMillis;
+                }
+                if (nature == Nature.LEVEL && timeMillis < turnMillis + RISE_MILLIS) {
+                    return timeMillis + RISE_STEP_MILLIS;
+                }
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     boolean isActive(long timeMillis) {

@@ -66,6 +66,27 @@ public final class Truth {
         return jump != null && jump.isActive(timeMillis) ? rounded(jump.disturb(value)) : value;
     }
 
+    /** The next time after this at which a live sensor's value may change. */
+    long nextChangeMillis(int sensor, long timeMillis) {
+        Trace source = Objects.requireNonNull(copies.source(sensor));
+        long position = position(sensor, source, timeMillis);
+        int row = source.rowAt(position) + 1;
+        long change = changeMillis(sensor, source, row);
+        long nextMillis = timeMillis
+                - position
+                + (change > position
+                        ? change
+                        : row < source.rows() ? changeMillis(sensor, source, row + 1) : source.positionMillis(row));
+        for (Storm storm : storms) {
+            nextMillis = Math.min(nextMillis, storm.nextChangeMillis(sensor, timeMillis, nature(sensor)));
+        }
+        Jump jump = jumpOf(sensor);
+        if (jump != null && timeMillis < jump.endMillis()) {
+            nextMillis = Math.min(nextMillis, timeMillis < jump.atMillis() ? jump.atMillis() : jump.endMillis());
+        }
+        return nextMillis;
+    }
+
     public boolean isDead(int sensor) {
         return copies.source(sensor) == null;
     }

@@ -39,7 +39,7 @@ final class AgeLimit {
         long expiredMillis = nowMillis - kindsMillis;
         for (int i = 0; i < need.sensors().size(); i++) {
             int sensor = need.sensors().getInt(i);
-            if (reader.readAtMillis(sensor) <= expiredMillis && neededAtMillis[sensor] > expiredMillis) {
+            if (reader.isExpired(sensor, expiredMillis) && neededAtMillis[sensor] > expiredMillis) {
                 reader.readPaced(sensor, Purpose.QUERY);
             }
             neededAtMillis[sensor] = nowMillis;

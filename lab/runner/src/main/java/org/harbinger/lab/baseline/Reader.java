@@ -32,6 +32,8 @@ final class Reader {
     private final long[] triedAtMillis;
     private final int[] misses;
     private final boolean[] inFlight;
+    private final boolean[] arming;
+    private final Arms arms;
     private final int[] contacts;
     private final int[] freeAtSeconds;
     private final int[] weakGapMillis;
@@ -50,6 +52,8 @@ final class Reader {
         triedAtMillis = readAtMillis.clone();
         misses = new int[sensors];
         inFlight = new boolean[sensors];
+        arming = new boolean[sensors];
+        arms = new Arms(world);
         contacts = new int[sensors];
         freeAtSeconds = new int[sensors * BUDGET];
         weakGapMillis = world.sensors().stream()
@@ -73,6 +77,10 @@ final class Reader {
         return world;
     }
 
+    Arms arms() {
+        return arms;
+    }
+
     int sensors() {
         return values.length;
     }
@@ -90,11 +98,28 @@ final class Reader {
 
     /** Starts a read, unless one is in flight, the budget is spent or the gateway is full. */
     boolean read(int sensor, Purpose purpose) {
+        return start(sensor, purpose, arms.isArmed(sensor));
+    }
+
+    /** Like {@link #readUnlessBackingOff}, and leaves an arm. */
+    void arm(int sensor) {
+        if (!isBackingOff(sensor)) {
+            start(sensor, Purpose.AHEAD, true);
+        }
+    }
+
+    private boolean start(int sensor, Purpose purpose, boolean withArm) {
         long nowMillis = world.nowMillis();
         int nowSecond = (int) ((nowMillis - startMillis) / 1000);
         int gateway = gateways[sensor];
         int oldest = sensor * BUDGET + contacts[sensor] % BUDGET;
         if (inFlight[sensor] || !hasRoom(gateway) || nowSecond < freeAtSeconds[oldest] || isResting(sensor)) {
+            return false;
+        }
+        if ((withArm || arms.sharesBudget(sensor))
+                && nowSecond
+                        < freeAtSeconds[
+                                sensor * BUDGET + Math.floorMod(contacts[sensor] - Arms.READS_AN_HOUR, BUDGET)]) {
             return false;
         }
         freeAtSeconds[oldest] = nowSecond + GUARDED_HOUR_SECONDS;
@@ -103,16 +128,23 @@ final class Reader {
         contacts[sensor]++;
         inFlight[sensor] = true;
         triedAtMillis[sensor] = nowMillis;
-        world.read(sensor, purpose);
+        arming[sensor] = withArm;
+        if (withArm) {
+            arms.send(sensor);
+        } else {
+            world.read(sensor, purpose);
+        }
         return true;
     }
 
     /** Like {@link #read}, but leaves a silent sensor alone for twice as long after each further miss. */
     boolean readUnlessBackingOff(int sensor, Purpose purpose) {
+        return !isBackingOff(sensor) && read(sensor, purpose);
+    }
+
+    private boolean isBackingOff(int sensor) {
         int doublings = Math.min(8, misses[sensor] - MISSES_OF_A_SILENT_SENSOR);
-        boolean backingOff = doublings >= 0
-                && sinceTriedMillis(sensor) < Math.min(LONGEST_BACK_OFF_MILLIS, PACE_MILLIS << doublings);
-        return !backingOff && read(sensor, purpose);
+        return doublings >= 0 && sinceTriedMillis(sensor) < Math.min(LONGEST_BACK_OFF_MILLIS, PACE_MILLIS << doublings);
     }
 
     /** Like {@link #readUnlessBackingOff}, but no sooner than 121 s after the last attempt. */
@@ -124,6 +156,9 @@ final class Reader {
 
     void onOutcome(int sensor, double value) {
         inFlight[sensor] = false;
+        if (arming[sensor]) {
+            arms.onReply(sensor, !Double.isNaN(value));
+        }
         if (!Double.isNaN(value)) {
             values[sensor] = value;
             misses[sensor] = 0;
@@ -133,6 +168,20 @@ final class Reader {
         if (misses[sensor] == 0 || isSilent(sensor)) {
             readAtMillis[sensor] = triedAtMillis[sensor];
         }
+    }
+
+    void onReport(int sensor, double value, boolean wanted) {
+        arms.onReport(sensor, !Double.isNaN(value), wanted);
+        if (!Double.isNaN(value)) {
+            values[sensor] = value;
+            misses[sensor] = 0;
+            readAtMillis[sensor] = world.nowMillis();
+        }
+    }
+
+    /** Whether the last reading is from this time or before, and no arm stands in for a newer one. */
+    boolean isExpired(int sensor, long expiredMillis) {
+        return readAtMillis[sensor] <= expiredMillis && !arms.isArmed(sensor);
     }
 
     boolean isInFlight(int sensor) {

@@ -52,6 +52,11 @@ abstract class Rule {
     /** Called once the reader has taken in the outcome. */
     void onOutcome(int sensor, double value) {}
 
+    /** Asked when an armed sensor reports. */
+    boolean keepsArmed(int sensor) {
+        return false;
+    }
+
     final long nowMillis() {
         return reader.world().nowMillis();
     }

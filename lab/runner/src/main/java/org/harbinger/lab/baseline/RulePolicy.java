@@ -51,6 +51,13 @@ final class RulePolicy implements Policy {
         rule.onOutcome(sensor, value);
     }
 
+    @Override
+    public boolean onReport(int sensor, double value) {
+        boolean wanted = rule.keepsArmed(sensor);
+        reader.onReport(sensor, value, wanted);
+        return wanted;
+    }
+
     /** Expects {@link #needed} to hold this query's sensors. */
     private void answerOrWait(Query query, Reply reply, long deadlineMillis) {
         boolean top = query.mode() == Mode.TOP;
@@ -71,10 +78,9 @@ final class RulePolicy implements Policy {
             int sensor = needed.getInt(i);
             float probability = rule.probability(sensor, query.range());
             if (probability > 0.5f || !top) {
-                boolean unchecked = Float.isNaN(probability) || reader.readAtMillis(sensor) <= expiredMillis;
                 reply.add(
                         sensor,
-                        unchecked ? Label.UNCHECKED : probability > 0.5f ? Label.PREDICTED_MATCH : Label.REJECTED,
+                        reader.isExpired(sensor, expiredMillis) ? Label.UNCHECKED : query.labelFor(probability),
                         probability);
             }
         }

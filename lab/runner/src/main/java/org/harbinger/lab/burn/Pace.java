@@ -7,7 +7,7 @@ import java.util.Map;
 import org.harbinger.lab.evidence.Contact;
 
 /**
- * Holds each sensor's contacts to the bucket behind the hourly limit: three at once, then one an interval.
+ * Holds each sensor's probes to the bucket behind the hourly limit: three at once, then one an interval.
  *
  * <p>The hourly count alone is a blunt check under faults. An outage costs a sensor more reads than a forgotten ledger
  * gives it, so the hour stays under 30. The bucket shows the extra read as it is made.
@@ -24,6 +24,9 @@ final class Pace {
 
     /** Takes each sensor's contacts in order of time. */
     void check(Contact contact) {
+        if (contact.isReport()) {
+            return;
+        }
         long nowMillis = contact.timeMillis();
         long debtMillis = Math.max(0, fullAtMillis.getOrDefault(contact.sensor(), nowMillis) - nowMillis);
         fullAtMillis.put(contact.sensor(), nowMillis + debtMillis + INTERVAL_MILLIS);

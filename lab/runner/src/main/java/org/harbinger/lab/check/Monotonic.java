@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import org.harbinger.api.Rows;
 import org.harbinger.lab.evidence.Contact;
 import org.harbinger.lab.evidence.Page;
@@ -12,7 +13,8 @@ import org.harbinger.lab.evidence.Sensors;
 
 /**
  * For one client, a sensor's number never falls from one answer to any that was asked for after it arrived. Each
- * number and value shown is in the contact log, and in that log a higher number is a later contact.
+ * number and value shown is in the contact log, and in that log a higher number is a later contact. A repeat keeps its report's number, and an
+ * arm may report on after a later probe that the sensor never heard.
  */
 final class Monotonic {
     /** One client's marks. A request may overlap the answer that set the highest, so the one before is kept too. */
@@ -22,8 +24,9 @@ final class Monotonic {
     private final Sensors sensors;
     private final ReadingBook readings;
     private final Int2ObjectOpenHashMap<Marks> clients = new Int2ObjectOpenHashMap<>();
-    private final long[] lastSeqs;
-    private final long[] lastContactMillis;
+    private final Order probes;
+    /** The reports, and the probes that their sensors heard. */
+    private final Order heard;
 
     // There are millions of marks and few distinct numbers, so a mark is a number's index here, and a time.
     private final LongArrayList seqs = LongArrayList.of(0);
@@ -34,21 +37,43 @@ final class Monotonic {
         this.sensors = sensors;
         this.readings = readings;
         this.originMillis = originMillis;
-        lastSeqs = new long[sensors.count()];
-        lastContactMillis = new long[sensors.count()];
+        probes = new Order();
+        heard = new Order();
     }
 
     void check(Contact contact) {
-        int sensor = contact.sensor();
-        long lastSeq = lastSeqs[sensor];
-        long laterByMillis = contact.timeMillis() - lastContactMillis[sensor];
-        if (lastSeq != 0 && (contact.seq() == lastSeq || Long.signum(contact.seq() - lastSeq) * laterByMillis < 0)) {
-            findings.violation(() -> sensors.id(sensor) + " got probe #" + contact.seq() + " at " + contact.timeMillis()
-                    + ", " + laterByMillis + " ms after #" + lastSeq);
+        boolean inOrder = contact.isReport() || probes.add(contact);
+        if (inOrder && contact.sort() != Contact.Sort.UNHEARD_PROBE) {
+            heard.add(contact);
         }
-        if (laterByMillis >= 0) {
-            lastSeqs[sensor] = contact.seq();
-            lastContactMillis[sensor] = contact.timeMillis();
+    }
+
+    /** Each sensor's latest contact of some sorts. */
+    private final class Order {
+        private final long[] lastSeqs = new long[sensors.count()];
+        private final long[] lastMillis = new long[sensors.count()];
+        private final BitSet reported = new BitSet();
+
+        /** Returns whether the contact's number fits its time. */
+        boolean add(Contact contact) {
+            int sensor = contact.sensor();
+            long lastSeq = lastSeqs[sensor];
+            long laterByMillis = contact.timeMillis() - lastMillis[sensor];
+            boolean inOrder = lastSeq == 0
+                    || (contact.seq() == lastSeq
+                            ? contact.isReport() && reported.get(sensor)
+                            : Long.signum(contact.seq() - lastSeq) * laterByMillis >= 0);
+            if (!inOrder) {
+                findings.violation(() ->
+                        sensors.id(sensor) + (contact.isReport() ? " sent report #" : " got probe #") + contact.seq()
+                                + " at " + contact.timeMillis() + ", " + laterByMillis + " ms after #" + lastSeq);
+            }
+            if (laterByMillis >= 0) {
+                lastSeqs[sensor] = contact.seq();
+                lastMillis[sensor] = contact.timeMillis();
+                reported.set(sensor, contact.isReport());
+            }
+            return inOrder;
         }
     }
 

@@ -37,7 +37,11 @@ public final class Comparison {
             own.put(
                     kind,
                     new Curve(List.of(Point.of(
-                            0, contacts, kind, report.score(), poll.result().score()))));
+                            0,
+                            0,
+                            contacts,
+                            report.score().errorsOf(kind),
+                            Gates.quality(kind, report.score(), poll.result().score())))));
         }
         this.product = standing(PRODUCT, "none", own);
     }

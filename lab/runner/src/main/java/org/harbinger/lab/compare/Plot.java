@@ -15,7 +15,7 @@ final class Plot {
     private static final int PANEL_WIDTH = 400;
     private static final int PANEL_HEIGHT = 250;
     private static final int LEFT = 70;
-    private static final int TOP = 122;
+    private static final int TOP = 142;
     private static final int GAP = 62;
     private static final int WIDTH = LEFT + 2 * PANEL_WIDTH + GAP + 24;
     private static final int LEGEND_COLUMNS = 6;
@@ -25,7 +25,7 @@ final class Plot {
     private static final String PRODUCT_COLOUR = "#d11141";
     private static final List<String> COLOURS = List.of(
             "#222222", "#8a8a8a", "#e69f00", "#56b4e9", "#0059b3", "#009e73", "#9467bd", "#8c564b", "#b5a800",
-            "#e377c2");
+            "#e377c2", "#17becf", "#ff7f0e", "#556b2f");
 
     private final StringBuilder svg = new StringBuilder();
     private final List<Standing> policies;

@@ -17,10 +17,15 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.DoubleFunction;
 import java.util.stream.IntStream;
+import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
 import org.harbinger.lab.baseline.Baseline;
 import org.harbinger.lab.baseline.Baselines;
 import org.harbinger.lab.harness.Result;
+import org.harbinger.lab.score.Gates;
+import org.harbinger.lab.score.Limit;
+import org.harbinger.lab.score.Score;
+import org.harbinger.lab.score.Slice;
 import org.jspecify.annotations.Nullable;
 
 /** Tunes baselines kind by kind, many at once. The outcome does not depend on the number of threads. */
@@ -28,6 +33,10 @@ public final class Tuning {
     private static final long BYTES_A_RUN = 100L << 20;
     private static final long BYTES_A_SENSOR = 2_000;
 
+    /** The hourly rule lets an hour fail by a tenth. */
+    private static final double HOUR_SLACK = 1.1;
+
+    private final Scenario scenario;
     private final RunCache cache;
     private final Executor executor;
     private final Consumer<String> progress;
@@ -43,6 +52,7 @@ public final class Tuning {
 
     /** Starts the runs of {@code poll}, which every other is judged by. {@code progress} gets a line for each run. */
     public Tuning(Baselines baselines, @Nullable Path cacheFolder, Executor executor, Consumer<String> progress) {
+        this.scenario = baselines.harness().scenario();
         this.cache = new RunCache(baselines, cacheFolder);
         this.executor = executor;
         this.progress = progress;
@@ -78,10 +88,13 @@ public final class Tuning {
     public Map<Baseline, Tuned> tune(Collection<Baseline> wanted) {
         Map<Baseline, List<CompletableFuture<Tuned>>> started = new EnumMap<>(Baseline.class);
         for (Baseline baseline : Baseline.values()) {
-            if (baseline == Baseline.POLL || wanted.contains(baseline)) {
+            if (baseline == Baseline.POLL || (wanted.contains(baseline) && baseline.appliesTo(scenario))) {
                 List<CompletableFuture<Tuned>> kinds = new ArrayList<>();
-                polls.forEach((kind, poll) ->
-                        kinds.add(poll.thenApplyAsync(reference -> tune(baseline, kind, reference), executor)));
+                polls.forEach((kind, poll) -> kinds.add(baseline.levels().stream()
+                        .map(level ->
+                                poll.thenApplyAsync(reference -> tune(baseline, kind, level, reference), executor))
+                        .reduce((one, other) -> one.thenCombine(other, (first, second) -> cheaper(kind, first, second)))
+                        .orElseThrow()));
                 started.put(baseline, kinds);
             }
         }
@@ -92,17 +105,22 @@ public final class Tuning {
         return tuned;
     }
 
-    private Tuned tune(Baseline baseline, String kind, Result poll) {
+    private Tuned tune(Baseline baseline, String kind, double level, Result poll) {
         Map<Point, Result> results = new HashMap<>();
-        DoubleFunction<Result> runs = cache.runs(baseline, kind, poll);
+        DoubleFunction<Result> runs = cache.runs(baseline, kind, level, poll);
         Curve curve = Tuner.tune(baseline.knob(), setting -> {
             Result result = runs.apply(setting);
-            Point point = Point.of(setting, result.perSensorHour(), kind, result.score(), poll.score());
+            Point point = Point.of(
+                    setting,
+                    level,
+                    result.perSensorHour(),
+                    result.score().errorsOf(kind),
+                    limits(baseline, kind, result.score(), poll.score()));
             results.put(point, result);
             progress.accept(String.format(
                     Locale.ROOT,
                     "%s on %s at %s %.4g: %.2f contacts a sensor-hour, error %.3f of the allowance",
-                    baseline.label(),
+                    baseline.label() + (level > 0 ? " from " + level : ""),
                     kind,
                     baseline.knob().name(),
                     setting,
@@ -111,6 +129,25 @@ public final class Tuning {
             return point;
         });
         return new Tuned(Map.of(kind, curve), Objects.requireNonNull(results.get(curve.best())));
+    }
+
+    /** What a baseline must pass. The gates that a forecast alone decides are left out, since no setting could mend them. */
+    private static List<Limit> limits(Baseline baseline, String kind, Score score, Score poll) {
+        List<Limit> limits = new ArrayList<>(Gates.quality(kind, score, poll));
+        if (baseline == Baseline.BAND_GATED) {
+            limits.addAll(Gates.slicesOtherThanHours(score, poll));
+            Gates.slices(Slice.Part.HOUR, score, poll)
+                    .forEach(hour -> limits.add(
+                            new Limit(hour.subject(), hour.figure(), hour.value(), HOUR_SLACK * hour.allowed())));
+            limits.add(Gates.unchecked(kind, score.unchecked()));
+        }
+        return limits;
+    }
+
+    private static Tuned cheaper(String kind, Tuned first, Tuned second) {
+        Point firsts = Objects.requireNonNull(first.curves().get(kind)).best();
+        Point seconds = Objects.requireNonNull(second.curves().get(kind)).best();
+        return new Curve(List.of(firsts, seconds)).best().equals(firsts) ? first : second;
     }
 
     private static Tuned pool(Tuned first, Tuned second) {

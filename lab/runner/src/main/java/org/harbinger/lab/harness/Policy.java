@@ -10,6 +10,11 @@ public interface Policy {
     /** A read has ended. {@code value} is NaN if the sensor stayed silent or sent a fault code. */
     void onOutcome(int sensor, double value);
 
+    /** An armed sensor has reported. Returns whether its arm is still wanted. */
+    default boolean onReport(int sensor, double value) {
+        return false;
+    }
+
     /** Makes a policy at the start of the warm-up. Recurring work starts here, with {@link World#every}. */
     @FunctionalInterface
     interface Factory {

@@ -4,11 +4,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
@@ -20,9 +22,12 @@ import org.harbinger.api.Purpose;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.field.gateway.Transmission;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
+import org.harbinger.field.world.Contact.Outcome;
+import org.harbinger.field.world.Device;
 import org.harbinger.field.world.History;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.lab.evidence.CitySensors;
@@ -38,10 +43,14 @@ import org.harbinger.lab.score.FieldTruth;
 import org.harbinger.lab.score.Scorer;
 import org.harbinger.lab.traffic.Request;
 import org.harbinger.lab.traffic.Traffic;
+import org.harbinger.protocol.wire.Arm;
 import org.jspecify.annotations.Nullable;
 
 /** One run of one kind: the virtual clock, the radio and the books behind a policy's {@link World}. */
 final class Run implements World {
+    /** Leaves room for the numbers of an arm's reports. */
+    private static final int NUMBERS_A_PROBE = 64;
+
     private record Task(long atMillis, long order, Runnable action) implements Comparable<Task> {
         @Override
         public int compareTo(Task other) {
@@ -68,6 +77,20 @@ final class Run implements World {
     private final Scorer scorer;
     private final PriorityQueue<Task> tasks = new PriorityQueue<>();
     private final Map<Purpose, Long> byPurpose = new EnumMap<>(Purpose.class);
+    private final Map<Integer, Device> devices = new HashMap<>();
+    private final long[] heardSeqs;
+    private final Device.Timers timers = new Device.Timers() {
+        @Override
+        public long nowMillis() {
+            return timeline.scenarioMillis(nowMillis);
+        }
+
+        @Override
+        public void after(long delayMillis, Runnable task) {
+            Run.this.after(delayMillis, task);
+        }
+    };
+    private long lastSeq;
     private @Nullable Policy policy;
     private long nowMillis;
     private long scheduled;
@@ -91,6 +114,7 @@ final class Run implements World {
                 .toArray();
         sensors = Arrays.stream(inCity).mapToObj(this::registration).toList();
         ids = sensors.stream().map(s -> s.id().getBytes(StandardCharsets.UTF_8)).toArray(byte[][]::new);
+        heardSeqs = new long[inCity.length];
         random = new SplittableRandom(field.scenario().seed());
         recent = new RecentContacts(city.sensors());
         contacts = new ContactBook(field, timeline);
@@ -112,15 +136,16 @@ final class Run implements World {
     private Sensor registration(int sensor) {
         City city = field.city();
         return new Sensor(
-                city.id(sensor),
-                kind.name(),
-                city.gatewayId(city.gateway(sensor)),
-                city.lat(sensor),
-                city.lon(sensor),
-                "",
-                field.truth().capacity(sensor),
-                city.readsPerHour(sensor),
-                false);
+                        city.id(sensor),
+                        kind.name(),
+                        city.gatewayId(city.gateway(sensor)),
+                        city.lat(sensor),
+                        city.lon(sensor),
+                        "",
+                        field.truth().capacity(sensor),
+                        city.readsPerHour(sensor),
+                        false)
+                .withReports(city.reports(sensor));
     }
 
     Result play(Policy.Factory factory) {
@@ -158,18 +183,53 @@ final class Run implements World {
 
     @Override
     public void read(int sensor, Purpose purpose) {
-        int number = inCity[sensor];
-        long scenarioMillis = timeline.scenarioMillis(nowMillis);
-        var fate = field.radio().contact(number, scenarioMillis);
-        boolean answered = fate.outcome().isAnswered();
-        Contact contact = new Contact(nowMillis, field.city().gateway(number), number, 0, fate.value(), answered);
-        mostInAnyHour = Math.max(mostInAnyHour, recent.add(contact));
-        contacts.add(contact);
-        if (scenarioMillis >= 0) {
+        probe(sensor, purpose);
+    }
+
+    @Override
+    public void arm(int sensor, Arm arm) {
+        var fate = probe(sensor, Purpose.AHEAD);
+        Device device = devices.computeIfAbsent(sensor, _ -> new Device(field, timers, inCity[sensor]));
+        device.take(arm, lastSeq, fate, (_, seq, report, answer) -> {
+            count(sensor, report);
+            if (report.outcome() != Outcome.REPORT_LOST) {
+                after(
+                        report.delayMillis(),
+                        () -> answer.accept(!isNews(sensor, seq)
+                                || Objects.requireNonNull(policy).onReport(sensor, valueOf(report))));
+            }
+        });
+        after(fate.delayMillis(), device::watch);
+    }
+
+    private org.harbinger.field.world.Contact probe(int sensor, Purpose purpose) {
+        var fate = field.radio().contact(inCity[sensor], timeline.scenarioMillis(nowMillis));
+        count(sensor, fate);
+        if (nowMillis >= timeline.originUnixMillis()) {
             byPurpose.merge(purpose, 1L, Long::sum);
         }
-        double value = kind.accepts(fate.value()) ? fate.value() : Double.NaN;
-        after(fate.delayMillis(), () -> Objects.requireNonNull(policy).onOutcome(sensor, value));
+        lastSeq += NUMBERS_A_PROBE;
+        heardSeqs[sensor] = fate.outcome().reachedSensor() ? lastSeq : heardSeqs[sensor];
+        after(fate.delayMillis(), () -> Objects.requireNonNull(policy).onOutcome(sensor, valueOf(fate)));
+        return fate;
+    }
+
+    private void count(int sensor, org.harbinger.field.world.Contact fate) {
+        int number = inCity[sensor];
+        Contact contact = Contact.of(
+                new Transmission(nowMillis, field.city().gateway(number), number, fate.outcome(), 0, fate.value()));
+        mostInAnyHour = Math.max(mostInAnyHour, recent.add(contact));
+        contacts.add(contact);
+    }
+
+    private boolean isNews(int sensor, long seq) {
+        boolean news = seq > heardSeqs[sensor];
+        heardSeqs[sensor] = Math.max(seq, heardSeqs[sensor]);
+        return news;
+    }
+
+    private double valueOf(org.harbinger.field.world.Contact fate) {
+        return kind.accepts(fate.value()) ? fate.value() : Double.NaN;
     }
 
     @Override
@@ -186,6 +246,25 @@ final class Run implements World {
     @Override
     public Kind kind() {
         return kind;
+    }
+
+    @Override
+    public List<Double> askedEdges() {
+        Map<Double, Double> shares = new TreeMap<>();
+        for (Scenario.QuerySpec line : field.scenario().traffic().queries()) {
+            if (line.kind().equals(kind.name())) {
+                line.min()
+                        .forEach(min ->
+                                shares.merge(min, line.share() / line.min().size(), Double::sum));
+                line.max()
+                        .forEach(max -> shares.merge(
+                                Math.nextUp(max), line.share() / line.max().size(), Double::sum));
+            }
+        }
+        return shares.entrySet().stream()
+                .sorted(Map.Entry.<Double, Double>comparingByValue().reversed())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     @Override

@@ -8,10 +8,14 @@ import org.harbinger.api.Purpose;
 import org.harbinger.api.Sensor;
 import org.harbinger.field.world.History;
 import org.harbinger.field.world.Timeline;
+import org.harbinger.protocol.wire.Arm;
 
 /** All that a {@link Policy} can see and do. A sensor is named by its index in {@link #sensors}. */
 public interface World {
     Kind kind();
+
+    /** The values at which the scenario's queries of this kind begin or cease to match, the most asked first. */
+    List<Double> askedEdges();
 
     List<Sensor> sensors();
 
@@ -47,6 +51,9 @@ public interface World {
      * harness only counts.
      */
     void read(int sensor, Purpose purpose);
+
+    /** Like {@link #read}, and leaves an arm with a sensor that can report. */
+    void arm(int sensor, Arm arm);
 
     /** The sensor's true value now, or NaN. Only the all-knowing lower bound may look. */
     double truth(int sensor);

@@ -1,6 +1,7 @@
 package org.harbinger.lab.load;
 
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.harbinger.api.Family;
@@ -68,11 +69,13 @@ public final class CityModels {
 
     /** The scenario's kinds, as the operator declares them. */
     public static List<Kind> kindsOf(World world) {
+        OptionalInt maxAge = world.scenario().city().maxAgeSeconds();
         return world.traces().kinds().stream()
                 .map(traces -> Kind.BUILT_IN.stream()
                         .filter(kind -> kind.name().equals(traces.kind()))
                         .findFirst()
                         .orElseGet(() -> declare(traces)))
+                .map(kind -> maxAge.isPresent() ? kind.withMaxAgeSeconds(maxAge.getAsInt()) : kind)
                 .toList();
     }
 

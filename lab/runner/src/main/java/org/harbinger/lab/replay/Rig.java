@@ -42,7 +42,12 @@ public final class Rig {
             int serverCount) {
         this.simulation = simulation;
         this.storage = storage;
-        this.field = new Field(world, timeline, simulation::nowMillis, this::transmit);
+        this.field = new Field(
+                world,
+                timeline,
+                simulation::nowMillis,
+                this::transmit,
+                simulation.observer().loops().getFirst());
         field.onOffer(judge::offered);
         for (int number = 0; number < world.city().gateways(); number++) {
             var machine = simulation.addMachine(world.city().gatewayId(number), Role.GATEWAY, 1);

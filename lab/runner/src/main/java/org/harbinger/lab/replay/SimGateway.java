@@ -70,7 +70,7 @@ final class SimGateway implements Station {
     }
 
     void transmit(Transmission transmission) {
-        if (pauseAtNextTransmission) {
+        if (pauseAtNextTransmission && !transmission.outcome().isReport()) {
             machine.pause();
             held.add(transmission);
         } else {

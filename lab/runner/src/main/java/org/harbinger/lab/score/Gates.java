@@ -54,7 +54,7 @@ public record Gates(Map<String, List<Limit>> limits) {
         abstaining.add(share("city", "unanswered", ours.answered().rest(), 0.001, LEAST_ANSWERS));
         ours.kinds().forEach((kind, score) -> {
             if (score.errors().weight() > 0) {
-                abstaining.add(share(kind, "unchecked", score.unchecked(), 0.05, LEAST_ANSWERS));
+                abstaining.add(unchecked(kind, score.unchecked()));
                 calibration.add(calibration(kind, score, Score.Period.WHOLE_RUN));
                 tails.add(tail(kind, score.tail()));
             }
@@ -67,6 +67,10 @@ public record Gates(Map<String, List<Limit>> limits) {
                 "verification",
                 List.of(share("city", "unverified", ours.verified().rest(), 0.1, LEAST_VERIFICATION_CASES)));
         return new Gates(limits);
+    }
+
+    public static Limit unchecked(String kind, Share unchecked) {
+        return share(kind, "unchecked", unchecked, 0.05, LEAST_ANSWERS);
     }
 
     public static Limit calibration(String subject, Score.OfKind score, Score.Period period) {

@@ -20,7 +20,6 @@ import org.harbinger.lab.report.ReportFiles;
 import org.harbinger.lab.score.Gates;
 import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
-import org.harbinger.lab.traffic.Traffic;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +78,7 @@ public final class Stress {
 
     /** The twin's scenario. It keeps the faults, which its machines are spared. */
     private static Scenario mild(Scenario scenario) {
-        return Traffic.only(scenario, line -> line.app().isEmpty())
+        return scenario.withLines(line -> line.app().isEmpty())
                 .withEvents(scenario.events().stream()
                         .map(event -> event instanceof Event.Herd herd ? herd.withQueries(Targets.TWIN_BURST) : event)
                         .toList());

@@ -8,7 +8,6 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
@@ -67,19 +66,6 @@ public final class Traffic implements Iterator<Request> {
         Scenario.TrafficSpec own = scenario.traffic();
         return scenario.withTraffic(
                 new Scenario.TrafficSpec(queriesPerSecond, own.clients(), own.placeSkew(), own.queries()));
-    }
-
-    /** The scenario with only some lines of its mix, each at the rate that it had. */
-    public static Scenario only(Scenario scenario, Predicate<Scenario.QuerySpec> kept) {
-        Scenario.TrafficSpec own = scenario.traffic();
-        List<Scenario.QuerySpec> lines = own.queries().stream().filter(kept).toList();
-        if (lines.size() == own.queries().size() || lines.isEmpty()) {
-            return scenario;
-        }
-        double share = lines.stream().mapToDouble(Scenario.QuerySpec::share).sum()
-                / own.queries().stream().mapToDouble(Scenario.QuerySpec::share).sum();
-        return scenario.withTraffic(
-                new Scenario.TrafficSpec(share * own.queriesPerSecond(), own.clients(), own.placeSkew(), lines));
     }
 
     /** One process's share of the requests between two scenario times. */

@@ -33,6 +33,47 @@ class CheckerTest {
         checker.contact(new Contact(timeMillis, 0, 0, seq, value, true));
     }
 
+    private void contact(long timeMillis, long seq, Contact.Sort sort) {
+        checker.contact(new Contact(timeMillis, 0, 0, seq, 7, sort != Contact.Sort.UNHEARD_PROBE, sort));
+    }
+
+    @Nested
+    class OfReports {
+        @Test
+        void acceptsRepeatsAndAnArmThatOutlivesALostProbe() {
+            contact(1000, 1, Contact.Sort.PROBE);
+            contact(2000, 2, Contact.Sort.REPORT);
+            contact(3000, 2, Contact.Sort.REPORT);
+            contact(4000, 65, Contact.Sort.UNHEARD_PROBE);
+            contact(5000, 3, Contact.Sort.REPORT);
+            checker.exchange(exchange(ONE, 6000, Street.showing(0, 3, 7)));
+            assertKept();
+        }
+
+        @Test
+        void catchesAProbeNumberedAmongReports() {
+            contact(1000, 1, Contact.Sort.PROBE);
+            contact(2000, 2, Contact.Sort.REPORT);
+            contact(3000, 2, Contact.Sort.PROBE);
+            assertBroken(checker.promises().monotonic(), "got probe #2");
+        }
+
+        @Test
+        void catchesAnEntryVerifiedByAReport() {
+            contact(1000, 2, Contact.Sort.REPORT);
+            checker.exchange(exchange(ONE, 2000, verified(0, 2, 7, 0)));
+            assertBroken(checker.promises().freshness(), "rests on a report");
+        }
+
+        @Test
+        void countsRepeatsTowardTheBudget() {
+            for (int i = 0; i < 31; i++) {
+                contact(i, 2, Contact.Sort.REPORT);
+            }
+            assertBroken(checker.promises().budget(), "31 contacts");
+        }
+    }
+
     private void assertKept() {
         assertThat(checker.promises().byName().values()).allMatch(verdict -> verdict.violations() == 0);
     }

@@ -1,0 +1,136 @@
+package org.harbinger.field.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.harbinger.field.Scenarios;
+import org.harbinger.protocol.wire.Arm;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class DeviceTest implements Device.Timers {
+    private static final long HOUR = 3_600_000;
+    private static final World WORLD = World.load(Scenarios.small(), null);
+
+    private record Task(long atMillis, long order, Runnable action) {}
+
+    private record Sent(long atMillis, long seq, Contact report) {}
+
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::atMillis).thenComparingLong(Task::order));
+    private final List<Sent> sent = new ArrayList<>();
+    private long nowMillis;
+    private long scheduled;
+
+    @Override
+    public long nowMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public void after(long delayMillis, Runnable task) {
+        tasks.add(new Task(nowMillis + delayMillis, scheduled++, task));
+    }
+
+    private void runUntil(long millis) {
+        while (!tasks.isEmpty() && tasks.element().atMillis() <= millis) {
+            Task task = tasks.remove();
+            nowMillis = task.atMillis();
+            task.action().run();
+        }
+        nowMillis = millis;
+    }
+
+    private static int[] bays() {
+        return IntStream.range(0, 1000)
+                .filter(s -> WORLD.city().kind(s) == 0
+                        && LongStream.range(0, 720)
+                                .noneMatch(minute -> Double.isNaN(WORLD.truth().value(s, minute * 60_000))))
+                .toArray();
+    }
+
+    /** Arms a bay at time zero. The gateway answers what it hears with {@code answer}, or never if that is null. */
+    private void arm(int bay, int gapMillis, @Nullable Boolean answer) {
+        tasks.clear();
+        sent.clear();
+        nowMillis = 0;
+        Device device = new Device(WORLD, this, bay);
+        device.take(
+                Arm.newBuilder()
+                        .addEdges(1)
+                        .setMostReports(63)
+                        .setGapMs(gapMillis)
+                        .setBurst(3)
+                        .build(),
+                100,
+                new Contact(Contact.Outcome.READING, WORLD.truth().value(bay, 0), 1),
+                (_, seq, report, reply) -> {
+                    sent.add(new Sent(nowMillis, seq, report));
+                    if (answer != null && report.outcome() != Contact.Outcome.REPORT_LOST) {
+                        after(1, () -> reply.accept(answer));
+                    }
+                });
+        device.watch();
+    }
+
+    @Test
+    void keepsItsGatewayRightThroughLossAndAStorm() {
+        int wrong = 0;
+        int repeats = 0;
+        for (int bay : bays()) {
+            arm(bay, 1, true);
+            for (long millis = 60_000; millis < 6 * HOUR; millis += 60_000) {
+                runUntil(millis);
+                double known = sent.stream()
+                        .filter(row -> row.report().outcome().isAnswered())
+                        .mapToDouble(row -> row.report().value())
+                        .reduce(WORLD.truth().value(bay, 0), (_, later) -> later);
+                wrong += known == WORLD.truth().value(bay, millis) ? 0 : 1;
+            }
+            repeats += sent.size()
+                    - (int) sent.stream().mapToLong(Sent::seq).distinct().count();
+            assertThat(sent).extracting(Sent::seq).isSorted().allMatch(seq -> seq > 100);
+        }
+        assertThat(wrong).as("only after a restart or a garbled report").isLessThan(bays().length * 360 / 200);
+        assertThat(repeats).isPositive();
+    }
+
+    @Test
+    void neverOutspendsItsSavings() {
+        for (int bay : bays()) {
+            arm(bay, 1_800_000, true);
+            runUntil(12 * HOUR);
+            for (int first = 0; first < sent.size(); first++) {
+                for (int last = first; last < sent.size(); last++) {
+                    assertThat(sent.get(last).atMillis())
+                            .isGreaterThanOrEqualTo(Math.max(
+                                    (last + 1) * 1_800_000L,
+                                    sent.get(first).atMillis() + (last - first - 2) * 1_800_000L));
+                }
+            }
+        }
+    }
+
+    @Test
+    void givesUpAfterFiveTriesOrARejection() {
+        IntUnaryOperator unanswered = bay -> {
+            arm(bay, 1, null);
+            runUntil(12 * HOUR);
+            return sent.size();
+        };
+        IntUnaryOperator rejected = bay -> {
+            arm(bay, 1, false);
+            runUntil(12 * HOUR);
+            return sent.size();
+        };
+
+        assertThat(IntStream.of(bays()).map(unanswered).max()).hasValue(5);
+        assertThat(IntStream.of(bays()).map(rejected).average().orElseThrow()).isBetween(0.9, 1.1);
+    }
+}
