@@ -6,7 +6,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 
 /**
- * Makes traces for the four built-in kinds when none were recorded. Each comes from a sketch of what causes the readings
+ * Makes traces for the four built-in kinds, and two that the product does not know, when none were recorded. Each comes from a sketch of what causes the readings
  * (parking limits, commuters and trucks, weather and chimneys, rain), with heavy tails, long memory and outages, so that
  * no forecaster is being tested on its own assumptions. Position zero is Monday 00:00.
  */
@@ -35,6 +35,8 @@ final class TraceGenerator {
             case "bike-dock" -> many(60, 60, random, TraceGenerator::dock);
             case "air-monitor" -> many(24, 150, random, TraceGenerator::air);
             case "river-gauge" -> many(24, 900, random, TraceGenerator::river);
+            case "car-park" -> many(40, 300, random, TraceGenerator::carPark);
+            case "cold-store" -> many(40, 60, random, TraceGenerator::coldStore);
             default ->
                 throw new IllegalArgumentException(
                         "traces cannot be generated for the kind '" + kind + "'; give recorded ones with --traces");
@@ -134,6 +136,52 @@ final class TraceGenerator {
             ground += drainedShare / 15 * (channel - ground);
             double level = StrictMath.pow(channel + 2 * ground, 0.6) - 0.45 + 0.015 * bump(t, 17, 3);
             sample(trace, t, Math.rint((level + random.nextGaussian(0, 0.002)) * 1000) / 1000);
+        }
+        return trace.build(cycle);
+    }
+
+    /** Hundreds of free spaces, taken by commuters or shoppers, and now and then by an evening's event. */
+    private Trace carPark(String name) {
+        int capacity = (int) Math.clamp(logNormal(300, 0.6), 40, 1500);
+        Trace.Builder trace = new Trace.Builder(name, capacity, null);
+        double commuters = random.nextDouble();
+        double pull = logNormal(0.95, 0.2);
+        double today = 1;
+        double event = 0;
+        double taken = 0;
+        for (int t = 0; t < END; t += cycle.periodSeconds()) {
+            if (t % DAY == 0) {
+                today = logNormal(1, 0.12);
+                event = random.nextDouble() < 0.1 ? random.nextDouble(0.4, 1.2) : 0;
+            }
+            double work = isWeekend(t) ? 0.1 : bump(t, 10, 2.2) + bump(t, 15, 2.2);
+            double shops = bump(t, 14, 3) * (isWeekend(t) ? 1.3 : 0.8);
+            double wanted = capacity
+                    * (0.05 + pull * today * (commuters * work + (1 - commuters) * shops) + event * bump(t, 20, 1.2));
+            taken = Math.clamp(
+                    taken + 0.2 * (wanted - taken) + random.nextGaussian(0, Math.sqrt(1 + 0.08 * taken)), 0, capacity);
+            sample(trace, t, Math.rint(capacity - taken));
+        }
+        return trace.build(cycle);
+    }
+
+    /** A thermostat's sawtooth in degrees Celsius, with timed defrosts, doors opened by day, and rare breakdowns. */
+    private Trace coldStore(String name) {
+        Trace.Builder trace = new Trace.Builder(name, 0, null);
+        double setPoint = random.nextDouble(-23, -18);
+        double warming = logNormal(0.08, 0.3);
+        int defrostPeriod = (6 + 2 * random.nextInt(4)) * HOUR;
+        int defrostPhase = random.nextInt(defrostPeriod);
+        int mendedAt = 0;
+        boolean cooling = false;
+        double degrees = setPoint;
+        for (int t = 0; t < END; t += cycle.periodSeconds()) {
+            mendedAt = happens(1.0 / (40 * DAY)) ? t + (int) logNormal(3 * HOUR, 0.7) : mendedAt;
+            boolean defrosting = (t + defrostPhase) % defrostPeriod < HOUR / 3;
+            cooling = t >= mendedAt && !defrosting && degrees > setPoint + (cooling ? -1.5 : 1.5);
+            double door = happens(bump(t, 12, 4) / HOUR) ? logNormal(1.2, 0.6) : 0;
+            degrees += warming * (15 - degrees) / 35 + (defrosting ? 0.35 : 0) + door - (cooling ? 0.3 : 0);
+            sample(trace, t, Math.rint(degrees * 10) / 10 + 0.0);
         }
         return trace.build(cycle);
     }

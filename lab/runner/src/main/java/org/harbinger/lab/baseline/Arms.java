@@ -2,6 +2,7 @@ package org.harbinger.lab.baseline;
 
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.harness.World;
 import org.harbinger.protocol.wire.Arm;
@@ -11,11 +12,11 @@ import org.harbinger.protocol.wire.Arm;
  * share the budget as the product's do: half for reads, and half for reports.
  */
 final class Arms {
-    static final int READS_AN_HOUR = Sensor.MAX_READS_PER_HOUR / 2;
+    static final int READS_AN_HOUR = SharedBudget.readsPerHour(Sensor.MAX_READS_PER_HOUR);
 
     private static final int MOST_REPORTS = 63;
-    private static final int REPORT_BURST = 3;
-    private static final int REPORT_GAP_MILLIS = 304_000;
+    private static final int REPORT_BURST = SharedBudget.burst(Sensor.MAX_READS_PER_HOUR);
+    private static final int REPORT_GAP_MILLIS = SharedBudget.leastGapMillis(Sensor.MAX_READS_PER_HOUR);
     private static final int MAX_AGES_OF_AN_ARM = 4;
     private static final long LONGEST_MILLIS = 6 * RecentContacts.HOUR_MILLIS;
 
