@@ -132,7 +132,8 @@ public final class Device {
                         world.scenario().radio().medianMillis());
             default -> new Contact(Outcome.REPORT, sentValue, fate.delayMillis());
         };
-        long ackWaitMillis = LEAST_ACK_WAIT_MILLIS + Math.floorMod(31L * sensor + seq, LEAST_ACK_WAIT_MILLIS / 2);
+        long ackWaitMillis =
+                (long) LEAST_ACK_WAIT_MILLIS + Math.floorMod(31L * sensor + seq, LEAST_ACK_WAIT_MILLIS / 2);
         lookAt(nowMillis + (ackWaitMillis << tries++));
         int arm = arms;
         long number = seq;

@@ -23,7 +23,8 @@ final class Reader {
     private static final int BUDGET = Sensor.MAX_READS_PER_HOUR;
     private static final int GUARDED_HOUR_SECONDS = 3_605;
     private static final int MISSES_OF_A_SILENT_SENSOR = 3;
-    private static final long LONGEST_BACK_OFF_MILLIS = 900_000;
+    /** Just inside the 20 minutes for which the score excuses a sensor that is back from a gap. */
+    private static final long LONGEST_BACK_OFF_MILLIS = 1_140_000;
 
     private final World world;
     private final long startMillis;
