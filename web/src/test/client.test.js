@@ -75,6 +75,42 @@ test("settles for an incomplete answer after one other opinion", async (context)
   assert.deepEqual(asked, [0, 1]);
 });
 
+test("adds little to servers that are all failing", async (context) => {
+  const failing = replies({ detail: "no leader" }, 503);
+  const { client, asked } = await cluster(context, [failing, failing, failing], { timeoutMs: 500 });
+  await Promise.allSettled(Array.from({ length: 200 }, () => client.search({ ...QUERY, wait_ms: 0 })));
+  assert.ok(asked.length < 300, `${asked.length} requests for 200 searches`);
+});
+
+test("holds searches back while servers refuse them, and lets go afterwards", async (context) => {
+  let behave = replies({ detail: "overloaded" }, 429);
+  let frozenMs = performance.now();
+  context.mock.method(performance, "now", () => frozenMs);
+  const { client, asked } = await cluster(context, [(response, request) => behave(response, request)]);
+  for (let i = 0; i < 300; i++) await assert.rejects(client.search(QUERY), { status: 429, message: "overloaded" });
+  assert.ok(asked.length < 100, `${asked.length} requests for 300 searches`);
+  behave = good;
+  frozenMs += 1000;
+  for (let i = 0; i < 20; i++) await client.search(QUERY);
+});
+
+test("spells fields, filters and estimates as the API does", async (context) => {
+  /** @type {(string | undefined)[]} */
+  const urls = [];
+  const { client } = await cluster(context, [
+    (response, request) => {
+      urls.push(request.url);
+      good(response, request);
+    },
+  ]);
+  await client.search({ kind: "k", fields: ["id", "name"], rejected: "count", where: { "step free": "a&b" } });
+  await client.estimate("a/b", { gte: 5 });
+  assert.deepEqual(urls, [
+    "/v1/search?kind=k&fields=id%2Cname&rejected=count&where.step+free=a%26b",
+    "/v1/sensors/a%2Fb/estimate?gte=5",
+  ]);
+});
+
 test("reports a wrong request at once, by name", async (context) => {
   const { client, asked } = await cluster(context, [replies({ detail: "too far", parameter: "lat" }, 400), good]);
   await assert.rejects(client.search(QUERY), { status: 400, message: "too far", parameter: "lat" });

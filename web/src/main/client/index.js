@@ -1,4 +1,4 @@
-/** @import { Answer, Kind, Options, Overview, Query } from "./types.js" */
+/** @import { Answer, Estimate, Kind, Options, Overview, Query } from "./types.js" */
 import { Delivery } from "./delivery.js";
 import { Servers } from "./servers.js";
 
@@ -59,6 +59,16 @@ export class HarbingerClient {
     }
   }
 
+  /**
+   * What one sensor probably reads now. It contacts no sensor.
+   * @param {string} id
+   * @param {Pick<Query, "gte" | "gt" | "lte" | "lt">} [range] whose probability is wanted too
+   * @returns {Promise<Estimate>}
+   */
+  estimate(id, range = {}) {
+    return this.#read(`/v1/sensors/${encodeURIComponent(id)}/estimate?${parameters(Object.entries(range))}`, 0);
+  }
+
   /** @returns {Promise<Kind[]>} */
   async kinds() {
     return (await this.#read("/v1/kinds", 0)).kinds;
@@ -79,9 +89,14 @@ export class HarbingerClient {
 }
 
 /** @param {Query} query */
-function searchPath(query) {
-  const given = Object.entries(query).filter(([, value]) => value !== undefined);
-  return `/v1/search?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}`;
+function searchPath({ where = {}, ...rest }) {
+  const filters = Object.entries(where).map(([key, value]) => [`where.${key}`, value]);
+  return `/v1/search?${parameters([...Object.entries(rest), ...filters])}`;
+}
+
+/** @param {unknown[][]} pairs of a name and a value, which is left out if it is undefined */
+function parameters(pairs) {
+  return new URLSearchParams(pairs.filter(([, value]) => value !== undefined).map((pair) => pair.map(String)));
 }
 
 /** @param {Answer} body */

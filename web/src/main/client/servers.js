@@ -1,7 +1,11 @@
 /** @import { Options } from "./types.js" */
+import { Budget, HEDGE, RETRY } from "./budget.js";
 import { nowMs } from "./clock.js";
 
-const RETRY_PAUSE_MS = 200;
+const FIRST_PAUSE_MS = 200;
+const LONGEST_PAUSE_MS = 1000;
+/** Outside a browser each takes a connection of its own. */
+const MOST_UNDER_WAY = 1024;
 
 /** A request that was refused, or that no server answered (status 503). */
 export class HarbingerError extends Error {
@@ -26,11 +30,12 @@ export class HarbingerError extends Error {
  * @property {AbortSignal} [signal]
  */
 /** @typedef {{server: number, body: any, complete: boolean, sentMs: number}} Arrival */
-/** @typedef {{server: number, error: HarbingerError}} Failure */
+/** @typedef {{server: number, error: HarbingerError, unreachable?: boolean}} Failure */
 
 /**
  * Gets each read answered by some server. The one that last gave a complete answer is asked first. The next is asked
  * when it fails, or as well when it is late. An incomplete answer, or a 429, is worth one other server's opinion.
+ * Leaving one server that cannot be reached is free, and every other repeat is paid for from the budget.
  */
 export class Servers {
   #urls;
@@ -38,6 +43,9 @@ export class Servers {
   #patienceMs;
   #timeoutMs;
   #preferred = 0;
+  #underWay = 0;
+  #budget = new Budget();
+  #lastRefusal = new HarbingerError(429, "the servers are refusing most requests");
 
   /**
    * @param {string[]} urls
@@ -53,11 +61,23 @@ export class Servers {
 
   /** @param {Request} request */
   async get(request) {
+    if (this.#underWay >= MOST_UNDER_WAY) throw new HarbingerError(429, "this client has too many requests under way");
+    if (!this.#budget.admit()) throw this.#lastRefusal;
     const finished = new AbortController();
     const signal = request.signal ? AbortSignal.any([request.signal, finished.signal]) : finished.signal;
+    this.#underWay++;
     try {
-      return await this.#race({ ...request, signal });
+      const arrival = await this.#race({ ...request, signal });
+      this.#budget.answered();
+      return arrival;
+    } catch (error) {
+      if (error instanceof HarbingerError && error.status === 429) {
+        this.#lastRefusal = error;
+        this.#budget.refused();
+      }
+      throw error;
     } finally {
+      this.#underWay--;
       finished.abort();
     }
   }
@@ -69,37 +89,53 @@ export class Servers {
   async #race(request) {
     const startMs = nowMs();
     const count = this.#urls.length;
-    /** @type {Map<number, Promise<Arrival | Failure>>} */
-    const underWay = new Map();
+    let last = this.#preferred;
+    const underWay = new Map([[last, this.#ask(last, request, 0)]]);
     /** @type {Arrival | undefined} */
     let incomplete;
+    /** @param {() => boolean} pay */
+    const askNext = (pay) => {
+      const turns = Array.from({ length: count }, (_, turn) => (last + 1 + turn) % count);
+      const next = turns.find((server) => !underWay.has(server) && server !== incomplete?.server);
+      if (next === undefined || !pay()) return;
+      last = next;
+      underWay.set(next, this.#ask(next, request, nowMs() - startMs));
+    };
     let error = new HarbingerError(503, "no server answered in time");
     let deadlineMs = startMs + request.waitMs + this.#timeoutMs;
-    let opinionsLeft = Math.min(2, count);
-    for (let first = this.#preferred, turn = 0; opinionsLeft > 0 && nowMs() < deadlineMs; turn++) {
-      const server = (first + turn) % count;
-      const spentMs = turn === 0 ? 0 : nowMs() - startMs;
-      if (!underWay.has(server) && server !== incomplete?.server) {
-        underWay.set(server, this.#ask(server, request, spentMs));
-      }
-      const lateMs = Math.max(0, request.waitMs - spentMs) + this.#patienceMs;
-      const outcome = await firstWithin(Math.min(lateMs, deadlineMs - nowMs()), [...underWay.values()]);
+    let [opinionsLeft, failures, silences, freeMoves] = [Math.min(2, count), 0, 0, 1];
+    while (nowMs() < deadlineMs) {
+      const quietMs =
+        underWay.size > 0
+          ? Math.max(0, startMs + request.waitMs - nowMs()) + this.#patienceMs * 2 ** silences
+          : Math.min(FIRST_PAUSE_MS * 2 ** (failures / count - 1), LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2);
+      const outcome = await firstWithin(Math.min(quietMs, deadlineMs - nowMs()), [...underWay.values()]);
       request.signal.throwIfAborted();
-      if (!outcome) continue;
+      if (!outcome) {
+        const need = underWay.size > 0 && silences++ === 0 ? HEDGE : RETRY;
+        if (nowMs() < deadlineMs) askNext(() => this.#budget.trySpend(need));
+        continue;
+      }
       underWay.delete(outcome.server);
       if ("error" in outcome) {
         error = outcome.error;
-        if (error.status === 429) opinionsLeft--;
-        else if (error.status < 500) throw error;
-        else if ((turn + 1) % count === 0) await firstWithin(RETRY_PAUSE_MS, []);
+        if (error.status < 500 && error.status !== 429) throw error;
+        if (this.#preferred === outcome.server) this.#preferred = (outcome.server + 1) % count;
+        if (error.status >= 500) {
+          const free = outcome.unreachable && freeMoves-- > 0;
+          if (++failures % count !== 0) askNext(() => free || this.#budget.trySpend(RETRY));
+          continue;
+        }
       } else if (outcome.complete) {
         this.#preferred = outcome.server;
         return outcome;
       } else {
         incomplete = outcome;
-        opinionsLeft--;
         deadlineMs = Math.min(deadlineMs, Math.max(nowMs(), startMs + request.waitMs) + 2 * this.#patienceMs);
       }
+      if (--opinionsLeft === 0) break;
+      if (underWay.size === 0) askNext(() => this.#budget.trySpend(HEDGE));
+      if (underWay.size === 0) break;
     }
     if (incomplete) return incomplete;
     throw error;
@@ -124,7 +160,7 @@ export class Servers {
       const { detail = `${url} answered ${response.status}`, parameter } = await response.json().catch(() => ({}));
       return { server, error: new HarbingerError(response.status, detail, parameter) };
     } catch (cause) {
-      return { server, error: new HarbingerError(503, `${url} gave no usable reply (${cause})`) };
+      return { server, error: new HarbingerError(503, `${url} gave no usable reply (${cause})`), unreachable: true };
     }
   }
 }

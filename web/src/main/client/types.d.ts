@@ -15,6 +15,12 @@ export interface Query {
   confidence?: number;
   reject_below?: number;
   max_age_s?: number;
+  /** The members of each row. The rest are then absent, whatever their types say. `id` always comes. */
+  fields?: (keyof Candidate)[];
+  /** With "count", an answer has no `rejected` list. */
+  rejected?: "count";
+  /** Only sensors with these attributes are in scope. */
+  where?: Record<string, string>;
   limit?: number;
   cursor?: string;
 }
@@ -30,6 +36,7 @@ export type Label = "verified-match" | "predicted-match" | "unchecked";
 export interface Candidate {
   id: string;
   name?: string;
+  attributes?: Record<string, string>;
   label: Label;
   reason?: string;
   probability: number | null;
@@ -54,6 +61,9 @@ export interface Answer {
   expected_matches: number;
   sent_at: string;
 }
+
+/** As `GET /v1/sensors/{id}/estimate` gives it. */
+export type Estimate = Record<string, unknown>;
 
 export interface Kind {
   name: string;
