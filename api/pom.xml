@@ -8,4 +8,9 @@
   </parent>
   <artifactId>harbinger-api</artifactId>
   <description>The values that apps, servers and tools exchange</description>
+
+  <properties>
+    <!-- Apps depend on this module. -->
+    <maven.source.skip>false</maven.source.skip>
+  </properties>
 </project>

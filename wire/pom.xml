@@ -9,6 +9,11 @@
   <artifactId>harbinger-wire</artifactId>
   <description>How queries, answers and records are spelled over HTTP</description>
 
+  <properties>
+    <!-- Apps depend on this module. -->
+    <maven.source.skip>false</maven.source.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.harbinger</groupId>

@@ -38,7 +38,7 @@ public final class SpareRows {
         if (rows.capacity() >= FEWEST_ROWS && rows.capacity() <= MOST_ROWS) {
             List<Rows> spares = SPARES.get();
             if (spares.size() == MOST_SPARES) {
-                spares.removeFirst();
+                spares.remove(0);
             }
             spares.add(rows.recycle());
         }

@@ -30,7 +30,7 @@ public final class Delivery {
     private record Shown(Reading reading, long lastTicket) {}
 
     private final int maxRemembered;
-    private final LinkedHashSet<Long> underWay = LinkedHashSet.newLinkedHashSet(2);
+    private final LinkedHashSet<Long> underWay = new LinkedHashSet<>(4);
     /** By sensor, in the order of {@code lastTicket}. */
     private LinkedHashMap<String, Shown> shown = new LinkedHashMap<>();
 
@@ -75,7 +75,7 @@ public final class Delivery {
             }
             return;
         }
-        long oldestTicket = underWay.getFirst();
+        long oldestTicket = underWay.iterator().next();
         for (Iterator<Shown> oldestFirst = shown.values().iterator(); oldestFirst.hasNext(); ) {
             long neededThrough = oldestFirst.next().lastTicket();
             if (neededThrough >= oldestTicket && shown.size() <= maxRemembered) {
@@ -94,7 +94,8 @@ public final class Delivery {
             rows.setVerifiedUntilNanos(row, nowNanos);
         } else if (before == null || before.reading().seq() < rows.seq(row)) {
             Reading reading = new Reading(rows.value(row), rows.seq(row), rows.takenAtMillis(row));
-            shown.putLast(id, new Shown(reading, lastTicket));
+            shown.remove(id);
+            shown.put(id, new Shown(reading, lastTicket));
         } else if (before.reading().seq() > rows.seq(row)) {
             // The later reading is younger, so it verifies the row for at least as long, if it matches.
             Reading later = before.reading();

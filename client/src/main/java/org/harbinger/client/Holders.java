@@ -24,11 +24,10 @@ final class Holders {
     /** A kind, and a square on the ground or the whole of it. */
     record Place(String kind, int row, int column) {
         static @Nullable Place of(Query query) {
-            return switch (query.area()) {
-                case Area.Circle circle -> new Place(query.kind(), square(circle.lat()), square(circle.lon()));
-                case Area.Everywhere _ -> new Place(query.kind(), Integer.MIN_VALUE, 0);
-                case Area.Box _ -> null;
-            };
+            if (query.area() instanceof Area.Circle circle) {
+                return new Place(query.kind(), square(circle.lat()), square(circle.lon()));
+            }
+            return query.area() instanceof Area.Box ? null : new Place(query.kind(), Integer.MIN_VALUE, 0);
         }
 
         private static int square(double degrees) {
@@ -75,7 +74,7 @@ final class Holders {
                         .mapToInt(Integer::intValue)
                         .toArray());
         if (byPlace.size() > MOST_PLACES) {
-            byPlace.pollFirstEntry();
+            byPlace.remove(byPlace.keySet().iterator().next());
         }
     }
 }

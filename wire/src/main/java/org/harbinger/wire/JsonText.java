@@ -182,7 +182,7 @@ final class JsonText {
 
     /** Writes an RFC 3339 time in UTC, to the millisecond, with its quotes. */
     static int time(byte[] out, int start, long unixMillis) {
-        long millis = Math.clamp(unixMillis, 0, LAST_MILLI_OF_9999);
+        long millis = Math.max(0, Math.min(unixMillis, LAST_MILLI_OF_9999));
         Day day = lastDay;
         if (millis < day.startMillis || millis >= day.startMillis + MILLIS_PER_DAY) {
             day = Day.of(millis);

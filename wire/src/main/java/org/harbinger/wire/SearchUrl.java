@@ -32,12 +32,10 @@ public final class SearchUrl {
     /** The path and query that {@link #parse} turns back into {@code query}. Defaults are left out. */
     public static String of(Query query) {
         StringBuilder url = new StringBuilder(160).append(PATH + "?kind=").append(Url.encode(query.kind()));
-        switch (query.area()) {
-            case Area.Circle(double lat, double lon, double radiusMeters) ->
-                url.append("&lat=" + lat + "&lon=" + lon + "&radius=" + radiusMeters);
-            case Area.Box(double west, double south, double east, double north) ->
-                url.append("&bbox=" + west + "," + south + "," + east + "," + north);
-            case Area.Everywhere _ -> {}
+        if (query.area() instanceof Area.Circle circle) {
+            url.append("&lat=" + circle.lat() + "&lon=" + circle.lon() + "&radius=" + circle.radiusMeters());
+        } else if (query.area() instanceof Area.Box box) {
+            url.append("&bbox=" + box.west() + "," + box.south() + "," + box.east() + "," + box.north());
         }
         Range range = query.range();
         if (Double.isFinite(range.min()) || !Double.isFinite(range.max())) {
