@@ -97,6 +97,16 @@ public final class Forecaster implements ShardSearch.Odds {
         watch.districts().drainAlarms(this::forgetLines);
     }
 
+    /** As {@link #learn}, for a reading whose coming depended on its value, and which must therefore teach nothing. */
+    public void observe(int slot, double value, long timeMillis) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            desk.load(slot);
+            desk.model.observe(value, timeMillis);
+            store(desk, slot, desk.model);
+        }
+    }
+
     private void forgetLines(int slot) {
         synchronized (rows.deskOf(slot)) {
             cache.forget(slot);
