@@ -32,6 +32,8 @@ paths:
         - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked; the kind's by default"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "Matches for top (10), or sensors on a page (10000)"}
         - {name: cursor, in: query, schema: {type: string}, description: "From the address in `next`"}
+        - {name: fields, in: query, schema: {type: string}, description: "The members of each row, such as id,label,probability. The id always comes."}
+        - {name: rejected, in: query, schema: {enum: [list, count], default: list}, description: "count leaves out the list of rejected sensors"}
         - {name: format, in: query, schema: {enum: [json, geojson, binary]}, description: "Overrides Accept"}
       responses:
         "200":
@@ -431,7 +433,7 @@ components:
   schemas:
     Answer:
       type: object
-      required: [candidates, rejected, counts, expected_matches, complete, missing, next, sent_at]
+      required: [candidates, counts, expected_matches, complete, missing, next, sent_at]
       properties:
         candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}, description: "Grouped by label; in rank order for top"}
         rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
@@ -443,7 +445,7 @@ components:
         sent_at: {type: string, format: date-time}
     GeoAnswer:
       type: object
-      required: [type, features, rejected, counts, expected_matches, complete, missing, next, sent_at]
+      required: [type, features, counts, expected_matches, complete, missing, next, sent_at]
       properties:
         type: {const: FeatureCollection}
         features: {type: array, items: {$ref: "#/components/schemas/Feature"}}
@@ -470,20 +472,21 @@ components:
         coordinates: {type: array, items: {type: number}, description: "Longitude, then latitude"}
     Candidate:
       type: object
-      required: [id, label, probability]
+      required: [id]
       properties:
         id: {type: string}
         label: {enum: [verified-match, predicted-match, unchecked]}
         reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable]}
         verified_for_ms: {type: integer, description: "How long it stays verified, counted from when the request reached the server"}
         probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast chance of a match; null if there is no evidence"}
+        age_s: {type: integer, description: "The age of the newest reading behind the forecast, imported history included"}
         lat: {type: number, description: "Absent in GeoJSON"}
         lon: {type: number, description: "Absent in GeoJSON"}
         distance_m: {type: number, description: "Only for a circle"}
         reading: {$ref: "#/components/schemas/Reading"}
     Rejected:
       type: object
-      required: [id, probability]
+      required: [id]
       properties:
         id: {type: string}
         probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast chance of a match; null if there is no evidence"}

@@ -36,6 +36,11 @@ public final class Refusal extends RuntimeException {
         return new Refusal(Code.INVALID, parameter, parameter + " " + problem);
     }
 
+    /** The server has no room just now. Unlike a spent quota, which has the same code, it blames no parameter. */
+    public static Refusal overloaded() {
+        return new Refusal(Code.OVER_QUOTA, "this server is overloaded; try another, or again in a second");
+    }
+
     /** Throws {@link #invalid} unless {@code valid}. */
     public static void require(boolean valid, String parameter, String problem) {
         if (!valid) {

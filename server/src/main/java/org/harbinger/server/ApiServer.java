@@ -51,7 +51,7 @@ public final class ApiServer implements AutoCloseable {
         routes.add(new OverviewRoute(node).route());
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
-        front = new HttpFront(host, node.uplink(), routes, new Gatekeeper(node::topology, standIn, origins), metrics);
+        front = new HttpFront(host, routes, new Gatekeeper(node::topology, standIn, origins), metrics);
 
         metrics.gauge("http.connections", "Open connections from clients", front::connections);
         metrics.gauge("loop.lag.seconds", "How far behind the slowest event loop is", () -> front.lagNanos() / 1e9);

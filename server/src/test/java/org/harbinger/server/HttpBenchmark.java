@@ -30,7 +30,6 @@ import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
-import org.harbinger.runtime.Uplink;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Route;
@@ -129,7 +128,6 @@ final class HttpBenchmark {
                 _ -> CompletableFuture.completedFuture(Reply.json(HttpResponseStatus.OK, "ok")));
         new HttpFront(
                         host,
-                        Uplink.ENDLESS,
                         List.of(new SearchRoute(index, _ -> List.of(), host.clock()).route(), health),
                         (_, _) -> "",
                         new Metrics())

@@ -15,6 +15,14 @@ public record Problem(
         @Nullable String parameter) {
     public static final String MEDIA_TYPE = "application/problem+json";
 
+    /** The type of a problem. Only a 429 has more to say than its status. */
+    public static String typeOf(int status, @Nullable String parameter) {
+        if (status != 429) {
+            return "about:blank";
+        }
+        return parameter == null ? "urn:harbinger:overloaded" : "urn:harbinger:over-quota";
+    }
+
     public static int statusOf(Refusal.Code code) {
         return switch (code) {
             case INVALID -> 400;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
-import org.harbinger.runtime.Turnstile;
 import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
 
-/** A window and its turnstile in front of a model network: one endless queue that carries 2,000 replies a second. */
+/** A window and its queue in front of a model network: one endless queue that carries 2,000 replies a second. */
 class EchoWindowTest {
     private static final long MILLI = 1_000_000;
     private static final int REPLY_BYTES = 25_000;
@@ -19,8 +19,7 @@ class EchoWindowTest {
     private final Simulation simulation = new Simulation(1);
     private final Loop loop = simulation.observer().loops().getFirst();
     private final EchoWindow window = new EchoWindow(simulation.observer().clock(), this::echo);
-    private final Turnstile turnstile =
-            new Turnstile(loop, simulation.observer().clock(), window, 1_000_000);
+    private final FairQueue queue = new FairQueue(loop, simulation.observer().clock(), window, 0);
 
     private long roundTripNanos = MILLI;
     private boolean cutOff;
@@ -123,18 +122,32 @@ class EchoWindowTest {
     }
 
     private void arrive(long atNanos) {
-        var _ = (turnstile.tryPass() ? CompletableFuture.completedFuture(true) : turnstile.await())
-                .thenAccept(passed -> {
-                    longestWaitNanos = Math.max(longestWaitNanos, simulation.nowNanos() - atNanos);
-                    if (passed) {
-                        served++;
-                        turnstile.replied(REPLY_BYTES);
-                        longestQueueNanos = Math.max(longestQueueNanos, queueNanos());
-                        idleAtNanos = simulation.nowNanos() + queueNanos() + REPLY_NANOS;
-                    } else {
-                        refused++;
-                    }
-                });
+        FairQueue.Job job = queue.admit("app", false);
+        if (job == null) {
+            refused++;
+            return;
+        }
+        job.queue(new FairQueue.Step() {
+            @Override
+            public void run() {
+                served++;
+                window.count(REPLY_BYTES);
+                longestQueueNanos = Math.max(longestQueueNanos, queueNanos());
+                idleAtNanos = simulation.nowNanos() + queueNanos() + REPLY_NANOS;
+                end();
+            }
+
+            @Override
+            public void drop() {
+                refused++;
+                end();
+            }
+
+            private void end() {
+                longestWaitNanos = Math.max(longestWaitNanos, simulation.nowNanos() - atNanos);
+                job.close();
+            }
+        });
     }
 
     private long queueNanos() {

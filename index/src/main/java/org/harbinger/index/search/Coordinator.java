@@ -3,9 +3,10 @@ package org.harbinger.index.search;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
@@ -14,6 +15,7 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
+import org.harbinger.api.SpareRows;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.core.geo.Cells;
@@ -23,6 +25,7 @@ import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.search.wire.AskPart;
 import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -36,55 +39,130 @@ public final class Coordinator {
     private static final long COUNT_RENEWAL_NANOS = 400_000_000;
 
     private static final int MOST_SHARED_COUNTS = 1_024;
+    /** About what it costs to encode and send a row, much of which is done after a query's last step. */
+    private static final long ROW_NANOS = 150;
 
-    private final Host host;
+    private static final double SMALL_AREA_METERS = 3_000;
+    private static final int SMALL_TOP_LIMIT = 100;
+
     private final Clock clock;
     private final Rpc rpc;
     private final Supplier<Topology> topology;
     private final LocalParts local;
     private final PartFetcher fetcher;
     private final Shared<Query, Answer> counts;
-    private final List<Backlog> backlogs;
-    private final Room room;
+    private final List<FairQueue> queues;
     private final AtomicInteger turn = new AtomicInteger();
 
     /** {@code clock} must be steady: forecasts are made for its time. */
     public Coordinator(Host host, Clock clock, Rpc rpc, Replicas replicas, Supplier<Topology> topology) {
-        this.host = host;
         this.clock = clock;
         this.rpc = rpc;
         this.topology = topology;
-        this.local = new LocalParts(replicas, clock, host.background(), topology);
+        this.local = new LocalParts(replicas, clock, topology);
         this.fetcher = new PartFetcher(rpc, local, topology, clock);
         this.counts = new Shared<>(clock, COUNT_RENEWAL_NANOS, COUNT_LIFE_NANOS, MOST_SHARED_COUNTS);
-        this.room = new Room(host.heapBytes() / 4);
-        this.backlogs = host.queryLoops().stream()
-                .map(loop -> new Backlog(loop, clock, rpc.uplink()))
+        long bytesEach = host.heapBytes() / 3 / host.queryLoops().size();
+        this.queues = host.queryLoops().stream()
+                .map(loop -> new FairQueue(loop, clock, rpc.uplink(), bytesEach))
                 .toList();
         rpc.register(Service.PART.number(), (_, request) -> serve(request));
     }
 
     /**
-     * Completes on {@code loop}, or fails with a {@link Refusal}. Verified rows carry their expiry on this process's
-     * monotonic clock, and whoever sends them must check it last of all.
+     * Completes on {@code loop}, which must be one of the host's for queries, or fails with a {@link Refusal}. Verified
+     * rows carry their expiry on this process's monotonic clock, and whoever sends them must check it last of all. A
+     * caller that has left fails the future itself, on the loop, and so calls off the work.
      */
     public CompletableFuture<Answer> search(Query query, String app, Loop loop) {
-        CompletableFuture<Query> given = CompletableFuture.completedFuture(query);
-        return loop.inLoop()
-                ? given.thenCompose(_ -> start(query, app, loop))
-                : given.thenComposeAsync(_ -> start(query, app, loop), loop);
+        if (!loop.inLoop()) {
+            return Futures.done().thenComposeAsync(_ -> search(query, app, loop), loop);
+        }
+        try {
+            Topology map = topology.get();
+            map.requireKind(query.kind());
+            if (map.shardsOf(query.kind()).isEmpty()) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "the kind " + query.kind() + " is still being set up");
+            }
+            // Shared work goes on when a caller leaves, since others may be waiting for it.
+            CompletableFuture<Answer> answer = isSharedCount(query)
+                    ? counts.get(query, loop, () -> start(query, app, map, queueOf(loop)))
+                    : start(query, app, map, queueOf(loop));
+            return map.cluster().getRestoring() ? answer.thenApply(found -> duringRestore(found, query)) : answer;
+        } catch (RuntimeException refused) {
+            return CompletableFuture.failedFuture(refused);
+        }
     }
 
-    private CompletableFuture<Answer> start(Query query, String app, Loop loop) {
-        Topology map = topology.get();
-        map.requireKind(query.kind());
-        if (map.shardsOf(query.kind()).isEmpty()) {
-            throw new Refusal(Refusal.Code.UNAVAILABLE, "the kind " + query.kind() + " is still being set up");
+    private FairQueue queueOf(Loop loop) {
+        for (FairQueue queue : queues) {
+            if (queue.loop().equals(loop)) {
+                return queue;
+            }
         }
-        Room.Claim claim = room.claim();
-        CompletableFuture<Answer> answer = gather(query, map, new Gathering(this, query, app, claim, loop), loop)
-                .whenComplete((_, _) -> claim.close());
-        return map.cluster().getRestoring() ? answer.thenApply(found -> duringRestore(found, query)) : answer;
+        throw new IllegalArgumentException("not a loop for queries");
+    }
+
+    private CompletableFuture<Answer> start(Query query, String app, Topology map, FairQueue queue) {
+        FairQueue.Job job = queue.admit(app, isLarge(query));
+        if (job == null) {
+            return CompletableFuture.failedFuture(Refusal.overloaded());
+        }
+        Ending ending = new Ending(queue, job);
+        Futures.attempt(() -> gather(query, map, new Gathering(this, query, app, job)))
+                .whenComplete(ending);
+        return ending;
+    }
+
+    /** A query's outcome. However it is completed, that gives up the query's place in the queue. */
+    private static final class Ending extends CompletableFuture<Answer>
+            implements BiConsumer<Answer, Throwable>, FairQueue.Step {
+        private final FairQueue queue;
+        private final FairQueue.Job job;
+        private @Nullable Answer answer;
+
+        Ending(FairQueue queue, FairQueue.Job job) {
+            this.queue = queue;
+            this.job = job;
+        }
+
+        /** An answer that other servers made has yet to take its turn here. */
+        @Override
+        public void accept(Answer found, @Nullable Throwable failure) {
+            answer = found;
+            if (failure != null) {
+                completeExceptionally(failure);
+            } else if (queue.inStep()) {
+                run();
+            } else {
+                job.queue(this);
+            }
+        }
+
+        @Override
+        public void run() {
+            job.charge(Objects.requireNonNull(answer).rows().size() * ROW_NANOS);
+            job.close();
+            complete(answer);
+        }
+
+        @Override
+        public void drop() {
+            completeExceptionally(Refusal.overloaded());
+        }
+
+        @Override
+        public boolean completeExceptionally(Throwable failure) {
+            job.close();
+            return super.completeExceptionally(failure);
+        }
+    }
+
+    /** Whether a query may take long enough that the same app's others should not wait behind it. */
+    private static boolean isLarge(Query query) {
+        return !(query.area() instanceof Area.Circle circle
+                && (circle.radiusMeters() <= SMALL_AREA_METERS
+                        || (query.mode() == Mode.TOP && query.limit() <= SMALL_TOP_LIMIT)));
     }
 
     /** Nobody knows where the sensors are that a restore has yet to add. */
@@ -99,19 +177,11 @@ public final class Coordinator {
                 found.sentAtMillis());
     }
 
-    private CompletableFuture<Answer> gather(Query query, Topology map, Gathering gathering, Loop loop) {
+    private CompletableFuture<Answer> gather(Query query, Topology map, Gathering gathering) {
         return switch (query.mode()) {
             case TOP -> new Ranking(this, query, map, gathering).answer();
-            case COUNT ->
-                isSharedCount(query)
-                        ? counts.get(query, loop, () -> count(query, map, gathering))
-                        : count(query, map, gathering);
-            case RELIABLE -> {
-                CompletableFuture<Answer> page = new Listing(this, query, map, gathering).answer();
-                // Only a listing in pages leaves the loop.
-                boolean mayLeave = query.cursor() != null || !(query.area() instanceof Area.Circle);
-                yield mayLeave ? page.whenCompleteAsync((_, _) -> {}, loop) : page;
-            }
+            case COUNT -> count(query, map, gathering);
+            case RELIABLE -> new Listing(this, query, map, gathering).answer();
         };
     }
 
@@ -165,14 +235,26 @@ public final class Coordinator {
             return CompletableFuture.completedFuture(
                     PartCodec.encode(none, clock.monotonicNanos()).toByteString());
         }
-        Backlog backlog = backlogs.get(Math.floorMod(turn.getAndIncrement(), backlogs.size()));
-        Room.Claim claim = room.claim();
-        Supplier<CompletableFuture<ByteString>> reply =
-                () -> local.read(PartCodec.decode(ask), claim, backlog.loop(), backlog)
-                        .thenApply(part ->
-                                PartCodec.encode(part, clock.monotonicNanos()).toByteString())
-                        .whenComplete((_, _) -> claim.close());
-        return Futures.done().thenComposeAsync(_ -> backlog.admit(ask.getHedge(), reply), backlog.loop());
+        FairQueue queue = queues.get(Math.floorMod(turn.getAndIncrement(), queues.size()));
+        return Futures.done().thenComposeAsync(_ -> serve(PartCodec.decode(ask), ask.getHedge(), queue), queue.loop());
+    }
+
+    /** A hedge is refused where there is a line, since the first copy is probably waiting just as long. */
+    private CompletableFuture<ByteString> serve(PartRequest request, boolean hedge, FairQueue queue) {
+        boolean large = isLarge(request.query());
+        FairQueue.Job job = hedge && queue.isBackedUp(request.app(), large) ? null : queue.admit(request.app(), large);
+        if (job == null) {
+            return CompletableFuture.failedFuture(LocalParts.busy());
+        }
+        return Futures.attempt(() -> local.read(request, job))
+                .thenApply(part -> {
+                    ByteString reply =
+                            PartCodec.encode(part, clock.monotonicNanos()).toByteString();
+                    rpc.uplink().count(reply.size());
+                    SpareRows.giveBack(part.rows());
+                    return reply;
+                })
+                .whenComplete((_, _) -> job.close());
     }
 
     Answer answer(
@@ -195,9 +277,5 @@ public final class Coordinator {
 
     PartFetcher fetcher() {
         return fetcher;
-    }
-
-    Executor background() {
-        return host.background();
     }
 }

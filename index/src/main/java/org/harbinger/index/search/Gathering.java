@@ -18,6 +18,7 @@ import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.probe.Prober;
 import org.harbinger.index.search.wire.PagePosition;
 import org.harbinger.index.search.wire.ReadsReply;
+import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ final class Gathering {
 
     private final Coordinator coordinator;
     private final String app;
-    private final Room.Claim claim;
+    private final FairQueue.Job job;
     private final Loop loop;
     private final long deadlineNanos;
     /** Parts of earlier rounds that had nothing to wait for, and so have counted the demand, by their first cell. */
@@ -51,11 +52,11 @@ final class Gathering {
     private final Map<String, Reason> refused = new HashMap<>();
     private boolean waitIsOver;
 
-    Gathering(Coordinator coordinator, Query query, String app, Room.Claim claim, Loop loop) {
-        this.claim = claim;
+    Gathering(Coordinator coordinator, Query query, String app, FairQueue.Job job) {
+        this.job = job;
         this.coordinator = coordinator;
         this.app = app;
-        this.loop = loop;
+        this.loop = job.loop();
         this.deadlineNanos = coordinator.clock().monotonicNanos() + query.waitMillis() * 1_000_000L;
         this.waitIsOver = query.waitMillis() == 0;
     }
@@ -106,7 +107,7 @@ final class Gathering {
                 finished.containsKey(range.fromCell()) ? 0 : share,
                 app,
                 List.of());
-        return coordinator.fetcher().fetch(request, range.members(), claim, loop);
+        return coordinator.fetcher().fetch(request, range.members(), job);
     }
 
     /** The parts of several ranges, which share the query's weight. With no weight, all are fetched afresh. */
@@ -126,7 +127,7 @@ final class Gathering {
     CompletableFuture<List<Part>> fetchOnly(Query query, ShardRange range, int asOfChange, List<String> ids) {
         PartRequest request = new PartRequest(
                 query, range.group(), range.fromCell(), range.toCell(), ids.size(), asOfChange, null, 0, 0, app, ids);
-        return coordinator.fetcher().fetch(request, range.members(), claim, loop);
+        return coordinator.fetcher().fetch(request, range.members(), job);
     }
 
     long nowNanos() {

@@ -107,25 +107,20 @@ final class Listing {
         Pin firstUnasked = needed < pins.size() ? pins.get(needed) : null;
         return gathering
                 .settle(() -> fetchPage(cursor, pins.subList(0, needed), RING_SLACK * cursor.getPageSquareMeters()))
-                .thenApplyAsync(
-                        all -> {
-                            if (all.stream().anyMatch(part -> part.standing() == Part.Standing.EXPIRED)) {
-                                throw query.cursor() == null
-                                        ? new Refusal(
-                                                Refusal.Code.UNAVAILABLE,
-                                                "a shard changed during the listing; try again")
-                                        : new Refusal(
-                                                Refusal.Code.EXPIRED,
-                                                "cursor",
-                                                "cursor has expired: start again from the first page");
-                            }
-                            Parts parts = new Parts(all);
-                            List<Area.Box> missing = Stream.concat(
-                                            missingSoFar.stream(), parts.missing(query.area()).stream())
-                                    .toList();
-                            return page(cursor, parts, firstUnasked, missing);
-                        },
-                        coordinator.background());
+                .thenApply(all -> {
+                    if (all.stream().anyMatch(part -> part.standing() == Part.Standing.EXPIRED)) {
+                        throw query.cursor() == null
+                                ? new Refusal(Refusal.Code.UNAVAILABLE, "a shard changed during the listing; try again")
+                                : new Refusal(
+                                        Refusal.Code.EXPIRED,
+                                        "cursor",
+                                        "cursor has expired: start again from the first page");
+                    }
+                    Parts parts = new Parts(all);
+                    List<Area.Box> missing = Stream.concat(missingSoFar.stream(), parts.missing(query.area()).stream())
+                            .toList();
+                    return page(cursor, parts, firstUnasked, missing);
+                });
     }
 
     private CompletableFuture<List<Part>> fetchPage(Cursor cursor, List<Pin> pins, double ringSquareMeters) {

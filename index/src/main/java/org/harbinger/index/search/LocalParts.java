@@ -2,13 +2,11 @@ package org.harbinger.index.search;
 
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
-import org.harbinger.api.Area;
 import org.harbinger.api.Kind;
-import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
+import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.ReadPoint;
 import org.harbinger.cluster.Replicas;
@@ -19,6 +17,7 @@ import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -36,24 +35,18 @@ final class LocalParts {
     private static final long RETRY_NANOS = 20_000_000;
     static final long TOTALS_LIFE_NANOS = 100_000_000;
     private static final int MOST_SHARED_TOTALS = 4_096;
-    /** Work on more sensors than this leaves the event loops, so that a huge answer never delays a small one. */
-    private static final int LARGE_SCOPE = 8_000;
-
-    private static final double SMALL_AREA_METERS = 3_000;
 
     private record TotalsKey(Query query, long group, long fromCell, long toCell) {}
 
     private final Replicas replicas;
     private final Clock clock;
-    private final Executor background;
     private final Supplier<Topology> topology;
     private final Shared<TotalsKey, Part> totals;
 
-    LocalParts(Replicas replicas, Clock clock, Executor background, Supplier<Topology> topology) {
+    LocalParts(Replicas replicas, Clock clock, Supplier<Topology> topology) {
         this.topology = topology;
         this.replicas = replicas;
         this.clock = clock;
-        this.background = background;
         this.totals = new Shared<>(clock, TOTALS_LIFE_NANOS, TOTALS_LIFE_NANOS, MOST_SHARED_TOTALS);
     }
 
@@ -74,35 +67,34 @@ final class LocalParts {
         return Math.max(LEAST_PATIENCE_NANOS, PATIENCE_MILLIS * 1_000_000 - stalledNanos);
     }
 
-    /** Completes on {@code loop}, where it must be called. {@code maker} runs the work there, in its own time. */
-    CompletableFuture<Part> read(PartRequest request, Room.Claim claim, Loop loop, Executor maker) {
+    /** Completes on the job's loop, where it must be called. The work waits its turn there. */
+    CompletableFuture<Part> read(PartRequest request, FairQueue.Job job) {
         Query query = request.query();
         // A request that carries no demand is a second look, and must be a fresh one.
         if (!Coordinator.isSharedCount(query) || request.demandShare() == 0) {
-            return new Read(request, claim, loop, maker).start();
+            return new Read(request, job).start();
         }
         return totals.get(
                 new TotalsKey(query, request.group(), request.fromCell(), request.toCell()),
-                loop,
-                () -> new Read(request, claim, loop, maker).start());
+                job.loop(),
+                () -> new Read(request, job).start());
     }
 
     /** One request, from its confirmation to its part. Confined to its loop. */
-    private final class Read {
+    private final class Read implements FairQueue.Step {
         private final PartRequest request;
-        private final Room.Claim claim;
+        private final FairQueue.Job job;
         private final Loop loop;
-        private final Executor maker;
         private final CompletableFuture<Part> result = new CompletableFuture<>();
         private @Nullable CompletableFuture<ReadPoint> confirming;
         private @Nullable Cancellable timer;
+        private @Nullable ReadPoint point;
         private boolean decided;
 
-        Read(PartRequest request, Room.Claim claim, Loop loop, Executor maker) {
-            this.claim = claim;
-            this.maker = maker;
+        Read(PartRequest request, FairQueue.Job job) {
+            this.job = job;
             this.request = request;
-            this.loop = loop;
+            this.loop = job.loop();
         }
 
         CompletableFuture<Part> start() {
@@ -114,14 +106,14 @@ final class LocalParts {
 
         private void confirm() {
             Group group = replicas.local(request.group());
-            if (decided || group == null) {
+            if (decided || group == null || job.isClosed()) {
                 answer(null);
                 return;
             }
             confirming = group.confirmRead();
-            Futures.continueOn(loop, confirming, result, (point, failure) -> {
+            Futures.continueOn(loop, confirming, result, (confirmed, failure) -> {
                 if (failure == null) {
-                    answer(point);
+                    answer(confirmed);
                 } else if (!decided) {
                     loop.schedule(RETRY_NANOS, this::confirm);
                 }
@@ -136,7 +128,7 @@ final class LocalParts {
             }
         }
 
-        private void answer(@Nullable ReadPoint point) {
+        private void answer(@Nullable ReadPoint confirmed) {
             if (decided) {
                 return;
             }
@@ -144,6 +136,17 @@ final class LocalParts {
             if (timer != null) {
                 timer.cancel();
             }
+            point = confirmed;
+            job.queue(this);
+        }
+
+        @Override
+        public void drop() {
+            result.completeExceptionally(busy());
+        }
+
+        @Override
+        public void run() {
             Group group = replicas.local(request.group());
             ShardMachine machine =
                     group != null && group.isSound() && group.machine() instanceof ShardMachine shard ? shard : null;
@@ -161,31 +164,21 @@ final class LocalParts {
                     .setMaxAgeSeconds(kind.maxAgeSecondsAt(map.settings().qualityPollSeconds()));
             Vouch vouch = point == null ? null : ShardMachine.vouch(point);
             String leader = Objects.requireNonNullElse(group.leader(), "");
-            if (isLarge(request.query(), contents)) {
-                background.execute(() -> loop.execute(ending(PartMaker.make(request, contents, vouch, leader, clock))));
+            Part part = PartMaker.make(request, contents, vouch, leader, clock);
+            if (job.hold(part.rows().heapBytes())) {
+                result.complete(part);
             } else {
-                // Its own task, so that a bug halts the process and is not swallowed by a future.
-                maker.execute(() -> ending(PartMaker.make(request, contents, vouch, leader, clock))
-                        .run());
+                drop();
             }
         }
+    }
 
-        /** Claims the part's memory at once, on any thread, and gives the step that ends this read on its loop. */
-        private Runnable ending(Part part) {
-            return claim.tryAdd(part.rows().heapBytes())
-                    ? () -> result.complete(part)
-                    : () -> result.completeExceptionally(Room.full());
-        }
+    static ClusterException busy() {
+        return new ClusterException(ClusterException.Reason.BUSY, "too many queries are under way");
     }
 
     /** A query that may wait for sensors may as well wait for its shard. */
     static long patienceMillis(PartRequest request) {
         return Math.max(PATIENCE_MILLIS, request.waitLeftMillis());
-    }
-
-    private static boolean isLarge(Query query, Contents contents) {
-        boolean small = query.area() instanceof Area.Circle circle
-                && (circle.radiusMeters() <= SMALL_AREA_METERS || (query.mode() == Mode.TOP && query.limit() <= 100));
-        return !small && contents.table().slots() > LARGE_SCOPE;
     }
 }

@@ -24,6 +24,7 @@ import org.harbinger.index.search.wire.PartReply;
 import org.harbinger.index.shard.wire.Successor;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -56,36 +57,32 @@ final class PartFetcher {
         this.clock = clock;
     }
 
-    /** The parts, in order of cell, tile the request's range exactly. Call it on {@code loop}, where it completes. */
-    CompletableFuture<List<Part>> fetch(PartRequest request, List<String> servers, Room.Claim claim, Loop loop) {
+    /** The parts, in order of cell, tile the request's range exactly. Call it on the job's loop, where it completes. */
+    CompletableFuture<List<Part>> fetch(PartRequest request, List<String> servers, FairQueue.Job job) {
         CompletableFuture<Part> first = local.has(request.group())
-                ? local.read(request, claim, loop, loop)
+                ? local.read(request, job)
                         .exceptionally(PartFetcher::refuseIfBusy)
                         .thenCompose(part -> switch (part.standing()) {
-                            case MISSING -> new Race(request, servers, claim, loop).start();
-                            case UNCONFIRMED -> new Race(request.withoutWait(), servers, claim, loop).improveOn(part);
+                            case MISSING -> new Race(request, servers, job).start();
+                            case UNCONFIRMED -> new Race(request.withoutWait(), servers, job).improveOn(part);
                             case CURRENT, EXPIRED -> CompletableFuture.completedFuture(part);
                         })
-                : new Race(request, servers, claim, loop).start();
+                : new Race(request, servers, job).start();
         return first.thenCompose(part -> part.toCell() == request.toCell()
                 ? CompletableFuture.completedFuture(List.of(part))
-                : followSplits(request, part, claim, loop));
+                : followSplits(request, part, job));
     }
 
     private static Part refuseIfBusy(Throwable failure) {
-        throw isBusy(failure) ? overloaded() : new CompletionException(Futures.cause(failure));
+        throw isBusy(failure) ? Refusal.overloaded() : new CompletionException(Futures.cause(failure));
     }
 
     private static boolean isBusy(@Nullable Throwable failure) {
         return failure != null && ClusterException.of(failure).reason() == ClusterException.Reason.BUSY;
     }
 
-    private static Refusal overloaded() {
-        return new Refusal(Refusal.Code.OVER_QUOTA, "the servers that hold this area are overloaded");
-    }
-
     /** The map was stale: the shard has given part of its range away, and says to whom. */
-    private CompletableFuture<List<Part>> followSplits(PartRequest request, Part part, Room.Claim claim, Loop loop) {
+    private CompletableFuture<List<Part>> followSplits(PartRequest request, Part part, FairQueue.Job job) {
         List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
         if (part.toCell() > part.fromCell()) {
             pieces.add(CompletableFuture.completedFuture(List.of(part)));
@@ -99,8 +96,7 @@ final class PartFetcher {
                 pieces.add(fetch(
                         request.forRange(successor.getGroup(), cell, end),
                         known.isEmpty() ? successor.getServersList() : known,
-                        claim,
-                        loop));
+                        job));
                 cell = end;
             }
         }
@@ -123,7 +119,7 @@ final class PartFetcher {
     /** Asks other servers one after another, without waiting long for any. Confined to its loop. */
     private final class Race {
         private final PartRequest request;
-        private final Room.Claim claim;
+        private final FairQueue.Job job;
         private final Loop loop;
         private final AskPart ask;
         private final List<String> servers = new ArrayList<>();
@@ -137,10 +133,10 @@ final class PartFetcher {
         private int asked;
         private boolean busy;
 
-        Race(PartRequest request, List<String> members, Room.Claim claim, Loop loop) {
-            this.claim = claim;
+        Race(PartRequest request, List<String> members, FairQueue.Job job) {
+            this.job = job;
             this.request = request;
-            this.loop = loop;
+            this.loop = job.loop();
             this.ask = PartCodec.encode(request);
             members.stream().filter(server -> !server.equals(rpc.self())).forEach(servers::add);
             Collections.rotate(servers, turn.getAndIncrement());
@@ -179,6 +175,10 @@ final class PartFetcher {
 
         private void askNext() {
             timer.cancel();
+            if (job.isClosed()) {
+                result.completeExceptionally(Refusal.overloaded());
+                return;
+            }
             while (asked < servers.size()) {
                 if (!ask(awaitsAny()).isSilent()) {
                     hedgeLater(clock.monotonicNanos());
@@ -190,7 +190,7 @@ final class PartFetcher {
 
         private void hedgeLater(long askedAtNanos) {
             timer = loop.schedule(hedgeNanos(), () -> {
-                if (pending.stream().anyMatch(server -> health(server).isPlodding())
+                if (pending.stream().anyMatch(server -> health(server).isSlow())
                         && clock.monotonicNanos() - askedAtNanos < LATEST_HEDGE_NANOS) {
                     hedgeLater(askedAtNanos);
                 } else {
@@ -246,8 +246,8 @@ final class PartFetcher {
 
         /** On the network's thread, so that replies cannot pile up before a busy loop. Decoding doubles their size. */
         private ByteString keep(ByteString reply) {
-            if (!claim.tryAdd(2L * reply.size())) {
-                throw Room.full();
+            if (!job.hold(2L * reply.size())) {
+                throw LocalParts.busy();
             }
             return reply;
         }
@@ -259,7 +259,7 @@ final class PartFetcher {
                 for (String earlier : servers.subList(0, servers.indexOf(server))) {
                     ServerHealth loser = health(earlier);
                     loser.lostRace();
-                    if (pending.contains(earlier) && !loser.isPlodding()) {
+                    if (pending.contains(earlier) && !loser.isSlow()) {
                         loser.outlasted();
                     }
                 }
@@ -278,7 +278,7 @@ final class PartFetcher {
             if (unconfirmed != null && !awaitsAny()) {
                 finish(unconfirmed);
             } else if (pending.isEmpty() && busy) {
-                result.completeExceptionally(overloaded());
+                result.completeExceptionally(Refusal.overloaded());
             } else if (pending.isEmpty()) {
                 finish(Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell()));
             }

@@ -57,7 +57,7 @@ final class ServerHealth {
     }
 
     /** Whether it is answering, though slowly: its last reply took longer than it has been quiet since. */
-    boolean isPlodding() {
+    boolean isSlow() {
         return excusedUntilNanos - clock.monotonicNanos() > 0;
     }
 }

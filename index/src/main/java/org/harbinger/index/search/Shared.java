@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets callers with the same key share one piece of work for a short while after it starts. Thread-safe.
  *
- * <p>Work is renewed before its life is over. Until the new result is ready callers get the old one, so steady callers
+ * <p>Work is renewed before its life is over, and at once if it has failed. Until the new result is ready callers get the old one, so steady callers
  * never wait for the work, unless it takes longer than the time between renewal and the end of life.
  */
 final class Shared<K, V> {
@@ -46,6 +46,7 @@ final class Shared<K, V> {
                 key,
                 new Entry<>(fresh, null),
                 (old, _) -> Math.abs(nowNanos - old.newest.startedNanos) < renewalNanos
+                                && !old.newest.result.isCompletedExceptionally()
                         ? old
                         : new Entry<>(fresh, old.newest));
         if (entry.newest.equals(fresh)) {

@@ -2,13 +2,11 @@ package org.harbinger.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.RealHost;
-import org.harbinger.runtime.Uplink;
 import org.junit.jupiter.api.Test;
 
 /** A step that throws must fail its query. One that is left waiting holds its place on the server for ever. */
@@ -38,20 +36,17 @@ class FailedStepTest {
     }
 
     @Test
-    void sharedWorkFailsEveryoneWhoSharesIt() {
+    void sharedWorkFailsEveryoneWhoSharesItAndNobodyLater() {
         Shared<String, String> shared = new Shared<>(RealHost.CLOCK, Long.MAX_VALUE, Long.MAX_VALUE, 10);
+        CompletableFuture<String> work = new CompletableFuture<>();
+        CompletableFuture<String> first = shared.get("key", inline, () -> work);
+        CompletableFuture<String> second = shared.get("key", inline, CompletableFuture::new);
+        work.completeExceptionally(new IllegalStateException("broken"));
+        assertThat(first).isCompletedExceptionally();
+        assertThat(second).isCompletedExceptionally();
         assertThat(shared.get("key", inline, FailedStepTest::broken)).isCompletedExceptionally();
-        assertThat(shared.get("key", inline, CompletableFuture::new)).isCompletedExceptionally();
-    }
-
-    @Test
-    void aRequestGivesBackItsPlaceInTheBacklog() {
-        Backlog backlog = new Backlog(inline, RealHost.CLOCK, Uplink.ENDLESS);
-        for (int i = 0; i < 10_000; i++) {
-            assertThat(backlog.admit(false, FailedStepTest::broken)).isCompletedExceptionally();
-        }
-        assertThat(backlog.admit(false, () -> CompletableFuture.completedFuture(ByteString.EMPTY)))
-                .isCompletedWithValue(ByteString.EMPTY);
+        assertThat(shared.get("key", inline, () -> CompletableFuture.completedFuture("new")))
+                .isCompletedWithValue("new");
     }
 
     private static <T> CompletableFuture<T> broken() {

@@ -14,16 +14,16 @@ class ServerHealthTest {
     void aSlowServerIsExcusedUntilItHasBeenQuietForLongerThanItsLastReplyTook() {
         answerAfter(300);
         simulation.runFor(Duration.ofMillis(290));
-        assertThat(health.isPlodding()).isTrue();
+        assertThat(health.isSlow()).isTrue();
         simulation.runFor(Duration.ofMillis(20));
-        assertThat(health.isPlodding()).isFalse();
+        assertThat(health.isSlow()).isFalse();
     }
 
     @Test
     void aServerThatHasCaughtUpHasNoExcuse() {
         answerAfter(900);
         answerAfter(5);
-        assertThat(health.isPlodding()).isFalse();
+        assertThat(health.isSlow()).isFalse();
     }
 
     @Test

@@ -18,7 +18,6 @@ import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
-import org.harbinger.runtime.Uplink;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Route;
@@ -79,7 +78,7 @@ final class Front implements Callable<Integer> {
         Path credentials = folder.resolve("credentials");
         Credentials.create(credentials);
         try (RealHost host = RealHost.start(cores, Credentials.load(credentials, Role.SERVER), folder.resolve("host"));
-                HttpFront front = new HttpFront(host, Uplink.ENDLESS, routes, (_, _) -> "", (_, _, _) -> {})) {
+                HttpFront front = new HttpFront(host, routes, (_, _) -> "", (_, _, _) -> {})) {
             System.out.println("ready http://127.0.0.1:" + front.listen(new HostPort("127.0.0.1", 0), null));
             feed.run(updatesPerSecond);
             Thread.currentThread().join(); // Serves until it is killed.

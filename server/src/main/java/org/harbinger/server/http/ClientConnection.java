@@ -256,7 +256,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 fullyRead = true;
                 if (route != null && request != null) {
                     handling = true;
-                    front.dispatcher().serve(route, request, lane);
+                    front.dispatcher().serve(route, request);
                 } else {
                     endIfDone();
                 }
@@ -308,12 +308,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             }
             transfer = new Transfer(context, lane, reply.content(), () -> {
                 front.observer().served(route, reply.status().code(), System.nanoTime() - arrivedNanos);
-                if (transfer != null
-                        && reply.status().code() == 200
-                        && route != null
-                        && route.access() == Route.Access.APP) {
-                    lane.turnstile().replied(transfer.bytes());
-                }
                 fullySent = true;
                 forgetTransferUnlessItMayExpire();
                 endIfDone();

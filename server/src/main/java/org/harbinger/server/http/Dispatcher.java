@@ -7,45 +7,28 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import org.harbinger.api.Refusal;
 
-/** Takes whole requests from the connections, and decides which of them run, and where. */
+/** Takes whole requests from the connections, and runs their handlers. A search queues for its loop in the index. */
 final class Dispatcher implements AutoCloseable {
     private static final int MAX_BLOCKING_REQUESTS = 1024;
 
     private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
     private final Semaphore blockingSlots = new Semaphore(MAX_BLOCKING_REQUESTS);
 
-    /** Runs a request's handler if there is room, and replies on the lane's loop. */
-    void serve(Route route, Request request, HttpLane lane) {
-        start(route, request, lane)
+    /** Runs a request's handler if there is room, and replies on the connection's loop. */
+    void serve(Route route, Request request) {
+        start(route, request)
                 .whenComplete((reply, failure) -> request.reply(failure == null ? reply : Reply.failure(failure)));
     }
 
-    private CompletableFuture<Reply> start(Route route, Request request, HttpLane lane) {
+    private CompletableFuture<Reply> start(Route route, Request request) {
         try {
             return switch (route.handler()) {
-                case Route.OnLoop handler when route.access() == Route.Access.ANYONE -> handler.handle(request);
-                case Route.OnLoop handler
-                when lane.turnstile().tryPass() -> serveOnLoop(handler, request, lane.admission());
-                case Route.OnLoop handler ->
-                    lane.turnstile()
-                            .await()
-                            .thenCompose(passed -> passed
-                                    ? serveOnLoop(handler, request, lane.admission())
-                                    : CompletableFuture.failedFuture(overloaded()));
+                case Route.OnLoop handler -> handler.handle(request);
                 case Route.Blocking handler -> serveBlocking(handler, request, route.access());
             };
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
-    }
-
-    private static CompletableFuture<Reply> serveOnLoop(Route.OnLoop handler, Request request, Admission admission) {
-        if (!admission.tryEnter()) {
-            throw overloaded();
-        }
-        return CompletableFuture.completedFuture(request)
-                .thenCompose(handler::handle)
-                .whenComplete((_, _) -> admission.leave());
     }
 
     private CompletableFuture<Reply> serveBlocking(Route.Blocking handler, Request request, Route.Access access) {
@@ -64,7 +47,7 @@ final class Dispatcher implements AutoCloseable {
     }
 
     static Refusal overloaded() {
-        return new Refusal(Refusal.Code.OVER_QUOTA, "this server is overloaded; try another, or again in a second");
+        return Refusal.overloaded();
     }
 
     @Override

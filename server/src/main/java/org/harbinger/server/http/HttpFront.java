@@ -35,7 +35,6 @@ import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Transport;
-import org.harbinger.runtime.Uplink;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,12 +75,12 @@ public final class HttpFront implements AutoCloseable {
 
     private volatile boolean draining;
 
-    public HttpFront(RealHost host, Uplink uplink, List<Route> routes, Guard guard, Observer observer) {
+    public HttpFront(RealHost host, List<Route> routes, Guard guard, Observer observer) {
         this.host = host;
         this.router = new Router(routes);
         this.guard = guard;
         this.observer = observer;
-        host.queryLoops().forEach(loop -> lanes.put(loop, new HttpLane(loop, host.clock(), uplink)));
+        host.queryLoops().forEach(loop -> lanes.put(loop, new HttpLane(loop)));
     }
 
     /** Starts to serve, over TLS unless {@code tls} is null, and returns the port. */
@@ -194,10 +193,7 @@ public final class HttpFront implements AutoCloseable {
 
     /** How far behind the slowest loop is. */
     public long lagNanos() {
-        return lanes.values().stream()
-                .mapToLong(lane -> lane.admission().lagNanos())
-                .max()
-                .orElse(0);
+        return lanes.values().stream().mapToLong(HttpLane::lagNanos).max().orElse(0);
     }
 
     /** Stops listening, and ends each connection with its next reply, so that clients go elsewhere and lose nothing. */

@@ -1,10 +1,7 @@
 package org.harbinger.server.http;
 
 import java.util.LinkedHashSet;
-import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
-import org.harbinger.runtime.Turnstile;
-import org.harbinger.runtime.Uplink;
 
 /** What the connections of one event loop share. Not thread-safe. */
 final class HttpLane {
@@ -14,31 +11,30 @@ final class HttpLane {
     /** So does each of these. With no bound, a burst of large answers would all be half sent at once. */
     private static final int MAX_YIELDING_TRANSFERS = 16;
 
-    /** Over all lanes, the answers that may be queued in a congested network: a tenth of a second of 100 Mbit/s. */
-    private static final long WINDOW_BYTES = 1_000_000;
+    private static final long LAG_PERIOD_NANOS = 100_000_000;
 
     private final Loop loop;
-    private final Turnstile turnstile;
-    private final Admission admission = new Admission(System.nanoTime());
     private final LinkedHashSet<Transfer> blocked = new LinkedHashSet<>();
     private int yielding;
+    private long tickedNanos = System.nanoTime();
+    private volatile long lagNanos;
 
-    HttpLane(Loop loop, Clock clock, Uplink uplink) {
+    HttpLane(Loop loop) {
         this.loop = loop;
-        this.turnstile = new Turnstile(loop, clock, uplink, WINDOW_BYTES);
-        loop.repeat(Admission.TICK_NANOS, () -> admission.tick(System.nanoTime()));
+        loop.repeat(LAG_PERIOD_NANOS, () -> {
+            long nowNanos = System.nanoTime();
+            lagNanos = Math.max(0, nowNanos - tickedNanos - LAG_PERIOD_NANOS);
+            tickedNanos = nowNanos;
+        });
     }
 
     Loop loop() {
         return loop;
     }
 
-    Turnstile turnstile() {
-        return turnstile;
-    }
-
-    Admission admission() {
-        return admission;
+    /** How late the loop's last timer was. Any thread may ask. */
+    long lagNanos() {
+        return lagNanos;
     }
 
     /** Whether a transfer should go straight on to its next piece, since enough others are waiting for their turn. */

@@ -38,7 +38,8 @@ public record Reply(HttpResponseStatus status, HttpHeaders headers, Content cont
     }
 
     static Reply problem(HttpResponseStatus status, String detail, @Nullable String parameter) {
-        Problem problem = new Problem("about:blank", status.reasonPhrase(), status.code(), detail, parameter);
+        Problem problem = new Problem(
+                Problem.typeOf(status.code(), parameter), status.reasonPhrase(), status.code(), detail, parameter);
         Reply reply = json(status, Problem.MEDIA_TYPE, problem);
         return switch (status.code()) {
             case 401 -> reply.with(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
@@ -48,7 +49,7 @@ public record Reply(HttpResponseStatus status, HttpHeaders headers, Content cont
     }
 
     /** A refusal goes to the user as it is. Anything else is a bug, whose details stay in the log. */
-    static Reply failure(Throwable failure) {
+    public static Reply failure(Throwable failure) {
         if (failure instanceof CompletionException && failure.getCause() != null) {
             return failure(failure.getCause());
         }

@@ -37,7 +37,6 @@ final class Transfer {
     private final Content content;
     private final Runnable whenSent;
     private long blockedNanos;
-    private long bytes;
     private @Nullable Cancellable expiry;
 
     /** {@code whenSent} runs once the socket has taken everything; never, if the connection breaks. */
@@ -69,7 +68,6 @@ final class Transfer {
     }
 
     private void write(HttpContent message) {
-        bytes += message.content().readableBytes();
         ChannelFuture written = context.writeAndFlush(message);
         boolean taken = written.isDone();
         if (content.isDone() && (!taken || isSlow())) {
@@ -119,11 +117,6 @@ final class Transfer {
 
     private boolean isSlow() {
         return blockedNanos > SLOW_NANOS;
-    }
-
-    /** The size of the body so far. */
-    long bytes() {
-        return bytes;
     }
 
     boolean mayExpire() {

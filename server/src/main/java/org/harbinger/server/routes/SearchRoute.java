@@ -11,12 +11,14 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
 import org.harbinger.api.SpareRows;
 import org.harbinger.api.WireNames;
 import org.harbinger.index.IndexNode;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.Uplink;
 import org.harbinger.server.http.Content;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
@@ -39,7 +41,7 @@ public final class SearchRoute {
 
     /**
      * What answers a query. It is called on a loop, must not block, and completes its future on that loop, with rows
-     * that it has no more use for.
+     * that it has no more use for. Whoever completes the future first calls the work off.
      */
     public interface Index {
         CompletableFuture<Answer> search(Query query, String app, Loop loop);
@@ -48,19 +50,25 @@ public final class SearchRoute {
     private final Index index;
     private final Function<Query, List<String>> betterServers;
     private final Clock clock;
+    private final Uplink uplink;
     private final LongSupplier expiredThroughNanos;
 
     public SearchRoute(IndexNode node) {
-        this(node::search, node::betterServersFor, node.clock(), node.clock()::expiredThroughNanos);
+        this(node::search, node::betterServersFor, node.clock(), node.clock()::expiredThroughNanos, node.uplink());
     }
 
     /** For any other index, such as one that is measured against ours. */
     public SearchRoute(Index index, Function<Query, List<String>> betterServers, Clock clock) {
-        this(index, betterServers, clock, clock::monotonicNanos);
+        this(index, betterServers, clock, clock::monotonicNanos, Uplink.ENDLESS);
     }
 
     private SearchRoute(
-            Index index, Function<Query, List<String>> betterServers, Clock clock, LongSupplier expiredThroughNanos) {
+            Index index,
+            Function<Query, List<String>> betterServers,
+            Clock clock,
+            LongSupplier expiredThroughNanos,
+            Uplink uplink) {
+        this.uplink = uplink;
         this.expiredThroughNanos = expiredThroughNanos;
         this.index = index;
         this.betterServers = betterServers;
@@ -78,18 +86,24 @@ public final class SearchRoute {
         Format format = named == null
                 ? Format.accepted(request.headers().get(HttpHeaderNames.ACCEPT, ""))
                 : WireNames.parse(Format.class, "format", named);
-        return index.search(query, request.caller(), request.loop()).thenApply(answer -> {
-            AnswerEncoder encoder = new AnswerEncoder(format, query, answer, request.arrivedNanos());
-            boolean compressed = answer.rows().size() >= LEAST_COMPRESSED_ROWS
-                    && Format.weightIn(request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, ""), "gzip") > 0;
-            Content content = new AnswerContent(encoder, answer.rows(), compressed ? new Gzip() : null);
-            Reply reply = Reply.of(HttpResponseStatus.OK, format.mediaType(), content);
-            if (compressed) {
-                reply.with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
-            }
-            List<String> holders = betterServers.apply(query);
-            return holders.isEmpty() ? reply : reply.with(SearchUrl.HOLDERS_HEADER, String.join(" ", holders));
-        });
+        CompletableFuture<Answer> found = index.search(query, request.caller(), request.loop());
+        request.onAbandoned(
+                () -> found.completeExceptionally(new Refusal(Refusal.Code.UNAVAILABLE, "the client has left")));
+        return found.handle(
+                (answer, failure) -> failure == null ? reply(request, query, format, answer) : Reply.failure(failure));
+    }
+
+    private Reply reply(Request request, Query query, Format format, Answer answer) {
+        AnswerEncoder encoder = new AnswerEncoder(format, query, answer, request.arrivedNanos());
+        boolean compressed = answer.rows().size() >= LEAST_COMPRESSED_ROWS
+                && Format.weightIn(request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, ""), "gzip") > 0;
+        Content content = new AnswerContent(encoder, answer.rows(), compressed ? new Gzip() : null);
+        Reply reply = Reply.of(HttpResponseStatus.OK, format.mediaType(), content);
+        if (compressed) {
+            reply.with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
+        }
+        List<String> holders = betterServers.apply(query);
+        return holders.isEmpty() ? reply : reply.with(SearchUrl.HOLDERS_HEADER, String.join(" ", holders));
     }
 
     private final class AnswerContent implements Content {
@@ -115,6 +129,7 @@ public final class SearchRoute {
             } else {
                 pack(piece, out);
             }
+            uplink.count(out.size());
             return allocator.directBuffer(out.size()).writeBytes(out.array(), 0, out.size());
         }
 

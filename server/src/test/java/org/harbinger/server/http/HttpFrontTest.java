@@ -36,7 +36,6 @@ import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
-import org.harbinger.runtime.Uplink;
 import org.harbinger.wire.Problem;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -83,7 +82,7 @@ class HttpFrontTest {
             }
             return "";
         };
-        front = new HttpFront(host, Uplink.ENDLESS, routes, guard, (_, status, _) -> SERVED.add(status));
+        front = new HttpFront(host, routes, guard, (_, status, _) -> SERVED.add(status));
         port = front.listen(HostPort.parse("127.0.0.1:0"), null);
     }
 
@@ -125,7 +124,7 @@ class HttpFrontTest {
             arrived.release();
             return reply.thenApplyAsync(ready -> ready, request.loop());
         });
-        try (HttpFront leaving = new HttpFront(host, Uplink.ENDLESS, List.of(slow), (_, _) -> "", (_, _, _) -> {})) {
+        try (HttpFront leaving = new HttpFront(host, List.of(slow), (_, _) -> "", (_, _, _) -> {})) {
             int itsPort = leaving.listen(HostPort.parse("127.0.0.1:0"), null);
             try (Socket idle = new Socket(InetAddress.getLoopbackAddress(), itsPort);
                     Socket busy = new Socket(InetAddress.getLoopbackAddress(), itsPort)) {
@@ -169,7 +168,7 @@ class HttpFrontTest {
             arrived.release();
             return go.thenApply(_ -> Reply.of(HttpResponseStatus.OK, "text/plain", new TwoPieces()));
         });
-        try (HttpFront busy = new HttpFront(host, Uplink.ENDLESS, List.of(held), (_, _) -> "", (_, _, _) -> {})) {
+        try (HttpFront busy = new HttpFront(host, List.of(held), (_, _) -> "", (_, _, _) -> {})) {
             int itsPort = busy.listen(HostPort.parse("127.0.0.1:0"), null);
             Socket[] clients = new Socket[burst];
             for (int i = 0; i < burst; i++) {
@@ -358,7 +357,7 @@ class HttpFrontTest {
 
     @Test
     void saysWhenItsPortIsTaken() {
-        try (HttpFront second = new HttpFront(host, Uplink.ENDLESS, List.of(), (_, _) -> "", (_, _, _) -> {})) {
+        try (HttpFront second = new HttpFront(host, List.of(), (_, _) -> "", (_, _, _) -> {})) {
             assertThatIOException()
                     .isThrownBy(() -> second.listen(new HostPort("127.0.0.1", port), null))
                     .withMessageContainingAll("127.0.0.1:" + port, "in use");
@@ -367,7 +366,7 @@ class HttpFrontTest {
 
     @Test
     void closesConnectionsPastItsLimitAndServesTheRest() throws IOException {
-        try (HttpFront small = new HttpFront(host, Uplink.ENDLESS, List.of(), (_, _) -> "", (_, _, _) -> {})) {
+        try (HttpFront small = new HttpFront(host, List.of(), (_, _) -> "", (_, _, _) -> {})) {
             int smallPort = small.listen(HostPort.parse("127.0.0.1:0"), null, 1);
             try (Socket first = new Socket(InetAddress.getLoopbackAddress(), smallPort);
                     Socket second = new Socket(InetAddress.getLoopbackAddress(), smallPort)) {

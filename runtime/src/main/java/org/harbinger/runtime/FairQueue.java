@@ -1,0 +1,319 @@
+package org.harbinger.runtime;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one queue in which a loop's costly work waits. Confined to its loop, but for {@link Job#hold}.
+ *
+ * <p>Each app has a line for its small jobs and one for its large. The line that has used least of the loop's time goes
+ * next (Goyal, Vin and Cheng, "Start-time fair queueing", 1996), in short turns between which the loop reads its
+ * sockets. Nothing runs while the network has yet to carry what was sent before.
+ *
+ * <p>A burst waits its turn. A line that stands without shrinking is an overload (after Nichols and Jacobson,
+ * "Controlling queue delay", 2012), and until it has been calm again it takes only what it can start almost at once.
+ * A job that has begun is never shed, since its work so far would be lost.
+ */
+public final class FairQueue {
+    private static final long TURN_NANOS = 1_000_000;
+    /** When refusals take much of the loop, turns grow to match, up to this. */
+    private static final long LONGEST_TURN_NANOS = 8_000_000;
+    /** What any step is charged, so that lines take turns on a clock that work does not move. */
+    private static final long LEAST_STEP_NANOS = 5_000;
+
+    /** A line whose first step has waited less is not standing. */
+    private static final long SHORT_WAIT_NANOS = 20_000_000;
+
+    private static final long BURST_PATIENCE_NANOS = 750_000_000;
+    private static final long STANDING_NANOS = 1_000_000_000;
+    /** A herd fills a thin network for seconds, and waiting for that costs no core. */
+    private static final int NETWORK_PATIENCE_TIMES = 4;
+
+    /** In an overload a line takes jobs that should start this soon, and sheds those that are a little later. */
+    private static final long OVERLOAD_WAIT_NANOS = 40_000_000;
+
+    private static final long OVERLOAD_PATIENCE_NANOS = 50_000_000;
+    private static final long CALM_NANOS = 4_000_000_000L;
+    private static final long PACE_PERIOD_NANOS = 100_000_000;
+    private static final int FEWEST_ALLOWED_STEPS = 4;
+
+    /** The answers that may be queued in a congested network: a tenth of a second of 100 Mbit/s. */
+    private static final long WINDOW_BYTES = 1_000_000;
+
+    private static final long WINDOW_LOOK_NANOS = 2_000_000;
+    /** Of one line, those that wait for something else included. */
+    private static final int MOST_JOBS = 16_384;
+    /** Less is not counted, so that large jobs never crowd out small ones. */
+    private static final int LEAST_COUNTED_BYTES = 16 << 10;
+
+    /** A piece of a job. */
+    public interface Step {
+        void run();
+
+        /** Called instead of {@link #run} if the job has been shed or closed. */
+        void drop();
+    }
+
+    private record Queued(Job job, Step step, long sinceNanos) {}
+
+    private final Loop loop;
+    private final Clock clock;
+    private final Uplink uplink;
+    private final long mostBytes;
+    private final AtomicLong heldBytes = new AtomicLong();
+    /** By app. Only the operator makes apps, so it stays small. */
+    private final Map<String, List<Line>> lines = new HashMap<>();
+
+    private final List<Line> waiting = new ArrayList<>();
+    private final Runnable turn = this::turn;
+    private long leastUsedNanos;
+    private long turnEndedNanos;
+    private long networkFullNanos;
+    private boolean turnDue;
+    private boolean inStep;
+
+    /** Its jobs may {@link Job#hold} up to {@code mostBytes} in all. */
+    public FairQueue(Loop loop, Clock clock, Uplink uplink, long mostBytes) {
+        this.loop = loop;
+        this.clock = clock;
+        this.uplink = uplink;
+        this.mostBytes = mostBytes;
+        this.networkFullNanos = clock.monotonicNanos() - CALM_NANOS;
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    /** Opens a job, or gives null if its line is overloaded. */
+    public @Nullable Job admit(String app, boolean large) {
+        Line line = lineOf(app, large);
+        return line.admits(clock.monotonicNanos()) ? new Job(line) : null;
+    }
+
+    /** Whether a new job would wait. A second copy of a request is then not worth taking. */
+    public boolean isBackedUp(String app, boolean large) {
+        return lineOf(app, large).waitNanos(clock.monotonicNanos()) > SHORT_WAIT_NANOS;
+    }
+
+    /** Whether the caller runs inside a step, and so has had its turn. */
+    public boolean inStep() {
+        return inStep;
+    }
+
+    private Line lineOf(String app, boolean large) {
+        List<Line> own = lines.get(app);
+        if (own == null) {
+            own = List.of(new Line(), new Line());
+            lines.put(app, own);
+        }
+        return own.get(large ? 1 : 0);
+    }
+
+    private void turn() {
+        long nowNanos = clock.monotonicNanos();
+        long leftNanos =
+                Math.clamp(turnEndedNanos == 0 ? 0 : nowNanos - turnEndedNanos, TURN_NANOS, LONGEST_TURN_NANOS);
+        boolean networkFull = false;
+        while (leftNanos > 0 && !waiting.isEmpty()) {
+            if (uplink.queuedBytes() >= WINDOW_BYTES) {
+                networkFull = true;
+                networkFullNanos = nowNanos;
+                for (Line line : List.copyOf(waiting)) {
+                    line.shed(nowNanos);
+                }
+                break;
+            }
+            Line line = leastUsed();
+            line.runNext(nowNanos);
+            long startedNanos = nowNanos;
+            nowNanos = clock.monotonicNanos();
+            long costNanos = Math.max(LEAST_STEP_NANOS, nowNanos - startedNanos);
+            line.usedNanos += costNanos;
+            leftNanos -= costNanos;
+        }
+        turnDue = !waiting.isEmpty();
+        turnEndedNanos = turnDue ? nowNanos : 0;
+        if (turnDue) {
+            // A timer, unlike a queued task, runs after the loop has looked at its sockets.
+            loop.schedule(networkFull ? WINDOW_LOOK_NANOS : 0, turn);
+        }
+    }
+
+    private Line leastUsed() {
+        Line least = waiting.getFirst();
+        for (int i = 1; i < waiting.size(); i++) {
+            least = waiting.get(i).usedNanos < least.usedNanos ? waiting.get(i) : least;
+        }
+        leastUsedNanos = least.usedNanos;
+        return least;
+    }
+
+    private final class Line {
+        private final Deque<Queued> steps = new ArrayDeque<>();
+        private final AtomicLong ownBytes = new AtomicLong();
+        private long usedNanos;
+        private int jobs;
+
+        private long stoodFromNanos;
+        /** The most steps since the line began to stand; 0 if it is not standing. */
+        private int longest;
+
+        private long overloadedUntilNanos = clock.monotonicNanos();
+        private long pacedFromNanos = overloadedUntilNanos;
+        private int stepsInPeriod;
+        private int stepsInLastPeriod;
+
+        boolean admits(long nowNanos) {
+            long allowed = Math.max(stepsInLastPeriod, stepsInPeriod) * OVERLOAD_WAIT_NANOS / PACE_PERIOD_NANOS;
+            if (jobs < MOST_JOBS
+                    && (!isOverloaded(nowNanos) || steps.size() < Math.max(FEWEST_ALLOWED_STEPS, allowed))) {
+                return true;
+            }
+            overloadedUntilNanos = nowNanos + CALM_NANOS;
+            return false;
+        }
+
+        void add(Queued step) {
+            if (steps.isEmpty()) {
+                // Time spent idle earns nothing.
+                usedNanos = Math.max(usedNanos, leastUsedNanos);
+                waiting.add(this);
+            }
+            steps.add(step);
+        }
+
+        void runNext(long nowNanos) {
+            shed(nowNanos);
+            if (steps.isEmpty()) {
+                return;
+            }
+            if (nowNanos - pacedFromNanos >= PACE_PERIOD_NANOS) {
+                stepsInLastPeriod = (int) (stepsInPeriod * PACE_PERIOD_NANOS / (nowNanos - pacedFromNanos));
+                stepsInPeriod = 0;
+                pacedFromNanos = nowNanos;
+            }
+            stepsInPeriod++;
+            Queued next = remove();
+            next.job.begun = true;
+            inStep = true;
+            next.step.run();
+            inStep = false;
+        }
+
+        /** Drops the steps at the front that nobody wants, or that have waited too long. */
+        void shed(long nowNanos) {
+            int times = nowNanos - networkFullNanos < STANDING_NANOS ? NETWORK_PATIENCE_TIMES : 1;
+            long waitNanos = waitNanos(nowNanos);
+            if (waitNanos <= SHORT_WAIT_NANOS) {
+                longest = 0;
+            } else {
+                stoodFromNanos = longest == 0 ? nowNanos : stoodFromNanos;
+                longest = Math.max(longest, steps.size());
+                double shareAllowed = 2 - (double) (nowNanos - stoodFromNanos) / (times * STANDING_NANOS);
+                // One long pause of the process makes every step late, and is no overload.
+                boolean late = Math.min(waitNanos, nowNanos - stoodFromNanos) > times * BURST_PATIENCE_NANOS;
+                if (late || steps.size() > shareAllowed * longest) {
+                    overloadedUntilNanos = nowNanos + CALM_NANOS;
+                }
+            }
+            while (!steps.isEmpty()) {
+                Job first = steps.getFirst().job;
+                boolean late = isOverloaded(nowNanos) && !first.begun && waitNanos(nowNanos) > OVERLOAD_PATIENCE_NANOS;
+                if (!late && !first.closed) {
+                    return;
+                }
+                first.close();
+                remove().step.drop();
+            }
+        }
+
+        private Queued remove() {
+            Queued first = steps.remove();
+            if (steps.isEmpty()) {
+                waiting.remove(this);
+                longest = 0;
+            }
+            return first;
+        }
+
+        private long waitNanos(long nowNanos) {
+            return steps.isEmpty() ? 0 : nowNanos - steps.getFirst().sinceNanos;
+        }
+
+        private boolean isOverloaded(long nowNanos) {
+            return overloadedUntilNanos - nowNanos > 0;
+        }
+    }
+
+    /** One request's place. Close it when the request ends, or its caller leaves. */
+    public final class Job {
+        private final Line line;
+        private boolean begun;
+        private volatile boolean closed;
+        // Guarded by this.
+        private long bytes;
+
+        private Job(Line line) {
+            this.line = line;
+            line.jobs++;
+        }
+
+        public Loop loop() {
+            return loop;
+        }
+
+        /** Runs or drops a step later, never inside this call. */
+        public void queue(Step step) {
+            line.add(new Queued(this, step, clock.monotonicNanos()));
+            if (!turnDue) {
+                turnDue = true;
+                loop.execute(turn);
+            }
+        }
+
+        /** Charges the job's line for work that will be done outside any step. */
+        public void charge(long nanos) {
+            line.usedNanos += nanos;
+        }
+
+        /**
+         * Counts memory until the job is closed. If this gives false, let go of it and fail the request. A line may have
+         * half of what the others leave. Any thread.
+         */
+        public boolean hold(long more) {
+            return more < LEAST_COUNTED_BYTES || take(more);
+        }
+
+        private synchronized boolean take(long more) {
+            if (closed || line.ownBytes.get() + heldBytes.get() + 2 * more > mostBytes) {
+                return false;
+            }
+            bytes += more;
+            line.ownBytes.addAndGet(more);
+            heldBytes.addAndGet(more);
+            return true;
+        }
+
+        public boolean isClosed() {
+            return closed;
+        }
+
+        public synchronized void close() {
+            if (!closed) {
+                closed = true;
+                line.jobs--;
+                if (bytes > 0) {
+                    line.ownBytes.addAndGet(-bytes);
+                    heldBytes.addAndGet(-bytes);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package org.harbinger.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A queue on a model loop, whose clock moves only as steps work or the loop idles. */
+class FairQueueTest implements Loop, Clock {
+    private static final long MILLI = 1_000_000;
+    private static final long SECOND = 1_000 * MILLI;
+
+    private final Deque<Runnable> tasks = new ArrayDeque<>();
+    private final List<App> apps = new ArrayList<>();
+    private long nowNanos = 1;
+    private final FairQueue queue = new FairQueue(this, this, Uplink.ENDLESS, 1_000_000);
+
+    private final class App {
+        final String name;
+        final boolean large;
+        final long costNanos;
+        long gapNanos;
+        long nextNanos = nowNanos;
+        int served;
+        int refused;
+        long longestNanos;
+
+        App(String name, boolean large, long costNanos, int perSecond) {
+            this.name = name;
+            this.large = large;
+            this.costNanos = costNanos;
+            this.gapNanos = SECOND / perSecond;
+            apps.add(this);
+        }
+
+        void send(long sentNanos) {
+            FairQueue.Job job = queue.admit(name, large);
+            if (job == null) {
+                refused++;
+                return;
+            }
+            job.queue(step(() -> end(job, sentNanos, true), () -> end(job, sentNanos, false)));
+        }
+
+        void end(FairQueue.Job job, long sentNanos, boolean whole) {
+            nowNanos += whole ? costNanos : 0;
+            served += whole ? 1 : 0;
+            refused += whole ? 0 : 1;
+            longestNanos = Math.max(longestNanos, nowNanos - sentNanos);
+            job.close();
+        }
+    }
+
+    @Test
+    void aFloodKeepsTheLoopBusyAndItsWaitsShortAndCostsAnotherAppNothing() {
+        App flood = new App("flood", false, MILLI / 10, 100_000);
+        App modest = new App("modest", false, MILLI / 10, 2_000);
+        run(2);
+        assertThat(modest.refused).isZero();
+        run(2);
+        assertThat(modest.refused).isZero();
+        assertThat(modest.longestNanos).isLessThan(5 * MILLI);
+        assertThat(flood.served).isBetween(15_500, 16_500);
+        assertThat(flood.longestNanos).isLessThan(55 * MILLI);
+
+        flood.gapNanos = SECOND / 5_000;
+        run(1);
+        run(1);
+        assertThat(flood.refused).isZero();
+    }
+
+    @Test
+    void costlyJobsGetAShareOfTheTimeAndNotOfTheTurnsEvenWithinOneApp() {
+        App counts = new App("app", true, 2 * MILLI, 3_000);
+        App nearby = new App("app", false, MILLI / 10, 4_000);
+        run(2);
+        run(2);
+        assertThat(nearby.refused).isZero();
+        assertThat(nearby.longestNanos).isLessThan(10 * MILLI);
+        assertThat(counts.served).isBetween(550, 650);
+    }
+
+    @Test
+    void aBurstAndALongPauseShedNothing() {
+        App app = new App("app", false, MILLI / 10, 5_000);
+        run(1);
+        for (int i = 0; i < 2_000; i++) {
+            app.send(nowNanos);
+        }
+        nowNanos += 6 * SECOND;
+        app.nextNanos = nowNanos;
+        run(2);
+        assertThat(app.refused).isZero();
+    }
+
+    @Test
+    void theWorkOfACallerWhoHasLeftIsDropped() {
+        List<String> log = new ArrayList<>();
+        FairQueue.Job job = queue.admit("app", false);
+        job.queue(step(() -> log.add("ran"), () -> log.add("dropped")));
+        job.close();
+        run(1);
+        assertThat(log).containsExactly("dropped");
+    }
+
+    @Test
+    void oneLineCannotHoldAllTheMemory() {
+        FairQueue.Job greedy = queue.admit("greedy", true);
+        assertThat(greedy.hold(450_000)).isTrue();
+        assertThat(greedy.hold(100_000)).isFalse();
+        assertThat(queue.admit("other", true).hold(200_000)).isTrue();
+        greedy.close();
+        assertThat(greedy.hold(100_000)).isFalse();
+        assertThat(queue.admit("greedy", true).hold(400_000)).isTrue();
+    }
+
+    /** Starts the figures afresh. Requests are read between the loop's tasks. */
+    private void run(int seconds) {
+        for (App app : apps) {
+            app.served = 0;
+            app.refused = 0;
+            app.longestNanos = 0;
+        }
+        for (long endNanos = nowNanos + seconds * SECOND; nowNanos < endNanos; ) {
+            for (App app : apps) {
+                for (; app.nextNanos <= nowNanos; app.nextNanos += app.gapNanos) {
+                    app.send(app.nextNanos);
+                }
+            }
+            if (tasks.isEmpty()) {
+                nowNanos += MILLI / 10;
+            } else {
+                tasks.remove().run();
+            }
+        }
+    }
+
+    private static FairQueue.Step step(Runnable run, Runnable drop) {
+        return new FairQueue.Step() {
+            @Override
+            public void run() {
+                run.run();
+            }
+
+            @Override
+            public void drop() {
+                drop.run();
+            }
+        };
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+        tasks.add(task);
+        return () -> {};
+    }
+
+    @Override
+    public boolean inLoop() {
+        return true;
+    }
+
+    @Override
+    public long monotonicNanos() {
+        return nowNanos;
+    }
+
+    @Override
+    public long wallMillis() {
+        return 0;
+    }
+}
