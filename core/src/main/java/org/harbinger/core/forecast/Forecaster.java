@@ -214,7 +214,7 @@ public final class Forecaster implements ShardSearch.Odds {
     }
 
     /** NaN stays NaN. */
-    private static float doubted(float chance) {
+    static float doubted(float chance) {
         return chance < LEAST_DOUBT ? LEAST_DOUBT : chance > 1 - LEAST_DOUBT ? 1 - LEAST_DOUBT : chance;
     }
 
@@ -298,6 +298,18 @@ public final class Forecaster implements ShardSearch.Odds {
             }
             desk.loadCurve(slot, atMillis, learner.model());
             return inRange(desk, slot, range, desk.track.ageMillis(atMillis));
+        }
+    }
+
+    /** What a sensor is likely to read at a moment, or null if nothing is known of it. It takes under a millisecond. */
+    public @Nullable Estimate estimate(int slot, long atMillis) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            if (!desk.loadLast(slot)) {
+                return null;
+            }
+            desk.loadCurve(slot, atMillis, learner.model());
+            return Estimate.of(kind, desk.track, edge -> atLeast(desk, slot, edge, desk.track.ageMillis(atMillis)));
         }
     }
 

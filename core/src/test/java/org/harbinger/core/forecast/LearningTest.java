@@ -9,6 +9,7 @@ import static org.harbinger.core.forecast.Town.MINUTE;
 import static org.harbinger.core.forecast.Town.START;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
@@ -50,6 +51,27 @@ class LearningTest {
         town.liveliness = 8;
         town.run(2 * HOUR, 4);
         assertKnowsItsError(town);
+    }
+
+    @ParameterizedTest
+    @FieldSource(FAMILIES)
+    void anEstimatesIntervalHoldsTheValueAsOftenAsItSays(Kind kind) {
+        Town town = new Town(kind, 300);
+        assertThat(town.forecaster.estimate(0, town.now)).isNull();
+        town.loadHistory(2);
+        town.now += HOUR;
+        int held = 0;
+        double error = 0;
+        double width = 0;
+        for (int slot = 0; slot < town.size; slot++) {
+            Estimate estimate = Objects.requireNonNull(town.forecaster.estimate(slot, town.now));
+            assertThat(estimate.evidenceMillis()).isEqualTo(town.now - HOUR);
+            held += estimate.low() <= town.truth(slot) && town.truth(slot) <= estimate.high() ? 1 : 0;
+            error += Math.abs(estimate.expected() - town.truth(slot));
+            width += estimate.high() - estimate.low();
+        }
+        assertThat(held).isGreaterThan(town.size * 85 / 100);
+        assertThat(width).isBetween(2 * error, 7 * error);
     }
 
     /** Marks the next two hours. The stated error must be near the real one, and the real one useful. */
