@@ -16,7 +16,6 @@ public final class LabMain {
             CompareCommand.class,
             StressCommand.class,
             JudgeCommand.class,
-            HarnessCommand.class,
             BurnCommand.class,
             FaultyIndexCommand.class);
 

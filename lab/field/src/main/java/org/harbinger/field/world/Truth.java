@@ -66,9 +66,12 @@ public final class Truth {
         return jump != null && jump.isActive(timeMillis) ? rounded(jump.disturb(value)) : value;
     }
 
-    /** The next time after this at which a live sensor's value may change. */
-    long nextChangeMillis(int sensor, long timeMillis) {
-        Trace source = Objects.requireNonNull(copies.source(sensor));
+    /** The next time after this at which the sensor's value may change. A level that a storm moves changes in between too. */
+    public long nextChangeMillis(int sensor, long timeMillis) {
+        Trace source = copies.source(sensor);
+        if (source == null) {
+            return Long.MAX_VALUE;
+        }
         long position = position(sensor, source, timeMillis);
         int row = source.rowAt(position) + 1;
         long change = changeMillis(sensor, source, row);

@@ -2,7 +2,6 @@ package org.harbinger.lab.baseline;
 
 import org.harbinger.api.Area;
 import org.harbinger.api.Kind;
-import org.harbinger.api.Purpose;
 import org.harbinger.api.Query;
 
 /**
@@ -40,7 +39,7 @@ final class AgeLimit {
         for (int i = 0; i < need.sensors().size(); i++) {
             int sensor = need.sensors().getInt(i);
             if (reader.isExpired(sensor, expiredMillis) && neededAtMillis[sensor] > expiredMillis) {
-                reader.readPaced(sensor, Purpose.QUERY);
+                reader.readPaced(sensor);
             }
             neededAtMillis[sensor] = nowMillis;
         }

@@ -4,7 +4,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.lab.evidence.RecentContacts;
-import org.harbinger.lab.harness.World;
+import org.harbinger.lab.harness.Surroundings;
 import org.harbinger.protocol.wire.Arm;
 
 /**
@@ -20,14 +20,14 @@ final class Arms {
     private static final int MAX_AGES_OF_AN_ARM = 4;
     private static final long LONGEST_MILLIS = 6 * RecentContacts.HOUR_MILLIS;
 
-    private final World world;
+    private final Surroundings world;
     private final Arm arm;
     private final long lifeMillis;
     private final long[] armedUntilMillis;
     private final long[] mayReportUntilMillis;
     private final int[] reports;
 
-    Arms(World world) {
+    Arms(Surroundings world) {
         this.world = world;
         arm = Arm.newBuilder()
                 .addAllEdges(world.askedEdges())

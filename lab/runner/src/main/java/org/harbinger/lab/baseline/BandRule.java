@@ -2,7 +2,6 @@ package org.harbinger.lab.baseline;
 
 import it.unimi.dsi.fastutil.floats.FloatArrays;
 import java.util.function.Function;
-import org.harbinger.api.Purpose;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
@@ -50,7 +49,7 @@ final class BandRule extends Rule {
         for (int i = 0; i < size; i++) {
             boolean certain = probabilities[i] <= doubt || probabilities[i] >= 1 - doubt;
             if (!certain) {
-                reader.readPaced(sensors[i], Purpose.QUERY);
+                reader.readPaced(sensors[i]);
             }
         }
     }

@@ -5,7 +5,7 @@ import org.harbinger.api.Gateway;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.lab.harness.Harness;
 import org.harbinger.lab.harness.Result;
-import org.harbinger.lab.harness.World;
+import org.harbinger.lab.harness.Surroundings;
 import org.harbinger.lab.load.CityModels;
 
 /**
@@ -58,7 +58,7 @@ public record Baselines(Harness harness, Supplier<CityModels> models) {
     }
 
     /** {@code variant} is a poller's stagger, or the level of demand from which sensors are armed. */
-    private Rule rule(Baseline baseline, double setting, double variant, World world) {
+    private Rule rule(Baseline baseline, double setting, double variant, Surroundings world) {
         Past past = new Past(world);
         boolean polls = baseline == Baseline.POLL || baseline == Baseline.POLL_TUNED;
         double wholeCapacity = harness.scenario().radio().gatewayReadsPerSecond();

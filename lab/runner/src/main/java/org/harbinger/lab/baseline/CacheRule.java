@@ -1,7 +1,5 @@
 package org.harbinger.lab.baseline;
 
-import org.harbinger.api.Purpose;
-
 /** Reads a sensor when a query needs it and its value has outlived a fixed lifetime, at least 121 s apart. */
 final class CacheRule extends Rule {
     private final long lifetimeMillis;
@@ -17,7 +15,7 @@ final class CacheRule extends Rule {
         for (int i = 0; i < need.sensors().size(); i++) {
             int sensor = need.sensors().getInt(i);
             if (reader.readAtMillis(sensor) <= expiredMillis) {
-                reader.readPaced(sensor, Purpose.QUERY);
+                reader.readPaced(sensor);
             }
         }
     }

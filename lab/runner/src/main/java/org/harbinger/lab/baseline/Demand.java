@@ -1,6 +1,6 @@
 package org.harbinger.lab.baseline;
 
-import org.harbinger.lab.harness.World;
+import org.harbinger.lab.harness.Surroundings;
 
 /** For each sensor, the rate a second at which something has been added, averaged over about the last quarter hour. */
 final class Demand {
@@ -10,7 +10,7 @@ final class Demand {
     private final float[] sums;
     private float seconds = STEP_MILLIS / 2000f;
 
-    Demand(World world) {
+    Demand(Surroundings world) {
         sums = new float[world.sensors().size()];
         world.every(STEP_MILLIS, () -> {
             seconds = seconds * KEPT_EACH_STEP + STEP_MILLIS / 1000f;

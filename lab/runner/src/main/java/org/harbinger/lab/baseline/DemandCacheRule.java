@@ -1,6 +1,5 @@
 package org.harbinger.lab.baseline;
 
-import org.harbinger.api.Purpose;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.ledger.Ledger;
 
@@ -48,7 +47,7 @@ class DemandCacheRule extends Rule {
             float age = ageSeconds(sensor, nowMillis);
             float demand = waiting.perSecond(sensor) + notWaiting.perSecond(sensor);
             if (share * crossings[sensor] * age + demand * age * age / 2 >= price) {
-                read(sensor, Purpose.QUERY);
+                read(sensor);
             }
         }
     }
@@ -57,20 +56,20 @@ class DemandCacheRule extends Rule {
     void onOutcome(int sensor, double value) {
         fullAtMillis[sensor] = Ledger.afterContact(fullAtMillis[sensor], nowMillis(), Sensor.MAX_READS_PER_HOUR);
         if (Double.isNaN(value) && !reader.isSilent(sensor)) {
-            read(sensor, Purpose.RETRY);
+            read(sensor);
         }
     }
 
     private void readAheadIfWorthIt(int sensor) {
         float age = ageSeconds(sensor, nowMillis());
         if (notWaiting.perSecond(sensor) * age * age / 2 >= price) {
-            read(sensor, Purpose.AHEAD);
+            read(sensor);
         }
     }
 
-    private void read(int sensor, Purpose purpose) {
+    private void read(int sensor) {
         if (Ledger.allows(fullAtMillis[sensor], nowMillis())) {
-            reader.readUnlessBackingOff(sensor, purpose);
+            reader.readUnlessBackingOff(sensor);
         }
     }
 

@@ -1,7 +1,5 @@
 package org.harbinger.lab.baseline;
 
-import org.harbinger.api.Purpose;
-
 /**
  * Polls each sensor at its own rate. One that crosses the asked edge d times a second, under a demand of m, is wrong for
  * about m d T / 2 answers a second when polled every T, and costs price / T. The sum is least at T = sqrt(2 price / (m d)),
@@ -39,9 +37,9 @@ final class DemandPollRule extends Rule {
         // A sweep comes by only every ten seconds, which is too coarse for a sensor polled at the legal limit.
         long earlyMillis = reader.triedAtMillis(sensor) + Reader.PACE_MILLIS - nowMillis();
         if (earlyMillis <= 0) {
-            reader.readPaced(sensor, Purpose.AHEAD);
+            reader.readPaced(sensor);
         } else if (earlyMillis < Sweep.PERIOD_MILLIS) {
-            reader.world().after(earlyMillis, () -> reader.readPaced(sensor, Purpose.AHEAD));
+            reader.world().after(earlyMillis, () -> reader.readPaced(sensor));
         }
     }
 }

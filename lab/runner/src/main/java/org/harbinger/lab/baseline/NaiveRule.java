@@ -1,7 +1,5 @@
 package org.harbinger.lab.baseline;
 
-import org.harbinger.api.Purpose;
-
 /** Reads everything that each query needs, until the budget or the gateway says no; then uses the last value. */
 final class NaiveRule extends Rule {
     NaiveRule(Reader reader) {
@@ -11,7 +9,7 @@ final class NaiveRule extends Rule {
     @Override
     void readFor(Need need) {
         for (int i = 0; i < need.sensors().size(); i++) {
-            reader.read(need.sensors().getInt(i), Purpose.QUERY);
+            reader.read(need.sensors().getInt(i));
         }
     }
 }

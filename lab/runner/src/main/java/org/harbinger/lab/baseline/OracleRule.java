@@ -1,6 +1,5 @@
 package org.harbinger.lab.baseline;
 
-import org.harbinger.api.Purpose;
 import org.harbinger.api.Range;
 
 /**
@@ -37,7 +36,7 @@ final class OracleRule extends Rule {
             if (demand.perSecond(sensor) >= leastDemand) {
                 double truth = glance(sensor, nowMillis);
                 if (!Double.isNaN(truth) && range.contains(truth) != (probability(sensor, range) == 1)) {
-                    reader.read(sensor, Purpose.QUERY);
+                    reader.read(sensor);
                 }
             }
         }

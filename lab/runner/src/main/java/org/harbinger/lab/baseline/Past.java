@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import org.harbinger.api.Range;
 import org.harbinger.field.world.History;
-import org.harbinger.lab.harness.World;
+import org.harbinger.lab.harness.Surroundings;
 
 /** What the baselines learn from the same history that the product gets. */
 final class Past {
@@ -16,12 +16,12 @@ final class Past {
     /** A sensor's own rate of crossing is mixed with this much time at its kind's rate. */
     private static final double PRIOR_SECONDS = 86_400;
 
-    private final World world;
+    private final Surroundings world;
     private final int sensors;
     private final Map<Range, float[]> crossings = new HashMap<>();
     private final Map<Range, float[]> hourlyShares = new HashMap<>();
 
-    Past(World world) {
+    Past(Surroundings world) {
         this.world = world;
         this.sensors = world.sensors().size();
     }

@@ -3,7 +3,6 @@ package org.harbinger.lab.baseline;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.harbinger.api.Purpose;
 import org.harbinger.api.Range;
 
 /** Each gateway goes round its sensors once a period, or as fast as it can. Answers come from the last value. */
@@ -59,7 +58,7 @@ final class PollRule extends Rule {
             // Turns that an outage or a full gateway held up are not made up for later.
             turnsTaken[gateway] += Math.max(0, (due - turnsTaken[gateway]) / round.size() - 1) * round.size();
             while (turnsTaken[gateway] < due && reader.hasRoom(gateway)) {
-                reader.read(round.getInt((int) (turnsTaken[gateway]++ % round.size())), Purpose.AHEAD);
+                reader.read(round.getInt((int) (turnsTaken[gateway]++ % round.size())));
             }
         }
     }

@@ -1,7 +1,6 @@
 package org.harbinger.lab.baseline;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.harbinger.api.Purpose;
 import org.harbinger.api.Range;
 
 /**
@@ -34,7 +33,7 @@ final class RankRule extends Rule {
             }
         }
         due.sort((a, b) -> Float.compare(shares[b * Past.HOURS + hour], shares[a * Past.HOURS + hour]));
-        due.forEach(sensor -> reader.readPaced(sensor, Purpose.QUERY));
+        due.forEach(sensor -> reader.readPaced(sensor));
     }
 
     @Override

@@ -6,11 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.harbinger.api.Gateway;
-import org.harbinger.api.Purpose;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.field.world.History;
-import org.harbinger.lab.harness.World;
+import org.harbinger.lab.harness.Surroundings;
 
 /**
  * Reads sensors for a baseline and remembers what they said. It allows a sensor's whole legal budget, by an exact log of
@@ -26,7 +25,7 @@ final class Reader {
     /** Just inside the 20 minutes for which the score excuses a sensor that is back from a gap. */
     private static final long LONGEST_BACK_OFF_MILLIS = 1_140_000;
 
-    private final World world;
+    private final Surroundings world;
     private final long startMillis;
     private final double[] values;
     private final long[] readAtMillis;
@@ -43,7 +42,7 @@ final class Reader {
     private final double[] gatewayIdleAtMillis;
 
     /** Starts from the values that history ends with, and takes each gateway to have the given reads a second. */
-    Reader(World world, double[] lastValues, ToDoubleFunction<Gateway> capacity) {
+    Reader(Surroundings world, double[] lastValues, ToDoubleFunction<Gateway> capacity) {
         int sensors = lastValues.length;
         this.world = world;
         startMillis = world.nowMillis();
@@ -74,7 +73,7 @@ final class Reader {
         gatewayIdleAtMillis = new double[all.size()];
     }
 
-    World world() {
+    Surroundings world() {
         return world;
     }
 
@@ -98,18 +97,18 @@ final class Reader {
     }
 
     /** Starts a read, unless one is in flight, the budget is spent or the gateway is full. */
-    boolean read(int sensor, Purpose purpose) {
-        return start(sensor, purpose, arms.isArmed(sensor));
+    boolean read(int sensor) {
+        return start(sensor, arms.isArmed(sensor));
     }
 
     /** Like {@link #readUnlessBackingOff}, and leaves an arm. */
     void arm(int sensor) {
         if (!isBackingOff(sensor)) {
-            start(sensor, Purpose.AHEAD, true);
+            start(sensor, true);
         }
     }
 
-    private boolean start(int sensor, Purpose purpose, boolean withArm) {
+    private boolean start(int sensor, boolean withArm) {
         long nowMillis = world.nowMillis();
         int nowSecond = (int) ((nowMillis - startMillis) / 1000);
         int gateway = gateways[sensor];
@@ -133,14 +132,14 @@ final class Reader {
         if (withArm) {
             arms.send(sensor);
         } else {
-            world.read(sensor, purpose);
+            world.read(sensor);
         }
         return true;
     }
 
     /** Like {@link #read}, but leaves a silent sensor alone for twice as long after each further miss. */
-    boolean readUnlessBackingOff(int sensor, Purpose purpose) {
-        return !isBackingOff(sensor) && read(sensor, purpose);
+    boolean readUnlessBackingOff(int sensor) {
+        return !isBackingOff(sensor) && read(sensor);
     }
 
     private boolean isBackingOff(int sensor) {
@@ -149,9 +148,9 @@ final class Reader {
     }
 
     /** Like {@link #readUnlessBackingOff}, but no sooner than 121 s after the last attempt. */
-    void readPaced(int sensor, Purpose purpose) {
+    void readPaced(int sensor) {
         if (sinceTriedMillis(sensor) >= PACE_MILLIS) {
-            readUnlessBackingOff(sensor, purpose);
+            readUnlessBackingOff(sensor);
         }
     }
 

@@ -1,7 +1,7 @@
 package org.harbinger.lab.baseline;
 
 import java.util.function.IntConsumer;
-import org.harbinger.lab.harness.World;
+import org.harbinger.lab.harness.Surroundings;
 
 /** Visits every sensor once in ten seconds, spread evenly over time and over the gateways. */
 final class Sweep {
@@ -13,7 +13,7 @@ final class Sweep {
 
     private Sweep() {}
 
-    static void start(World world, IntConsumer visitor) {
+    static void start(Surroundings world, IntConsumer visitor) {
         Sweep sweep = new Sweep();
         int sensors = world.sensors().size();
         world.every(PERIOD_MILLIS / TICKS, () -> {

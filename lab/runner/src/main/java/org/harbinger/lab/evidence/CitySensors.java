@@ -1,5 +1,6 @@
 package org.harbinger.lab.evidence;
 
+import io.netty.util.AsciiString;
 import org.harbinger.field.world.City;
 
 /** A scenario's city as {@link Sensors}. */
@@ -17,6 +18,11 @@ public record CitySensors(City city) implements Sensors {
     @Override
     public int indexOf(String id) {
         return city.sensorOf(id);
+    }
+
+    @Override
+    public int indexOf(byte[] text, int start, int end) {
+        return city.sensorOf(new AsciiString(text, start, end - start, false));
     }
 
     @Override

@@ -1,8 +1,9 @@
 package org.harbinger.lab.evidence;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.stream.IntStream;
 
 /** The sensors in one query's scope, by brute force. */
@@ -27,14 +28,23 @@ public final class Members {
         return certain.toIntArray();
     }
 
-    /** The same sensors, nearest to a circle's centre first. */
-    public int[] certainByDistance() {
-        int[] order = IntStream.range(0, certain.size()).toArray();
-        DoubleArrays.quickSortIndirect(order, metersOutside.elements(), 0, order.length);
-        for (int at = 0; at < order.length; at++) {
-            order[at] = certain.getInt(order[at]);
-        }
-        return order;
+    /** The same sensors, nearest to a circle's centre first. They are put in order only as far as they are taken. */
+    public IntIterator certainByDistance() {
+        double[] meters = metersOutside.elements();
+        IntHeapPriorityQueue nearest = new IntHeapPriorityQueue(
+                IntStream.range(0, certain.size()).toArray(),
+                (one, other) -> Double.compare(meters[one], meters[other]));
+        return new IntIterator() {
+            @Override
+            public boolean hasNext() {
+                return !nearest.isEmpty();
+            }
+
+            @Override
+            public int nextInt() {
+                return certain.getInt(nearest.dequeueInt());
+            }
+        };
     }
 
     /** The sensors that an answer may list or not: those on the edge, or with a write concurrent with the query. */

@@ -14,7 +14,12 @@ public final class RecentContacts {
     /** For each sensor, in rising order: the time shifted left by one bit, plus 1 if it was answered. */
     private final long[][] entries;
 
+    /** The last of each, where it is quick to reach. */
+    private final long[] latest;
+
     public RecentContacts(int sensorCount) {
+        latest = new long[sensorCount];
+        Arrays.fill(latest, 1);
         entries = new long[sensorCount][];
         Arrays.fill(entries, NONE);
     }
@@ -34,6 +39,7 @@ public final class RecentContacts {
         }
         kept[at] = entry;
         entries[contact.sensor()] = kept;
+        latest[contact.sensor()] = kept[kept.length - 1];
         return kept.length;
     }
 
@@ -48,6 +54,9 @@ public final class RecentContacts {
 
     /** Whether the sensor had been contacted by {@code timeMillis}, and had not answered the last time. */
     public boolean wasSilent(int sensor, long timeMillis) {
+        if (latest[sensor] >> 1 <= timeMillis) {
+            return (latest[sensor] & 1) == 0;
+        }
         long[] known = entries[sensor];
         for (int at = known.length - 1; at >= 0; at--) {
             if (known[at] >> 1 <= timeMillis) {

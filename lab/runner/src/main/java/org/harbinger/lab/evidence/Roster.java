@@ -59,7 +59,7 @@ public final class Roster {
     /** The index of each row's sensor, or -1 for an id that the city does not have. */
     public int[] resolve(Rows rows) {
         int[] indexes = new int[rows.size()];
-        Arrays.setAll(indexes, row -> sensors.indexOf(rows.id(row)));
+        Arrays.setAll(indexes, row -> sensors.indexOf(rows.idText(), rows.idStart(row), rows.idEnd(row)));
         return indexes;
     }
 

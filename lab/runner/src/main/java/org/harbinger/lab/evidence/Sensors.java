@@ -1,5 +1,6 @@
 package org.harbinger.lab.evidence;
 
+import java.nio.charset.StandardCharsets;
 import org.harbinger.api.Sensor;
 
 /** Every sensor that a run may register, by index, at its first place. */
@@ -11,6 +12,11 @@ public interface Sensors {
 
     /** The sensor's index, or -1 if there is none with this id. */
     int indexOf(String id);
+
+    /** The same for an id in UTF-8. */
+    default int indexOf(byte[] text, int start, int end) {
+        return indexOf(new String(text, start, end - start, StandardCharsets.UTF_8));
+    }
 
     String id(int sensor);
 

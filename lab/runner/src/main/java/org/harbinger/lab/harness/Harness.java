@@ -1,8 +1,7 @@
 package org.harbinger.lab.harness;
 
-import java.util.List;
-import java.util.function.Function;
 import org.harbinger.field.scenario.Scenario;
+import org.harbinger.field.world.World;
 
 /**
  * Runs a scenario's traffic, herds, surges and storms against a policy, after a warm-up. An outage of all servers stops it too. Other faults and changes to
@@ -10,9 +9,9 @@ import org.harbinger.field.scenario.Scenario;
  *
  * @param sampleShare the share of clients whose answers are scored
  */
-public record Harness(org.harbinger.field.world.World field, double sampleShare, long warmUpMillis) {
+public record Harness(World field, double sampleShare, long warmUpMillis) {
     /** With the usual hour of warm-up. */
-    public Harness(org.harbinger.field.world.World field, double sampleShare) {
+    public Harness(World field, double sampleShare) {
         this(field, sampleShare, Scenario.WARM_UP_MILLIS);
     }
 
@@ -23,13 +22,5 @@ public record Harness(org.harbinger.field.world.World field, double sampleShare,
     /** Runs one kind on the calling thread. */
     public Result run(String kind, Policy.Factory factory) {
         return new Run(field, kind, sampleShare, warmUpMillis).play(factory);
-    }
-
-    /** Runs several kinds in parallel, and pools their results. */
-    public Result run(List<String> kinds, Function<String, Policy.Factory> factories) {
-        return kinds.parallelStream()
-                .map(kind -> run(kind, factories.apply(kind)))
-                .reduce(Result::plus)
-                .orElseThrow();
     }
 }

@@ -15,9 +15,9 @@ public interface Policy {
         return false;
     }
 
-    /** Makes a policy at the start of the warm-up. Recurring work starts here, with {@link World#every}. */
+    /** Makes a policy at the start of the warm-up. Recurring work starts here, with {@link Surroundings#every}. */
     @FunctionalInterface
     interface Factory {
-        Policy create(World world);
+        Policy create(Surroundings world);
     }
 }

@@ -2,7 +2,6 @@ package org.harbinger.lab.harness;
 
 import java.util.Map;
 import java.util.TreeMap;
-import org.harbinger.api.Purpose;
 import org.harbinger.lab.report.ContactBook;
 import org.harbinger.lab.score.Score;
 
@@ -12,16 +11,8 @@ public record Result(Score score, Map<String, Cost> costs) {
      * What one kind cost while it was measured.
      *
      * @param contacts its city-wide rates are shares of the city's, since other kinds ran apart
-     * @param mayWait queries that allowed a wait
-     * @param waited those that were kept waiting
-     */
-    public record Cost(
-            double sensorHours,
-            ContactBook.Totals contacts,
-            Map<Purpose, Long> byPurpose,
-            long mayWait,
-            long waited,
-            double meanWaitMillis) {
+     * */
+    public record Cost(double sensorHours, ContactBook.Totals contacts) {
         public double perSensorHour() {
             return (double) contacts.total() / sensorHours;
         }

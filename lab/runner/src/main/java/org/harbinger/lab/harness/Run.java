@@ -3,22 +3,18 @@ package org.harbinger.lab.harness;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
-import org.harbinger.api.Purpose;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
@@ -30,6 +26,7 @@ import org.harbinger.field.world.Contact.Outcome;
 import org.harbinger.field.world.Device;
 import org.harbinger.field.world.History;
 import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
 import org.harbinger.lab.evidence.CitySensors;
 import org.harbinger.lab.evidence.Contact;
 import org.harbinger.lab.evidence.Exchange;
@@ -46,8 +43,8 @@ import org.harbinger.lab.traffic.Traffic;
 import org.harbinger.protocol.wire.Arm;
 import org.jspecify.annotations.Nullable;
 
-/** One run of one kind: the virtual clock, the radio and the books behind a policy's {@link World}. */
-final class Run implements World {
+/** One run of one kind: the virtual clock, the radio and the books behind a policy's {@link Surroundings}. */
+final class Run implements Surroundings {
     /** Leaves room for the numbers of an arm's reports. */
     private static final int NUMBERS_A_PROBE = 64;
 
@@ -60,7 +57,7 @@ final class Run implements World {
         }
     }
 
-    private final org.harbinger.field.world.World field;
+    private final World field;
     private final Kind kind;
     private final double sampleShare;
     private final long warmUpMillis;
@@ -71,12 +68,12 @@ final class Run implements World {
     private final List<Sensor> sensors;
     private final byte[][] ids;
     private final List<Event.Fault> outages;
-    private final RandomGenerator random;
+
     private final RecentContacts recent;
     private final ContactBook contacts;
     private final Scorer scorer;
     private final PriorityQueue<Task> tasks = new PriorityQueue<>();
-    private final Map<Purpose, Long> byPurpose = new EnumMap<>(Purpose.class);
+
     private final Map<Integer, Device> devices = new HashMap<>();
     private final long[] heardSeqs;
     private final Device.Timers timers = new Device.Timers() {
@@ -90,16 +87,16 @@ final class Run implements World {
             Run.this.after(delayMillis, task);
         }
     };
+    /** An answer is built and scored in one step, so one buffer serves all. */
+    private Rows rows = new Rows(0);
+
     private long lastSeq;
     private @Nullable Policy policy;
     private long nowMillis;
     private long scheduled;
     private int mostInAnyHour;
-    private long mayWait;
-    private long waited;
-    private long waitedMillis;
 
-    Run(org.harbinger.field.world.World field, String kindName, double sampleShare, long warmUpMillis) {
+    Run(World field, String kindName, double sampleShare, long warmUpMillis) {
         this.warmUpMillis = warmUpMillis;
         this.field = field;
         this.sampleShare = sampleShare;
@@ -115,7 +112,7 @@ final class Run implements World {
         sensors = Arrays.stream(inCity).mapToObj(this::registration).toList();
         ids = sensors.stream().map(s -> s.id().getBytes(StandardCharsets.UTF_8)).toArray(byte[][]::new);
         heardSeqs = new long[inCity.length];
-        random = new SplittableRandom(field.scenario().seed());
+
         recent = new RecentContacts(city.sensors());
         contacts = new ContactBook(field, timeline);
         outages = field.scenario().events(Event.Fault.class).stream()
@@ -128,8 +125,7 @@ final class Run implements World {
                 timeline.unixMillis(outage.atMillis()),
                 timeline.unixMillis(outage.endMillis()) + FaultLog.RECOVERY_MILLIS)));
         Roster roster = new Roster(new CitySensors(city));
-        scorer = new Scorer(
-                roster, new FieldTruth(field.truth(), timeline), recent, faults, timeline.originUnixMillis());
+        scorer = new Scorer(roster, new FieldTruth(field, timeline), recent, faults, timeline.originUnixMillis());
         nowMillis = timeline.unixMillis(-warmUpMillis);
     }
 
@@ -166,9 +162,7 @@ final class Run implements World {
         }
         advanceTo(timeline.unixMillis(scenario.durationMillis() + 5_000));
         double sensorHours = (double) inCity.length * scenario.durationMillis() / RecentContacts.HOUR_MILLIS;
-        double meanWaitMillis = (double) waitedMillis / Math.max(1, waited);
-        var cost = new Result.Cost(
-                sensorHours, contacts.totals(mostInAnyHour), byPurpose, mayWait, waited, meanWaitMillis);
+        var cost = new Result.Cost(sensorHours, contacts.totals(mostInAnyHour));
         return new Result(scorer.score(), Map.of(kind.name(), cost));
     }
 
@@ -182,13 +176,13 @@ final class Run implements World {
     }
 
     @Override
-    public void read(int sensor, Purpose purpose) {
-        probe(sensor, purpose);
+    public void read(int sensor) {
+        probe(sensor);
     }
 
     @Override
     public void arm(int sensor, Arm arm) {
-        var fate = probe(sensor, Purpose.AHEAD);
+        var fate = probe(sensor);
         Device device = devices.computeIfAbsent(sensor, _ -> new Device(field, timers, inCity[sensor]));
         device.take(arm, lastSeq, fate, (_, seq, report, answer) -> {
             count(sensor, report);
@@ -202,12 +196,10 @@ final class Run implements World {
         after(fate.delayMillis(), device::watch);
     }
 
-    private org.harbinger.field.world.Contact probe(int sensor, Purpose purpose) {
+    private org.harbinger.field.world.Contact probe(int sensor) {
         var fate = field.radio().contact(inCity[sensor], timeline.scenarioMillis(nowMillis));
         count(sensor, fate);
-        if (nowMillis >= timeline.originUnixMillis()) {
-            byPurpose.merge(purpose, 1L, Long::sum);
-        }
+
         lastSeq += NUMBERS_A_PROBE;
         heardSeqs[sensor] = fate.outcome().reachedSensor() ? lastSeq : heardSeqs[sensor];
         after(fate.delayMillis(), () -> Objects.requireNonNull(policy).onOutcome(sensor, valueOf(fate)));
@@ -303,11 +295,6 @@ final class Run implements World {
     }
 
     @Override
-    public RandomGenerator random() {
-        return random;
-    }
-
-    @Override
     public void after(long delayMillis, Runnable task) {
         tasks.add(new Task(nowMillis + delayMillis, scheduled++, task));
     }
@@ -320,7 +307,7 @@ final class Run implements World {
     private final class Answering implements Reply {
         private final Request request;
         private final long askedMillis = nowMillis;
-        private final Rows rows = new Rows(0);
+
         private double expectedMatches;
 
         Answering(Request request) {
@@ -338,21 +325,16 @@ final class Run implements World {
             if (request.query().mode() == Mode.COUNT) {
                 return;
             }
-            int row = rows.add(ids[sensor], label, probability);
-            // A policy labels as it sends, so a verified row is fresh.
-            rows.setVerifiedUntilNanos(row, Long.MAX_VALUE);
+            rows.add(ids[sensor], label, probability);
         }
 
         @Override
         public void send() {
-            if (request.atNanos() >= 0 && request.query().waitMillis() > 0) {
-                mayWait++;
-                waited += nowMillis > askedMillis ? 1 : 0;
-                waitedMillis += nowMillis - askedMillis;
-            }
+
             if (isScored()) {
                 Answer answer = new Answer(rows.counts(), expectedMatches, rows, true, List.of(), null, nowMillis);
                 scorer.add(Exchange.of(request, askedMillis, answer, nowMillis));
+                rows = rows.recycle();
             }
         }
     }

@@ -38,11 +38,11 @@ final class BusySensors {
         for (int tries = 0; sensor < 0 && tries < TRIES && traffic.hasNext(); tries++) {
             Query query = traffic.next().query();
             if (query.area() instanceof Area.Circle) {
-                sensor = IntStream.of(
-                                roster.scope(query.kind(), query.area(), 0, 0).certainByDistance())
-                        .filter(candidate -> !picked.get(candidate))
-                        .findFirst()
-                        .orElse(-1);
+                var nearest = roster.scope(query.kind(), query.area(), 0, 0).certainByDistance();
+                while (sensor < 0 && nearest.hasNext()) {
+                    int candidate = nearest.nextInt();
+                    sensor = picked.get(candidate) ? -1 : candidate;
+                }
             }
         }
         sensor = sensor < 0 ? picked.nextClearBit(0) : sensor;

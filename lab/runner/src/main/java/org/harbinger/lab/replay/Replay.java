@@ -2,8 +2,14 @@ package org.harbinger.lab.replay;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.WireNames;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
@@ -103,6 +109,7 @@ public final class Replay {
     private final Judge judge;
     private final Rig rig;
     private final SimClient client;
+    private Map<Purpose, Long> warmUpContacts = Map.of();
 
     /** {@code models} must be stamped through {@link Timeline#virtual}. */
     public Replay(World world, ModelCache models, Setup setup) {
@@ -142,6 +149,7 @@ public final class Replay {
     /** Starts the load and the scenario's events. The result holds the acknowledged writes, once all have ended. */
     public CompletableFuture<List<Write>> play(@Nullable Machines machines) {
         long warmUpLeftMillis = -timeline.scenarioMillis(simulation.nowMillis());
+        simulation.after(Duration.ofMillis(Math.max(0, warmUpLeftMillis)), () -> warmUpContacts = contactsByPurpose());
         Traffic traffic = Traffic.of(world.scenario(), world.city(), warmUpLeftMillis, setup.sampleShare());
         return Driver.play(world, new Schedule(client, timeline), traffic, models.models(), machines, judge);
     }
@@ -155,6 +163,14 @@ public final class Replay {
 
     /** Adds to a report how it was made. Nothing in it depends on the machine, so two runs of a seed write the same. */
     public ReportFiles describe(ReportFiles files) {
+        Map<String, Long> byPurpose = new TreeMap<>();
+        contactsByPurpose()
+                .forEach((purpose, count) ->
+                        byPurpose.put(WireNames.of(purpose), count - warmUpContacts.getOrDefault(purpose, 0L)));
+        if (world.scenario().events(Event.Fault.class).isEmpty()) {
+            files.put("contacts.by_purpose", byPurpose)
+                    .remark("purposes", "the servers count their contacts as " + byPurpose);
+        }
         return files.put("servers", setup.servers())
                 .put("simulation.warm_up_s", setup.warmUp().toSeconds())
                 .put("simulation.sample_share", setup.sampleShare())
@@ -164,6 +180,15 @@ public final class Replay {
                 .remark(
                         "clock",
                         "Virtual: computing takes no time, so latencies are only the network's, the disk's and the radio's.");
+    }
+
+    private Map<Purpose, Long> contactsByPurpose() {
+        return Stream.of(Purpose.values())
+                .collect(Collectors.toMap(
+                        purpose -> purpose,
+                        purpose -> rig.servers().stream()
+                                .mapToLong(server -> server.contacts(purpose))
+                                .sum()));
     }
 
     public Rig rig() {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.harbinger.api.Purpose;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.index.IndexNode;
@@ -55,6 +56,11 @@ public final class SimServer implements Station {
     @Override
     public Machine machine() {
         return machine;
+    }
+
+    /** The contacts that it has made since it started; 0 while it is down. */
+    long contacts(Purpose purpose) {
+        return life == null ? 0 : life.node().audit().contacts(purpose);
     }
 
     public String name() {

@@ -47,7 +47,7 @@ public final class Judge implements Witness {
         roster = new Roster(new CitySensors(world.city()));
         RecentContacts recent = new RecentContacts(world.city().sensors());
         checker = new Checker(roster, recent, startMillis);
-        scorer = new Scorer(roster, new FieldTruth(world.truth(), timeline), recent, faults, startMillis);
+        scorer = new Scorer(roster, new FieldTruth(world, timeline), recent, faults, startMillis);
         contacts = new ContactBook(world, timeline);
         chores = world.scenario().events().stream()
                 .flatMap(event -> ChoreBook.of(event, timeline).stream())

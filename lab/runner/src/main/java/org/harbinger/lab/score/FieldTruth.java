@@ -5,24 +5,39 @@ import org.harbinger.field.world.Jump;
 import org.harbinger.field.world.Storm;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.Truth;
+import org.harbinger.field.world.World;
 
-/** The field's true values, in Unix time. */
+/** The field's true values, in Unix time. Each is kept for as long as it holds. Not thread-safe. */
 public final class FieldTruth implements GroundTruth {
     private static final long JUST_BACK_MILLIS = 20 * 60_000;
+    private static final long LONGEST_KEPT_MILLIS = 86_400_000;
 
     private final Truth truth;
     private final Timeline timeline;
     private final List<Storm> storms;
+    /** For each sensor: the bits of a value, and from and until when it holds. */
+    private final long[] known;
 
-    public FieldTruth(Truth truth, Timeline timeline) {
-        this.truth = truth;
+    public FieldTruth(World world, Timeline timeline) {
+        this.truth = world.truth();
+        this.known = new long[3 * world.city().sensors()];
         this.timeline = timeline;
         storms = truth.storms();
     }
 
     @Override
     public double value(int sensor, long timeMillis) {
-        return truth.value(sensor, timeline.scenarioMillis(timeMillis));
+        int at = 3 * sensor;
+        if (timeMillis < known[at + 1] || timeMillis >= known[at + 2]) {
+            long now = timeline.scenarioMillis(timeMillis);
+            known[at] = Double.doubleToRawLongBits(truth.value(sensor, now));
+            known[at + 1] = timeMillis;
+            known[at + 2] = timeMillis
+                    + (stormAgeMillis(sensor, timeMillis) >= 0
+                            ? 1
+                            : Math.min(truth.nextChangeMillis(sensor, now), now + LONGEST_KEPT_MILLIS) - now);
+        }
+        return Double.longBitsToDouble(known[at]);
     }
 
     @Override
@@ -33,7 +48,8 @@ public final class FieldTruth implements GroundTruth {
     @Override
     public long stormAgeMillis(int sensor, long timeMillis) {
         long now = timeline.scenarioMillis(timeMillis);
-        for (Storm storm : storms) {
+        for (int at = 0; at < storms.size(); at++) {
+            Storm storm = storms.get(at);
             if (now < storm.endMillis() && storm.covers(sensor) && now >= storm.arrivalMillis(sensor)) {
                 return now - storm.arrivalMillis(sensor);
             }

@@ -49,9 +49,12 @@ final class KindBook {
         unchecked = unchecked.plus(new Share(share, 1));
     }
 
-    /** Says whether a sensor and range may be a calibration case now, and if so bars it for a minute. */
-    boolean takeCase(Range range, int sensor, long sinceStartMillis) {
-        int[] next = nextCases.computeIfAbsent(range, _ -> new int[sensorCount]);
+    int[] nextCases(Range range) {
+        return nextCases.computeIfAbsent(range, _ -> new int[sensorCount]);
+    }
+
+    /** Says whether a sensor may be a calibration case now in one range, and if so bars it for a minute. */
+    static boolean takeCase(int[] next, int sensor, long sinceStartMillis) {
         if (sinceStartMillis < next[sensor]) {
             return false;
         }

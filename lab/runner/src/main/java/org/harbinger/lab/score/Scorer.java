@@ -1,5 +1,6 @@
 package org.harbinger.lab.score;
 
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.Members;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.traffic.Request;
@@ -126,7 +128,7 @@ public final class Scorer {
 
         /** Returns how many sensors share the query's weight. */
         private int markListing() {
-            for (int sensor : scope(false)) {
+            for (int sensor : scope().certain()) {
                 int entry = statement.entryOf(sensor);
                 double value = scoredValue(sensor, entry);
                 if (!Double.isNaN(value)) {
@@ -153,9 +155,8 @@ public final class Scorer {
                     wanted -= wanted > 0 && tallyIfMatching(statement.sensor(entry), tallied) ? 1 : 0;
                 }
             }
-            int[] ranked = scope(true);
-            for (int at = 0; at < ranked.length && wanted > 0; at++) {
-                wanted -= tallyIfMatching(ranked[at], tallied) ? 1 : 0;
+            for (IntIterator ranked = scope().certainByDistance(); wanted > 0 && ranked.hasNext(); ) {
+                wanted -= tallyIfMatching(ranked.nextInt(), tallied) ? 1 : 0;
             }
             for (int entry : claims) {
                 if (!tallied[entry]) {
@@ -215,6 +216,7 @@ public final class Scorer {
         /** Feeds the calibration, and the share of live sensors that are unchecked. */
         private void markProbabilities() {
             long sinceOutageMillis = faults.sinceOutageMillis(exchange.plannedMillis());
+            int[] nextCases = book.nextCases(query.range());
             int live = 0;
             int unchecked = 0;
             for (int entry = 0; entry < statement.size(); entry++) {
@@ -230,7 +232,7 @@ public final class Scorer {
                     unchecked += statement.label(entry) == Label.UNCHECKED ? 1 : 0;
                 }
                 float probability = statement.probability(entry);
-                if (!Float.isNaN(probability) && book.takeCase(query.range(), sensor, sentMillis - startMillis)) {
+                if (!Float.isNaN(probability) && KindBook.takeCase(nextCases, sensor, sentMillis - startMillis)) {
                     markCase(entry, query.range().contains(value), stormAgeMillis, sinceOutageMillis);
                 }
             }
@@ -257,7 +259,7 @@ public final class Scorer {
         }
 
         private void markCount() {
-            int[] scope = scope(false);
+            int[] scope = scope().certain();
             int scored = 0;
             int matches = 0;
             double expected = 0;
@@ -313,9 +315,8 @@ public final class Scorer {
             return excused || truth.isJumping(sensor, sentMillis) ? Double.NaN : truth.value(sensor, sentMillis);
         }
 
-        private int[] scope(boolean byDistance) {
-            var members = roster.scope(query.kind(), query.area(), exchange.askedMillis(), exchange.endedMillis());
-            return byDistance ? members.certainByDistance() : members.certain();
+        private Members scope() {
+            return roster.scope(query.kind(), query.area(), exchange.askedMillis(), exchange.endedMillis());
         }
 
         private int hour() {

@@ -1,17 +1,15 @@
 package org.harbinger.lab.harness;
 
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
-import org.harbinger.api.Purpose;
 import org.harbinger.api.Sensor;
 import org.harbinger.field.world.History;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.protocol.wire.Arm;
 
 /** All that a {@link Policy} can see and do. A sensor is named by its index in {@link #sensors}. */
-public interface World {
+public interface Surroundings {
     Kind kind();
 
     /** The values at which the scenario's queries of this kind begin or cease to match, the most asked first. */
@@ -29,8 +27,6 @@ public interface World {
 
     /** Unix time on the virtual clock. */
     long nowMillis();
-
-    RandomGenerator random();
 
     /** Whether the scenario has every server down now. No query arrives then, and no read may start. */
     boolean isDown();
@@ -50,7 +46,7 @@ public interface World {
      * Contacts a sensor, and later calls {@link Policy#onOutcome} exactly once. Budgets are the policy's to keep: the
      * harness only counts.
      */
-    void read(int sensor, Purpose purpose);
+    void read(int sensor);
 
     /** Like {@link #read}, and leaves an arm with a sensor that can report. */
     void arm(int sensor, Arm arm);

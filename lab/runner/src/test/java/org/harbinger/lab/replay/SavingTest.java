@@ -1,14 +1,17 @@
-package org.harbinger.lab.harness;
+package org.harbinger.lab.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.baseline.Baselines;
-import org.harbinger.lab.load.CityModels;
+import org.harbinger.lab.harness.Harness;
+import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.report.ContactBook;
+import org.harbinger.lab.report.Report;
 import org.harbinger.lab.score.Gates;
 import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
@@ -16,7 +19,7 @@ import org.harbinger.lab.score.Slice;
 import org.junit.jupiter.api.Test;
 
 /** The product's defaults, on a small city of generated traces that they were never tuned on. */
-class ProductPolicyTest {
+class SavingTest {
     private static final String KIND = "bike-dock";
     private static final String YAML = """
             name: docks
@@ -35,45 +38,53 @@ class ProductPolicyTest {
                 - {share: 0.5, kind: bike-dock, radius_m: [400], min: [1, 3], mode: reliable, wait_ms: 0}
             """;
     private static final World CALM = World.load(Scenario.parse(YAML, "docks"), null);
-    private static final CityModels MODELS =
-            CityModels.train(CALM, Timeline.virtual(CALM.scenario()), Fitter.Effort.QUICK);
+    private static final ModelCache MODELS =
+            new ModelCache(CALM, Timeline.virtual(CALM.scenario()), Fitter.Effort.QUICK, null);
+    private static final double SAMPLE = 0.5;
 
-    private static Result run(Harness harness) {
-        return harness.run(KIND, ProductPolicy.factory(harness, MODELS));
+    private static Report run(World world) {
+        return new Replay(
+                        world,
+                        MODELS,
+                        Replay.Setup.production(1, Duration.ofHours(1), SAMPLE).sizedFor(world.scenario()))
+                .run();
     }
 
-    private static Score poll(Harness harness) {
-        return new Baselines(harness, () -> MODELS).poll(KIND).score();
+    private static Score poll(World world) {
+        return new Baselines(new Harness(world, SAMPLE), MODELS::models)
+                .poll(KIND)
+                .score();
     }
 
-    private static Harness herdOf(int queries) {
+    private static World herdOf(int queries) {
         String events = """
             events:
               - {at: 2m, herd: {queries: %d, over: 2s, repeat_every: 2m, lasts: 70m, kind: bike-dock, radius_m: 2000, min: 5, jitter_m: 100}}
             """.formatted(queries);
 
-        return new Harness(World.of(Scenario.parse(YAML + events, "herd"), CALM.traces()), 0.5);
+        return World.of(Scenario.parse(YAML + events, "herd"), CALM.traces());
     }
 
     @Test
     void answersAsWellAsAPollerForAFifthOfItsContacts() {
-        Harness harness = new Harness(World.of(CALM.scenario().overridden(null, "8h"), CALM.traces()), 0.5);
-        Result result = run(harness);
-        Score poll = poll(harness);
+        World day = World.of(CALM.scenario().overridden(null, "8h"), CALM.traces());
+        Report report = run(day);
+        Gates gates = Gates.of(report.score(), poll(day));
 
-        assertThat(result.perSensorHour()).isLessThan(3600 / 121.0 / 5);
-        assertThat(Gates.quality(KIND, result.score(), poll)).isNotEmpty().allMatch(Limit::met);
-        assertThat(Scorecard.of(result, poll, true)).contains("quality: pass", "abstaining: pass", "HOUR 1");
-        assertThat(run(harness)).isEqualTo(result);
+        assertThat(report.contacts().perSensorHour()).isLessThan(3600 / 121.0 / 5);
+        assertThat(gates.passes())
+                .as(gates.describe())
+                .containsEntry("quality", true)
+                .containsEntry("abstaining", true);
     }
 
     @Test
     void aGreatHerdBuysNoMoreThanASmallOneAndLeavesNoSensorBlind() {
-        Harness small = herdOf(50);
-        Result great = run(herdOf(1000));
-        ContactBook.Totals contacts = great.costs().get(KIND).contacts();
+        Report great = run(herdOf(1000));
+        ContactBook.Totals contacts = great.contacts();
 
-        assertThat(great.perSensorHour()).isLessThan(1.2 * run(small).perSensorHour());
+        assertThat(contacts.perSensorHour())
+                .isLessThan(1.2 * run(herdOf(50)).contacts().perSensorHour());
         assertThat(contacts.rereadWithin5s()).isZero();
         assertThat(contacts.mostInAnyHour()).isLessThanOrEqualTo(30);
         assertThat(Gates.slices(Slice.Part.HERD, great.score(), poll(herdOf(1000))))
