@@ -17,5 +17,7 @@ public enum Purpose {
     /** The last contact went unanswered. */
     RETRY,
     /** Answers list it, and its evidence was about to pass the kind's {@code max_age_s}. */
-    RENEW
+    RENEW,
+    /** An armed sensor reported by itself. */
+    REPORT
 }

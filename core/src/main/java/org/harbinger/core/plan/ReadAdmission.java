@@ -61,7 +61,7 @@ final class ReadAdmission {
             case QUERY -> overpricedFor(reads.askingApp(), slot, value, reads);
             case AHEAD, RENEW -> overpriced(slot, value, reads);
             case VERIFY -> verification.pay(slot, nowMillis, reads);
-            case AUDIT, LEARN, RETRY ->
+            case AUDIT, LEARN, RETRY, REPORT ->
                 reads.gatewayLoad(slot) > 0.7 || pace.surcharge() > 0 ? Reason.GATEWAY_BUSY : null;
             case SENTINEL -> null;
         };
