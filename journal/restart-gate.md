@@ -84,32 +84,63 @@ The gate hides most fsync bugs: a replica that loses an acknowledged tail is onl
 caught now have a test each, `aWriteWaitsForTheFsyncOfEachServerInItsMajority` and
 `anOldDiskLearnsTheTermThatItForgotBeforeItTakesEntries`.
 
-## Must it wait so often?
+## One server dead, and another restarted
 
-About 40% of the whole-system seeds need a forced recovery. We sorted the 258 first steps of 340 seeds by what happened beside the
-destruction of a server. In each, another server had stopped before the repair was done:
+The gate asks every voter, so a server that had been dead for an hour still made a clean restart wait for the operator. A leader
+now drops a voter that has been silent for 5 s, by an ordinary committed removal, and never goes below two.
 
-| The other server stopped | Steps |
-|---|---|
-| Before, and was not back, or only just | 89 |
-| Within 1 s | 76 |
-| Within 5 s | 33 |
-| Within 35 s, most of which is the wait before a server counts as dead | 55 |
-| Later; in the four that we read, a cut or a full disk had held up the repair | 5 |
+We first meant to demote it to a learner. But a learner beside two voters can be promoted without one of them knowing, so the gate
+must ask it, and nothing is gained. That would have needed a third state, with a committed step between it and a learner. A removal
+is that state already. All that was missing is that the replica keeps its log until the group has three voters again, and takes its
+new seat with it. For the same reason a server must now answer before it is added as a learner.
 
-All of these must wait. The third replica may have been cut off while the other two committed, and the one that restarted may
-be back on an old disk; from inside, that looks the same as a good one. Only the operator knows that the silent server is
-destroyed. We considered three ways round, and built none:
+How soon? The same 300 burn seeds, once each, all passing:
 
-- **Drop a silent voter after a few seconds.** Two voters need only each other to restart. It would spare at most the fourth row, and every
-  ordinary restart would then copy all of a server's replicas anew.
-- **Record in the map whenever a group commits without one replica.** Raft does that with nearly every entry, so it would mean waiting
-  for all three, and the map on the path of every failover.
-- **A mark of a clean stop,** known to the others, would prove a disk current. It does nothing for a crash, which is all that a burn has.
+| Dropped after | Forced recoveries | Seeds with one |
+|---|--:|--:|
+| Never | 212 | 36% |
+| 9 s | 186 | 35% |
+| **5 s** | 177 | 34% |
+| 1.6 s | 162 | 33% |
+
+We had feared that dropping early would cost more than it saves, when the silent server returns just as another is lost. In the
+burn it does not. We still chose 5 s: a stall of two seconds is not rare on a busy server, each drop and return reloads the replica,
+and 5 s leaves room for an election within the 10 s that we promise.
+
+## A move through four voters
+
+A move used to remove first, because MicroRaft commits on two of four. Its elections need three, so that is safe while there are four,
+but two of the next three can elect a leader that lacks such a commit. Removing first left two voters, and one death then stranded
+the group. Now MicroRaft is shown a fifth voter that never answers whenever there are four, and needs three for everything.
+
+Three rules that three voters had made true for nothing came with it. All were found by reasoning, not by a seed:
+
+- A leader and a voter whose promotion is uncommitted confirm no read, since the other two can still elect without them.
+- The gate does not ask a learner of three voters, so a learner hears of its promotion only once two of the three hold it.
+- A leader of four does not vouch for a restarted replica. One confirmation leaves out a voter, who may be a candidate holding the
+  vote that was forgotten.
+
+## What would end the waiting
+
+The aim was to halve the share of burn seeds that need the operator, and dropping a voter does not come near it. The burn makes its faults
+overlap: two gaps in three are under a second. When a server is destroyed and another restarts within that second, the two may have
+committed without the third, and the one that restarted may be back on an old disk. From inside that looks the same as a good one.
+No timeout helps, only more copies of the log or a weaker gate.
+
+| Way | Ends | Costs | |
+|---|---|---|---|
+| Five replicas | Any one loss beside any restarts, a power cut included: four answers include a good disk of every majority | Five servers. Two thirds more heap, disk and applying, and twice the leader's traffic. A follower's read needs two round trips, since it and the leader are no majority. | Not built |
+| Three replicas and two log-only witnesses | The same | Five servers. Twice the leader's traffic, two thirds more log writes, under 2 MB of heap a witness, and the same slower reads. MicroRaft has no such role: a witness with the only latest log must lead without a machine, and may not cut its log past what a full replica holds. | Not built; the way to go if this matters |
+| Record in the map each time a group commits without a replica | One loss beside one restart, but not for the map itself | Writes wait for the slowest of three, and the map is on the path of every failover | Not built |
+| Peers remember how far each disk had got | Nearly all | A copy taken in the last moment before a crash would pass for current | Refused: a weaker gate |
+| A mark of a clean stop, or one in shared memory | Restarts without a loss of power | Nothing for a power cut, and containers lose the memory | Not built |
+
+None of them helps a cluster of three servers.
 
 ## What is left
 
-- One replica dead and another restarted means no leader until the dead one returns or the operator recovers.
+- A second failure within 5 s of the first, or a power cut after which one machine does not boot, waits for that machine or the operator.
+- A group that has dropped a voter needs both of the others, even once the third is back, until it has been promoted again.
 - A replica that has just been promoted can get entries from before its promotion without the promotion itself, if they
   fill a whole message. If the leader then loses power before its own fsync, the bar is on a learner again, and the
   group waits for the operator. No seed has shown it.

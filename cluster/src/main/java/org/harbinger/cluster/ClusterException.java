@@ -19,7 +19,9 @@ public final class ClusterException extends RuntimeException {
         /** The disk takes no more writes. Nothing was changed. */
         DISK_FULL,
         /** The request is wrong or its handler failed, so repeating it will not help. */
-        FAILED
+        FAILED,
+        /** The group waits for a server to return, or for the operator. A command may yet take effect. */
+        NO_MAJORITY
     }
 
     private final Reason reason;

@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * and fail with a {@link ClusterException}.
  *
  * <p>Replicas come and go by themselves: a leader installs one wherever its membership lacks it, a wiped server
- * included, and one that learns of its removal deletes itself.
+ * included, and one that learns of its removal deletes itself. A leader drops a third voter that has been silent for five
+ * seconds; {@link #place} brings it back, from the log that it keeps until the group has three again.
  */
 public interface Replicas {
-    /** The most voters in a group. */
+    /** The most voters in a group at rest. A move passes through one more. */
     int MAX_VOTERS = 3;
 
     /** This server's replica of a group, sound or not. */
@@ -38,7 +39,13 @@ public interface Replicas {
     CompletableFuture<ByteString> submit(long groupId, List<String> hints, ByteString command, Duration timeout);
 
     /**
-     * Makes these servers the group's voters: copies the state, removes, then promotes, one server at a time. Completes
+     * Gives the outcome of a call to a group, but fails as {@code NO_MAJORITY} within about a second if the group has been
+     * waiting for a server or the operator. {@link #submit} does this itself.
+     */
+    <T> CompletableFuture<T> unlessStuck(long groupId, List<String> servers, CompletableFuture<T> call);
+
+    /**
+     * Makes these servers the group's voters: copies the state, promotes, then removes, one server at a time. Completes
      * once that is committed. After a timeout the group may be part of the way there: call again.
      */
     CompletableFuture<Void> place(long groupId, List<String> hints, List<String> servers, Duration timeout);

@@ -104,8 +104,9 @@ class RestartGateTest {
     void aRestartOfThreeVotersDoesNotWaitForADeadLearner() {
         cluster.create(GROUP, "a", "b", "c");
         cluster.write("a", GROUP, 7);
-        cluster.crash("d");
         cluster.on("a").place(GROUP, List.of("a"), List.of("a", "b", "d"), Duration.ofSeconds(1));
+        cluster.runUntil(() -> !cluster.replica("a", GROUP).status().learners().isEmpty());
+        cluster.crash("d");
         cluster.runUntil(() -> !cluster.replica("b", GROUP).status().learners().isEmpty());
         List.of("a", "b", "c").forEach(name -> cluster.machine(name).losePower());
         List.of("a", "b", "c").forEach(cluster::boot);

@@ -54,6 +54,9 @@ public interface IndexNode {
     /** Whether it is {@link #ready} and every replica here has caught up, so that another server may be stopped. */
     boolean isCaughtUp();
 
+    /** Whether this server can reach neither the map's leader nor most servers, so that callers should go elsewhere. */
+    boolean isCutOff();
+
     /**
      * Hands this server's leaderships to others, so that ending the process costs no election. It goes on answering.
      * Completes within about three seconds.

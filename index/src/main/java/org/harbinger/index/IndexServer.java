@@ -28,6 +28,7 @@ import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
+import org.harbinger.index.map.Reachability;
 import org.harbinger.index.map.Server;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.placement.Controller;
@@ -56,6 +57,7 @@ final class IndexServer implements IndexNode {
     private final Directory directory;
     private final Admin admin;
     private final Founder founder;
+    private final Reachability reachability;
     private final CompletableFuture<Void> started;
     private final CompletableFuture<Void> ready;
 
@@ -77,11 +79,13 @@ final class IndexServer implements IndexNode {
         Controller controller = new Controller(host.clock(), rpc, replicas, map, shardCalls);
         this.directory = new Directory(host, rpc, replicas, map, shardCalls);
         this.admin = new MapAdmin(host, cluster, map, watch, reporter, shardCalls, directory);
+        this.reachability = new Reachability(host, map, watch);
         this.founder = new Founder(replicas, map, watch, config);
         this.started = cluster.start(this::newMachine, membership);
         this.ready = started.thenCompose(_ -> {
                     reporter.answerSurveys();
                     watch.start();
+                    reachability.start();
                     controller.start();
                     return membership.join();
                 })
@@ -105,6 +109,11 @@ final class IndexServer implements IndexNode {
     public boolean isCaughtUp() {
         return ready.state() == Future.State.SUCCESS
                 && replicas.groups().stream().allMatch(Group::isSound);
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return reachability.isCutOff();
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.harbinger.index.TestCluster.KIND;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Refusal.Code;
@@ -19,6 +20,8 @@ import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.map.Topology;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restarts, lost disks, lost majorities and restores, on a simulated cluster. */
 class RecoveryTest {
@@ -32,6 +35,29 @@ class RecoveryTest {
         servers.forEach(cluster::start);
         cluster.runSeconds(10);
 
+        cluster.assertHolds(sensors);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 10", "3, 100", "5, 10"})
+    void shouldNeedNoOperatorWhenOneServerIsDeadAndOthersRestart(int servers, int silentSeconds) {
+        TestCluster cluster = new TestCluster(9, servers);
+        List<Sensor> sensors = new ArrayList<>(cluster.register(200));
+        cluster.settle();
+        cluster.machine("s0").losePower();
+        cluster.runSeconds(silentSeconds);
+
+        for (String server : List.of("s1", "s2")) {
+            cluster.machine(server).losePower();
+            cluster.start(server);
+            cluster.runSeconds(3);
+            sensors.add(TestCluster.sensor("after-" + server, new Random(1)));
+            cluster.await(cluster.registry().put(sensors.getLast()));
+            cluster.assertHolds(sensors);
+        }
+
+        cluster.start("s0");
+        cluster.settle();
         cluster.assertHolds(sensors);
     }
 
@@ -120,12 +146,13 @@ class RecoveryTest {
                 .forEach(server -> cluster.await(cluster.admin().drain(server, true)));
         List<Sensor> sensors = cluster.register(300);
         cluster.settle();
+        for (int added = 7; partitionApartFromMap(cluster.node().topology()).isEmpty(); added++) {
+            assertThat(added).isLessThan(20);
+            cluster.start("s" + added);
+            cluster.settle();
+        }
         Topology topology = cluster.node().topology();
-        List<String> lost = topology.directoryGroups().stream()
-                .map(group -> List.copyOf(group.getMembersList()))
-                .filter(servers -> !servers.containsAll(topology.membersOf(Topology.MAP_GROUP)))
-                .findFirst()
-                .orElseThrow();
+        List<String> lost = partitionApartFromMap(topology).orElseThrow();
         List<Sensor> surviving = sensors.stream()
                 .filter(one -> !lost.containsAll(
                         topology.shardAt(KIND, Cells.of(one.lat(), one.lon())).members()))
@@ -230,5 +257,12 @@ class RecoveryTest {
                     .isSorted()
                     .doesNotHaveDuplicates();
         }
+    }
+
+    private static Optional<List<String>> partitionApartFromMap(Topology topology) {
+        return topology.directoryGroups().stream()
+                .map(group -> List.copyOf(group.getMembersList()))
+                .filter(servers -> !servers.containsAll(topology.membersOf(Topology.MAP_GROUP)))
+                .findFirst();
     }
 }

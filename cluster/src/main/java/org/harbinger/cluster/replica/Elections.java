@@ -99,9 +99,9 @@ final class Elections {
 
     /** Hands over to any voter that is caught up and passes the test. */
     void handOverToAny(Predicate<Seat> suitable) {
-        for (RaftEndpoint voter : replica.core.state.remoteVotingMembers()) {
-            if (suitable.test((Seat) voter)) {
-                handOver((Seat) voter);
+        for (Seat voter : replica.core.otherVoters()) {
+            if (suitable.test(voter)) {
+                handOver(voter);
             }
         }
     }
@@ -128,7 +128,9 @@ final class Elections {
     }
 
     private List<RaftEndpoint> voters() {
-        return new ArrayList<>(replica.core.state.votingMembers());
+        List<RaftEndpoint> voters = new ArrayList<>(replica.core.state.votingMembers());
+        voters.remove(Seat.VACANT);
+        return voters;
     }
 
     private int turnAmong(List<RaftEndpoint> voters) {

@@ -55,16 +55,20 @@ final class Followers {
         return replica.lane.tick() - progress(follower).heardTick;
     }
 
-    boolean holds(Seat follower, long index) {
-        FollowerState state = stateOf(follower);
+    /** Whether a member, which may be this leader, has the log on its disk as far as {@code index}. */
+    boolean holds(Seat member, long index) {
+        if (member.equals(replica.seat)) {
+            return replica.core.state.leaderState().flushedLogIndex() >= index;
+        }
+        FollowerState state = stateOf(member);
         return state != null && state.matchIndex() >= index;
     }
 
     /** Whether a majority of the voters is in touch. MicroRaft's own check counts learners too. */
     boolean hasMajority() {
         int heard = 1;
-        for (RaftEndpoint voter : replica.core.state.remoteVotingMembers()) {
-            heard += silentTicks((Seat) voter) <= RaftCore.ELECTION_TICKS ? 1 : 0;
+        for (Seat voter : replica.core.otherVoters()) {
+            heard += silentTicks(voter) <= RaftCore.ELECTION_TICKS ? 1 : 0;
         }
         return heard >= replica.core.state.leaderElectionQuorumSize();
     }
@@ -98,7 +102,7 @@ final class Followers {
         progress.keySet().retainAll(states.keySet());
         states.forEach((endpoint, state) -> {
             Seat follower = (Seat) endpoint;
-            if (!state.isRequestBackoffSet()) {
+            if (!state.isRequestBackoffSet() || follower.equals(Seat.VACANT)) {
                 return;
             }
             if (replica.lane.tick() >= progress(follower).resendTick) {
@@ -118,8 +122,7 @@ final class Followers {
                 .setPreviousIndex(request.getPreviousLogIndex())
                 .setCommitIndex(request.getCommitIndex())
                 .setFlow(request.getFlowControlSequenceNumber());
-        // A learner cannot stand for election, so its log must never be the one that sets a gate's bar.
-        long lastToSend = replica.core.state.isVotingMember(follower) ? Long.MAX_VALUE : request.getCommitIndex();
+        long lastToSend = takesUncommitted(follower) ? Long.MAX_VALUE : request.getCommitIndex();
         long sizeBytes = 0;
         if (silentTicks(follower) <= RaftCore.ELECTION_TICKS) {
             for (LogEntry logged : request.getLogEntries()) {
@@ -138,6 +141,20 @@ final class Followers {
         }
         sent(follower, sizeBytes);
         replica.send(follower, replica.envelope().setAppend(append));
+    }
+
+    /**
+     * A learner cannot stand for election, so its log must never be the one that sets a gate's bar. And a gate does not
+     * ask a learner of three voters, so one must not hear of its promotion before two of the three have stored it.
+     */
+    private boolean takesUncommitted(Seat follower) {
+        RaftCore core = replica.core;
+        if (!core.isJoiningThree(follower)) {
+            return core.state.isVotingMember(follower);
+        }
+        long promotion = core.state.effectiveGroupMembers().getLogIndex();
+        return holds(replica.seat, promotion)
+                && core.otherVoters().stream().anyMatch(voter -> !voter.equals(follower) && holds(voter, promotion));
     }
 
     /**

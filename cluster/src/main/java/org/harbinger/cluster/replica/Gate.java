@@ -4,6 +4,7 @@ import io.microraft.RaftEndpoint;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.wire.Candidacy;
 import org.harbinger.cluster.wire.Envelope;
 import org.harbinger.cluster.wire.Membership;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Gate {
     private static final int PATIENCE_TICKS = 5;
+    private static final int STUCK_TICKS = 15;
 
     /** How long a leader gets to vouch before the witnesses are troubled. */
     private static final int VOUCH_TICKS = 2;
@@ -39,6 +41,7 @@ final class Gate {
     private Survey.@Nullable Bar bar;
     private boolean open;
     private boolean caughtUp;
+    private boolean dropped;
     private int leaderlessTicks;
     private boolean askingWitnesses;
     private final Set<String> asked = new TreeSet<>();
@@ -70,6 +73,11 @@ final class Gate {
         return caughtUp;
     }
 
+    /** Whether the group has gone on without this replica, which only keeps its log for a new seat. */
+    boolean isDropped() {
+        return dropped;
+    }
+
     /** A pre-vote binds nobody, so it is answered in any term, which tells a candidate that is behind the true one. */
     boolean allowsVote(int term, Candidacy candidacy) {
         return bar != null
@@ -81,6 +89,13 @@ final class Gate {
     @Nullable
     String obstacle() {
         return bar == null || leaderlessTicks >= PATIENCE_TICKS ? survey.obstacle() : null;
+    }
+
+    /** Why there is no leader, once that has outlasted any ordinary election. */
+    @Nullable
+    String lastingObstacle() {
+        String obstacle = leaderlessTicks >= STUCK_TICKS ? obstacle() : null;
+        return obstacle == null && leaderlessTicks >= 3 * STUCK_TICKS ? "no election succeeds" : obstacle;
     }
 
     /** Opens when the log has reached the bar. Call after each step. */
@@ -128,12 +143,12 @@ final class Gate {
 
     void onSurvey(Seat asker, long askersNonce) {
         tell(asker, standing(askersNonce));
-        if (replica.isLeading()) {
+        if (mayVouch() && askersNonce != 0) {
             // Only an open replica confirms a leader, so the asker has no part in this.
             int term = replica.core.state.term();
             replica.confirmRead()
                     .thenRun(() -> replica.loop().execute(() -> {
-                        if (!replica.isClosed() && replica.isLeading() && replica.core.state.term() == term) {
+                        if (!replica.isClosed() && mayVouch() && replica.core.state.term() == term) {
                             replica.send(
                                     asker,
                                     replica.envelope()
@@ -144,6 +159,11 @@ final class Gate {
         if (bar == null && !survey.knowsReplicaOn(asker.server()) && askedBack.add(asker.server())) {
             replica.send(asker, replica.envelope().setSurvey(nonce));
         }
+    }
+
+    /** A confirmed read shows the term of one other voter, and of four that leaves one whom the asker may have backed. */
+    private boolean mayVouch() {
+        return replica.isLeading() && !replica.core.hasFourVoters();
     }
 
     /** Tells a server unasked what this replica holds, from which it can see that its own is void. */
@@ -157,7 +177,10 @@ final class Gate {
         if (committed.getIndex() >= replica.seat.id()
                 && standing.getHasReplica()
                 && !Models.everyone(committed).contains(replica.seat.toMember())) {
-            replica.lane.delete(replica, "it has been removed from its group");
+            dropped = true;
+            if (committed.getVotersCount() >= Replicas.MAX_VOTERS) {
+                replica.lane.delete(replica, "it has been removed from its group");
+            }
         } else if (standing.getNonce() == nonce && bar == null && standing.getVouches()) {
             setBar(new Survey.Bar(in.getTerm(), standing.getLast()));
         } else if (standing.getNonce() == nonce && (bar == null || leaderlessTicks >= PATIENCE_TICKS)) {
@@ -188,6 +211,7 @@ final class Gate {
                 .setLast(replica.core.last())
                 .setCommitted(Models.membership(replica.core.state.committedGroupMembers()))
                 .setEffective(Models.membership(replica.core.state.effectiveGroupMembers()))
+                .setOpen(open)
                 .setHearsLeader(replica.hearsLeader());
     }
 

@@ -54,7 +54,7 @@ final class LeaderCall {
 
     private void attempt(@Nullable String preferred) {
         long leftNanos = deadlineNanos - server.nowNanos();
-        if (leftNanos <= 0) {
+        if (leftNanos <= 0 || result.isDone()) {
             result.completeExceptionally(lastFailure);
             return;
         }
@@ -117,7 +117,7 @@ final class LeaderCall {
                 attemptNanos = Math.min(2 * attemptNanos, 8 * FIRST_ATTEMPT_NANOS);
                 retry(null);
             }
-            case NOT_LEADER, UNAVAILABLE, DISK_FULL -> retry(null);
+            case NOT_LEADER, UNAVAILABLE, DISK_FULL, NO_MAJORITY -> retry(null);
         }
     }
 

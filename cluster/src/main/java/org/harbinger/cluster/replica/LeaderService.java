@@ -12,7 +12,7 @@ final class LeaderService {
     private LeaderService() {}
 
     static CompletableFuture<LeaderReply> serve(@Nullable Replica replica, LeaderRequest request) {
-        if (replica == null) {
+        if (replica == null || replica.gate.isDropped()) {
             return CompletableFuture.completedFuture(LeaderReply.getDefaultInstance());
         }
         if (replica.isLeading() && request.hasCommand()) {
@@ -24,6 +24,7 @@ final class LeaderService {
         }
         return CompletableFuture.completedFuture(LeaderReply.newBuilder()
                 .setLeader(Objects.requireNonNullElse(replica.leader(), ""))
+                .setObstacle(Objects.requireNonNullElse(replica.gate.lastingObstacle(), ""))
                 .addAllVoters(replica.status().voters())
                 .setMembershipIndex(replica.core.state.committedGroupMembers().getLogIndex())
                 .build());

@@ -48,6 +48,7 @@ public final class LocalReplicas implements Replicas {
     private final LogRecovery recovery;
     private final LocalServer server;
     private final List<ReplicaLane> lanes;
+    private final Outages outages;
     private final Map<Long, Replica> directory = new ConcurrentHashMap<>();
     private final CompletableFuture<StateMachine.Factory> machines = new CompletableFuture<>();
     private final CompletableFuture<Witnesses> witnesses = new CompletableFuture<>();
@@ -67,6 +68,7 @@ public final class LocalReplicas implements Replicas {
                 // No replica exists before start has supplied these.
                 group -> machines.join().create(group),
                 group -> witnesses.join().of(group));
+        this.outages = new Outages(server);
         this.lanes = host.loops().stream()
                 .map(loop -> new ReplicaLane(server, loop, directory))
                 .toList();
@@ -161,7 +163,14 @@ public final class LocalReplicas implements Replicas {
     @Override
     public CompletableFuture<ByteString> submit(
             long groupId, List<String> hints, ByteString command, Duration timeout) {
-        return callLeader(LeaderRequest.newBuilder().setGroup(groupId).setCommand(command), hints, timeout);
+        LeaderRequest.Builder request =
+                LeaderRequest.newBuilder().setGroup(groupId).setCommand(command);
+        return outages.guard(groupId, hints, callLeader(request, hints, timeout));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> unlessStuck(long groupId, List<String> servers, CompletableFuture<T> call) {
+        return outages.guard(groupId, servers, call);
     }
 
     @Override

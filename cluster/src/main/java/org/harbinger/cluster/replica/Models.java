@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Entry;
 import org.harbinger.cluster.wire.Member;
@@ -70,7 +71,7 @@ final class Models {
         return converted;
     }
 
-    private static UpdateRaftGroupMembersOp operation(MembershipChange change) {
+    static UpdateRaftGroupMembersOp operation(MembershipChange change) {
         return FACTORY.createUpdateRaftGroupMembersOpBuilder()
                 .setMode(
                         switch (change.getKind()) {
@@ -80,8 +81,8 @@ final class Models {
                             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown change: " + change);
                         })
                 .setEndpoint(Seat.of(change.getSubject()))
-                .setMembers(seats(everyone(change.getResult())))
-                .setVotingMembers(seats(change.getResult().getVotersList()))
+                .setMembers(seats(change.getResult(), everyone(change.getResult())))
+                .setVotingMembers(seats(change.getResult(), change.getResult().getVotersList()))
                 .build();
     }
 
@@ -93,10 +94,10 @@ final class Models {
         Membership.Builder membership = Membership.newBuilder().setIndex(index);
         for (RaftEndpoint endpoint : all) {
             Member member = ((Seat) endpoint).toMember();
-            if (voters.contains(endpoint)) {
-                membership.addVoters(member);
-            } else {
+            if (!voters.contains(endpoint)) {
                 membership.addLearners(member);
+            } else if (!endpoint.equals(Seat.VACANT)) {
+                membership.addVoters(member);
             }
         }
         return membership.build();
@@ -105,8 +106,8 @@ final class Models {
     static RaftGroupMembersView view(Membership membership) {
         return FACTORY.createRaftGroupMembersViewBuilder()
                 .setLogIndex(membership.getIndex())
-                .setMembers(seats(everyone(membership)))
-                .setVotingMembers(seats(membership.getVotersList()))
+                .setMembers(seats(membership, everyone(membership)))
+                .setVotingMembers(seats(membership, membership.getVotersList()))
                 .build();
     }
 
@@ -159,7 +160,24 @@ final class Models {
         return members.stream().map(Member::getServer).toList();
     }
 
-    private static List<RaftEndpoint> seats(List<Member> members) {
-        return members.stream().<RaftEndpoint>map(Seat::of).toList();
+    /** The members after a change. MicroRaft gives them their index. */
+    static Membership changed(Membership before, MembershipChange.Kind kind, Member subject) {
+        Membership.Builder after = Membership.newBuilder();
+        before.getVotersList().stream().filter(voter -> !voter.equals(subject)).forEach(after::addVoters);
+        before.getLearnersList().stream()
+                .filter(learner -> !learner.equals(subject))
+                .forEach(after::addLearners);
+        if (kind == MembershipChange.Kind.ADD_LEARNER) {
+            after.addLearners(subject);
+        } else if (kind == MembershipChange.Kind.PROMOTE) {
+            after.addVoters(subject);
+        }
+        return after.build();
+    }
+
+    private static List<RaftEndpoint> seats(Membership of, List<Member> members) {
+        Stream<RaftEndpoint> vacant =
+                of.getVotersCount() > Replicas.MAX_VOTERS ? Stream.of(Seat.VACANT) : Stream.empty();
+        return Stream.concat(members.stream().map(Seat::of), vacant).toList();
     }
 }

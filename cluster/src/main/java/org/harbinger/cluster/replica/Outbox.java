@@ -10,7 +10,7 @@ import org.harbinger.cluster.wire.Envelope;
 import org.harbinger.runtime.Loop;
 
 /** Gathers what one loop's groups send during a turn of the loop into one frame for each server. Nothing
- * leaves during the task that adds it, which {@link Footing} relies on. */
+ * leaves during the task that adds it, which {@link ReadState} relies on. */
 final class Outbox {
     private static final int MAX_BATCH_BYTES = 1 << 20;
 

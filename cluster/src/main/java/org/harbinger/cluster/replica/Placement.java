@@ -1,30 +1,44 @@
 package org.harbinger.cluster.replica;
 
-import io.microraft.MembershipChangeMode;
 import io.microraft.RaftNodeStatus;
-import io.microraft.impl.state.RaftState;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.wire.Membership;
+import org.harbinger.cluster.wire.MembershipChange;
+import org.harbinger.cluster.wire.MembershipChange.Kind;
 import org.harbinger.cluster.wire.PlacementStep;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Changes a group's membership, on its leader, one step for each request: add a learner, let it catch up, remove a
- * voter, promote the learner. Removing first means that there are never four voters, with which MicroRaft would commit
- * on two. A leader keeps no goal of its own, so a new one needs to be told nothing.
+ * Changes a group's membership, on its leader, one server at a time (Ongaro's dissertation, chapter 4).
+ *
+ * <p>A move adds a learner, lets it catch up, promotes it, and only then removes a voter, so the group outlives any one
+ * death on the way. It takes one step for each request: a leader keeps no goal, and a new one needs to be told nothing.
+ *
+ * <p>Unasked, a leader drops a member that has fallen silent, since every restart in the group would wait for it at the
+ * {@link Gate}. It never goes below two voters. The dropped replica keeps its log, and comes back as any newcomer does.
  */
 final class Placement {
-    /** A dead learner would hold up a restart of the whole group, so one that is silent this long is removed. */
-    private static final int ABANDON_LEARNER_TICKS = 50;
+    private static final Logger LOG = LoggerFactory.getLogger(Placement.class);
+
+    /** Five seconds: see journal/restart-gate.md. */
+    private static final int SILENT_TICKS = 25;
 
     private static final int PROOF_TICKS = 15;
 
     /** A change that waits until {@code needed} have stored the entry at {@code index}. */
-    private record Unproven(Seat seat, MembershipChangeMode mode, List<Seat> needed, int term, long index, long tick) {}
+    private record Unproven(Seat seat, Kind kind, List<Seat> needed, int term, long index, long tick) {}
 
     private final Replica replica;
+    /** When each server that was asked whether it is there last answered. */
+    private final Map<String, Long> answerTicks = new HashMap<>();
+
     private @Nullable Unproven unproven;
 
     Placement(Replica replica) {
@@ -33,7 +47,7 @@ final class Placement {
 
     /** Whether exactly these servers are the members, and all vote. */
     boolean isInPlace(List<String> servers) {
-        Membership members = Models.membership(replica.core.state.committedGroupMembers());
+        Membership members = members();
         return isSettled()
                 && members.getLearnersCount() == 0
                 && members.getVotersCount() == servers.size()
@@ -42,35 +56,45 @@ final class Placement {
 
     /** Takes the next step toward these voters, if one is possible now. */
     void step(PlacementStep goal) {
-        Membership members = Models.membership(replica.core.state.committedGroupMembers());
+        Membership members = members();
         if (!isSettled() || goal.getMembershipIndex() != members.getIndex()) {
             return;
         }
         List<String> servers = goal.getServersList();
-        List<String> voters = Models.servers(members.getVotersList());
-        Optional<String> newcomer =
-                servers.stream().filter(server -> !voters.contains(server)).findFirst();
+        List<String> newcomers = new ArrayList<>(servers);
+        newcomers.removeAll(Models.servers(members.getVotersList()));
         if (members.getLearnersCount() > 0) {
             advanceLearner(Seat.of(members.getLearners(0)), servers);
-        } else if (newcomer.isPresent()) {
-            change(new Seat(newcomer.get(), replica.core.lastIndex() + 1), MembershipChangeMode.ADD_LEARNER);
-        } else {
+        } else if (newcomers.isEmpty() || members.getVotersCount() > Replicas.MAX_VOTERS) {
             removeVoterOutside(servers);
+        } else {
+            addFirstToAnswer(newcomers);
         }
     }
 
-    /** Finishes what a caller that has gone away may have left half done. Call on a leader's tick. */
+    /** Drops a silent member, and fills an empty voter's seat from the learner. Call on a leader's tick. */
     void tidy() {
-        RaftState state = replica.core.state;
-        if (!isSettled() || state.memberCount() == state.votingMemberCount()) {
+        RaftCore core = replica.core;
+        if (!isSettled()) {
             return;
         }
-        Seat learner = Seat.of(Models.membership(state.committedGroupMembers()).getLearners(0));
-        if (replica.followers.silentTicks(learner) > ABANDON_LEARNER_TICKS) {
-            change(learner, MembershipChangeMode.REMOVE_MEMBER);
-        } else if (state.votingMemberCount() == Replicas.MAX_VOTERS - 1 && replica.followers.isCaughtUp(learner)) {
-            change(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+        if (core.state.memberCount() > core.state.votingMemberCount()) {
+            Seat learner = Seat.of(members().getLearners(0));
+            if (isSilent(learner)) {
+                change(learner, Kind.REMOVE);
+                return;
+            } else if (core.voterCount() == Replicas.MAX_VOTERS - 1 && replica.followers.isCaughtUp(learner)) {
+                change(learner, Kind.PROMOTE);
+                return;
+            }
         }
+        if (core.voterCount() >= Replicas.MAX_VOTERS) {
+            removeVoter(this::isSilent);
+        }
+    }
+
+    void noteAnswer(String server) {
+        answerTicks.replace(server, replica.lane.tick());
     }
 
     /** Makes or abandons a change that waits for its proof. Call after each step. */
@@ -83,22 +107,21 @@ final class Placement {
                 || replica.core.state.term() != next.term
                 || replica.lane.tick() - next.tick > PROOF_TICKS) {
             unproven = null;
-        } else if (next.needed.stream().allMatch(seat -> replica.followers.holds(seat, next.index))) {
+        } else if (replica.followers.holds(replica.seat, next.index)
+                && next.needed.stream().allMatch(seat -> replica.followers.holds(seat, next.index))) {
             unproven = null;
             if (isSettled()) {
-                change(next.seat, next.mode);
+                change(next.seat, next.kind);
             }
         }
     }
 
-    /**
-     * Two voters need each other for everything, the change that makes them two included. So the other must first store
-     * a fresh entry, which leaves it one round trip in which to die and strand the group.
-     */
-    private void changeOnceProven(Seat seat, MembershipChangeMode mode, List<Seat> needed) {
-        replica.core.node.replicate(replica.driver.getNewTermOperation());
-        unproven = new Unproven(
-                seat, mode, needed, replica.core.state.term(), replica.core.lastIndex(), replica.lane.tick());
+    private Membership members() {
+        return Models.membership(replica.core.state.committedGroupMembers());
+    }
+
+    private boolean isSilent(Seat member) {
+        return replica.followers.silentTicks(member) > SILENT_TICKS;
     }
 
     private boolean isSettled() {
@@ -109,55 +132,91 @@ final class Placement {
                 && !replica.server.log().isBackedUp();
     }
 
+    /** A dead learner can hold up a restart as a dead voter does, so a server must answer before it is added. */
+    private void addFirstToAnswer(List<String> newcomers) {
+        answerTicks.keySet().retainAll(newcomers);
+        for (String server : newcomers) {
+            long answerTick = answerTicks.computeIfAbsent(server, _ -> (long) Integer.MIN_VALUE);
+            if (replica.lane.tick() - answerTick <= RaftCore.ELECTION_TICKS) {
+                answerTicks.clear();
+                change(new Seat(server, replica.core.lastIndex() + 1), Kind.ADD_LEARNER);
+                return;
+            }
+            replica.send(new Seat(server, 0), replica.envelope().setSurvey(0));
+        }
+    }
+
     private void advanceLearner(Seat learner, List<String> servers) {
         if (!servers.contains(learner.server())) {
-            change(learner, MembershipChangeMode.REMOVE_MEMBER);
+            change(learner, Kind.REMOVE);
         } else if (replica.followers.isCaughtUp(learner)) {
-            int voters = replica.core.state.votingMemberCount();
-            if (voters == 1) {
-                changeOnceProven(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER, List.of(learner));
-            } else if (voters < Replicas.MAX_VOTERS) {
-                change(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
-            } else {
-                removeVoterOutside(servers);
+            List<Seat> others = replica.core.otherVoters();
+            List<Seat> staying = others.stream()
+                    .filter(voter -> servers.contains(voter.server()))
+                    .toList();
+            if (others.isEmpty()) {
+                changeOnceProven(learner, Kind.PROMOTE, List.of(learner));
+            } else if (staying.stream().allMatch(replica.followers::isCaughtUp)) {
+                change(learner, Kind.PROMOTE);
             }
         }
     }
 
-    /** A voter goes only if all that stay are in good health. */
     private void removeVoterOutside(List<String> servers) {
-        List<Seat> others = replica.core.state.remoteVotingMembers().stream()
-                .map(Seat.class::cast)
-                .toList();
-        for (Seat leaver : others) {
-            List<Seat> staying =
-                    others.stream().filter(other -> !other.equals(leaver)).toList();
-            if (!servers.contains(leaver.server()) && staying.stream().allMatch(replica.followers::isCaughtUp)) {
-                changeOnceProven(leaver, MembershipChangeMode.REMOVE_MEMBER, staying);
-                return;
-            }
-        }
-        if (!servers.contains(replica.seat.server()) && others.stream().allMatch(replica.followers::isCaughtUp)) {
+        if (!removeVoter(voter -> !servers.contains(voter.server()))
+                && !servers.contains(replica.seat.server())
+                && replica.core.otherVoters().stream().allMatch(replica.followers::isCaughtUp)) {
             replica.elections.handOverToAny(voter -> servers.contains(voter.server()));
         }
     }
 
-    private void change(Seat seat, MembershipChangeMode mode) {
-        long from = replica.core.state.committedGroupMembers().getLogIndex();
-        replica.core
-                .node
-                .changeMembership(seat, mode, from)
-                .thenRun(() -> replica.loop().execute(() -> replica.step(() -> changed(seat, mode))));
+    /** Begins to remove a voter that passes the test, if all that would stay are in good health. */
+    private boolean removeVoter(Predicate<Seat> unwanted) {
+        for (Seat leaver : replica.core.otherVoters()) {
+            if (unwanted.test(leaver)) {
+                List<Seat> staying = new ArrayList<>(replica.core.otherVoters());
+                staying.remove(leaver);
+                if (staying.stream().allMatch(replica.followers::isCaughtUp)) {
+                    changeOnceProven(leaver, Kind.REMOVE, staying);
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
-    private void changed(Seat seat, MembershipChangeMode mode) {
-        switch (mode) {
-            case ADD_LEARNER -> replica.followers.onMissing(seat);
-            case ADD_OR_PROMOTE_TO_FOLLOWER -> {}
-            case REMOVE_MEMBER -> {
-                replica.gate.inform(seat);
-                tidy();
-            }
+    /**
+     * Has the voters that stay store a fresh entry first. So each of them knows of all the others, which the gate's
+     * witnesses rely on. And where two voters are left, who need each other for everything, the other has only one round
+     * trip in which to die and strand the group.
+     */
+    private void changeOnceProven(Seat seat, Kind kind, List<Seat> needed) {
+        replica.core.node.replicate(replica.driver.getNewTermOperation());
+        unproven = new Unproven(
+                seat, kind, needed, replica.core.state.term(), replica.core.lastIndex(), replica.lane.tick());
+    }
+
+    private void change(Seat seat, Kind kind) {
+        if (kind == Kind.REMOVE && isSilent(seat)) {
+            LOG.info("Group {} goes on without {}, which is silent", replica.id(), seat.server());
+        }
+        MembershipChange change = MembershipChange.newBuilder()
+                .setKind(kind)
+                .setSubject(seat.toMember())
+                .setResult(Models.changed(members(), kind, seat.toMember()))
+                .build();
+        replica.core
+                .node
+                .replicate(Models.operation(change))
+                .thenRun(() -> replica.loop().execute(() -> replica.step(() -> changed(seat, kind))));
+    }
+
+    private void changed(Seat seat, Kind kind) {
+        if (kind == Kind.ADD_LEARNER) {
+            replica.followers.onMissing(seat);
+        } else if (kind == Kind.REMOVE) {
+            replica.gate.inform(seat);
+            tidy();
         }
     }
 }

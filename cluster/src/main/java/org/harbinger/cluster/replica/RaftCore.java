@@ -6,6 +6,7 @@ import io.microraft.RaftRole;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
@@ -16,11 +17,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Position;
 import org.harbinger.runtime.Cancellable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One MicroRaft node, run directly on its loop.
@@ -60,6 +63,8 @@ final class RaftCore implements RaftNodeExecutor {
     private long millis = 2L * ELECTION_TICKS * MILLIS_PER_TICK;
     private Cancellable electionTimer = () -> {};
     private int failedCandidacies;
+    private @Nullable RaftGroupMembersState listedMembers;
+    private List<Seat> otherVoters = List.of();
 
     RaftCore(Replica replica, Checkpoint checkpoint, ReplicaStore store, MachineDriver machine, Transport transport) {
         this.replica = replica;
@@ -116,6 +121,35 @@ final class RaftCore implements RaftNodeExecutor {
 
     boolean isLeader() {
         return state.role() == RaftRole.LEADER;
+    }
+
+    /** The voters of the latest membership, but for this replica. */
+    @SuppressWarnings("ReferenceEquality") // MicroRaft replaces a membership, and never changes one.
+    List<Seat> otherVoters() {
+        if (listedMembers != state.effectiveGroupMembers()) {
+            listedMembers = state.effectiveGroupMembers();
+            otherVoters = state.remoteVotingMembers().stream()
+                    .filter(voter -> !voter.equals(Seat.VACANT))
+                    .map(Seat.class::cast)
+                    .toList();
+        }
+        return otherVoters;
+    }
+
+    int voterCount() {
+        return otherVoters().size() + (state.isVotingMember(replica.seat) ? 1 : 0);
+    }
+
+    /** Whether a move has left four voters, now or in the membership that a change may yet fall back to. */
+    boolean hasFourVoters() {
+        return state.isKnownMember(Seat.VACANT) || state.committedGroupMembers().isKnownMember(Seat.VACANT);
+    }
+
+    /** Whether this is a fourth voter whose promotion is not committed yet. */
+    boolean isJoiningThree(Seat voter) {
+        return state.isKnownMember(Seat.VACANT)
+                && state.isVotingMember(voter)
+                && !state.committedGroupMembers().isVotingMember(voter);
     }
 
     long lastIndex() {

@@ -1,7 +1,6 @@
 package org.harbinger.cluster.replica;
 
 import com.google.protobuf.ByteString;
-import io.microraft.RaftEndpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,15 +18,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Confirms reads with one round trip, on the leader or a follower, and with no lease or clock.
  *
- * <p>A group has at most three voters, so the leader and any one other are a majority. If both are seen in the leader's
+ * <p>An election takes two of three voters, or three of four, so it needs the leader or any one other. If both are seen in the leader's
  * term after a read began, no later leader can have committed anything before it, and the leader's commit index covers
- * every earlier write. A follower's question is its own testimony, so the leader answers at once. A leader asks its
+ * every earlier write. A follower's question shows its own term, so the leader answers at once. A leader asks its
  * followers, and takes the first answer.
  *
  * <p>All callers since the last round share the next one. An answer also settles every earlier round, which is how a
  * lost message is made good.
  *
- * <p>It runs on the loop of {@link ReadRounds}, and knows its replica by its {@link Footing}. Only a round that has to wait
+ * <p>It runs on the loop of {@link ReadRounds}, and knows its replica by its {@link ReadState}. Only a round that has to wait
  * for entries goes on to the replica's own loop.
  */
 final class ReadConfirmer {
@@ -61,7 +60,7 @@ final class ReadConfirmer {
 
     // Written on the replica's loop.
     private final Deque<Round> unapplied = new ArrayDeque<>();
-    private volatile Footing footing = Footing.NONE;
+    private volatile ReadState published = ReadState.NONE;
     private volatile long appliedIndex;
     private volatile long failFastFromNanos;
 
@@ -100,43 +99,43 @@ final class ReadConfirmer {
 
     /** Thread-safe. */
     long stalledNanos() {
-        return isStalled(footing) ? replica.server.nowNanos() - progressNanos : 0;
+        return isStalled(published) ? replica.server.nowNanos() - progressNanos : 0;
     }
 
-    private boolean isStalled(Footing now) {
+    private boolean isStalled(ReadState now) {
         return !now.readable() || !latestCallers.isDone();
     }
 
     private boolean isHopeless() {
-        return !footing.readable() && replica.server.nowNanos() - failFastFromNanos >= 0;
+        return !published.readable() && replica.server.nowNanos() - failFastFromNanos >= 0;
     }
 
     /** On the replica's loop, before an entry is applied. Queries see its effects before the step ends. */
     void beforeApply() {
-        Footing last = footing;
+        ReadState last = published;
         if (last.commitIndex() != replica.core.state.commitIndex()) {
-            publish(Footing.of(replica, last.readable() && last.term() == replica.core.state.term()));
+            publish(ReadState.of(replica, last.readable() && last.term() == replica.core.state.term()));
         }
     }
 
     /** On the replica's loop, after each step. */
     void advance(boolean readable) {
-        publish(Footing.of(replica, readable));
+        publish(ReadState.of(replica, readable));
         appliedIndex = replica.core.state.lastApplied();
         while (!unapplied.isEmpty() && unapplied.getFirst().commitIndex <= appliedIndex) {
             complete(unapplied.remove());
         }
     }
 
-    private void publish(Footing now) {
-        Footing last = footing;
+    private void publish(ReadState now) {
+        ReadState last = published;
         if (now.readable() != last.readable()) {
             failFastFromNanos = replica.server.nowNanos() + GRACE_NANOS;
             if (now.readable() || !isStalled(last)) {
                 progressNanos = replica.server.nowNanos();
             }
         }
-        footing = now;
+        published = now;
         if (now.readable() && (!last.readable() || last.term() != now.term())) {
             rounds.loop.execute(this::ask);
         }
@@ -150,7 +149,7 @@ final class ReadConfirmer {
     /** On the replica's loop. */
     void close() {
         failFastFromNanos = replica.server.nowNanos();
-        footing = Footing.NONE;
+        published = ReadState.NONE;
         failThrough(unapplied, Long.MAX_VALUE);
         rounds.loop.execute(() -> failThrough(unanswered, Long.MAX_VALUE));
     }
@@ -164,7 +163,7 @@ final class ReadConfirmer {
         if (isHopeless() || unanswered.size() >= MAX_ROUNDS) {
             callers.completeExceptionally(unavailable);
         } else {
-            if (!isStalled(footing)) {
+            if (!isStalled(published)) {
                 progressNanos = replica.server.nowNanos();
             }
             latestCallers = callers;
@@ -184,7 +183,7 @@ final class ReadConfirmer {
     }
 
     void receive(Seat from, Envelope in) {
-        Footing now = footing;
+        ReadState now = published;
         if (in.getTerm() != now.term()) {
             return;
         }
@@ -195,7 +194,7 @@ final class ReadConfirmer {
         }
     }
 
-    private void onAsk(Seat asker, ReadAsk ask, Footing now) {
+    private void onAsk(Seat asker, ReadAsk ask, ReadState now) {
         if (!now.gateOpen() || !(ask.getFromLeader() || now.leadsWith(asker))) {
             return;
         }
@@ -204,12 +203,12 @@ final class ReadConfirmer {
             answer.setCommitIndex(now.commitIndex()).setStamp(replica.driver.readStamp());
         }
         // A stamp from another term must not go out in this one's name.
-        if (footing.term() == now.term()) {
+        if (published.term() == now.term()) {
             send(asker, now, Envelope.newBuilder().setReadAnswer(answer));
         }
     }
 
-    private void onAnswer(Seat answerer, ReadAnswer answer, Footing now) {
+    private void onAnswer(Seat answerer, ReadAnswer answer, ReadState now) {
         for (Round round : unanswered) {
             if (round.number != answer.getRound() || round.term != now.term()) {
                 continue;
@@ -228,7 +227,7 @@ final class ReadConfirmer {
     /** Asks for the latest round, and so for all. */
     private void ask() {
         Round round = unanswered.peekLast();
-        Footing now = footing;
+        ReadState now = published;
         if (round == null || !now.readable() || now.leader() == null) {
             return;
         }
@@ -245,12 +244,12 @@ final class ReadConfirmer {
                 .setRound(round.number)
                 .setFromLeader(now.leading())
                 .build();
-        for (RaftEndpoint other : now.leading() ? now.otherVoters() : List.of(now.leader())) {
-            send((Seat) other, now, Envelope.newBuilder().setReadAsk(ask));
+        for (Seat other : now.leading() ? now.otherVoters() : List.of(now.leader())) {
+            send(other, now, Envelope.newBuilder().setReadAsk(ask));
         }
     }
 
-    private void send(Seat to, Footing now, Envelope.Builder body) {
+    private void send(Seat to, ReadState now, Envelope.Builder body) {
         rounds.send(to.server(), replica.address(to, body.setTerm(now.term())));
     }
 

@@ -46,6 +46,7 @@ final class Replica implements Group, Transport {
     final MachineDriver driver;
     final RaftCore core;
 
+    private final Invariants invariants = new Invariants(this);
     private final Charter charter;
     private volatile @Nullable String leader;
     private volatile boolean sound;
@@ -100,6 +101,7 @@ final class Replica implements Group, Transport {
             server.host().halt("Raft gave up on group " + id(), new IllegalStateException(status.toString()));
         }
         gate.advance();
+        invariants.check();
         elections.advance();
         driver.noteStepDown();
         placement.advance();
@@ -150,7 +152,10 @@ final class Replica implements Group, Transport {
     void receive(Seat from, Envelope in) {
         switch (in.getBodyCase()) {
             case SURVEY -> gate.onSurvey(from, in.getSurvey());
-            case STANDING -> gate.onStanding(from.server(), in);
+            case STANDING -> {
+                placement.noteAnswer(from.server());
+                gate.onStanding(from.server(), in);
+            }
             case MISSING -> followers.onMissing(from);
             default -> {
                 if (!gate.isClosed()) {
@@ -181,6 +186,9 @@ final class Replica implements Group, Transport {
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
         Seat to = (Seat) target;
+        if (to.equals(Seat.VACANT)) {
+            return;
+        }
         switch (message) {
             case AppendEntriesRequest request -> followers.sendAppend(to, request);
             case InstallSnapshotRequest _ -> followers.sendOffer(to);
@@ -231,7 +239,7 @@ final class Replica implements Group, Transport {
     }
 
     boolean isVoter() {
-        return core.state.role() != RaftRole.LEARNER;
+        return core.state.role() != RaftRole.LEARNER && !gate.isDropped();
     }
 
     boolean hearsLeader() {

@@ -137,13 +137,12 @@ final class ReplicaLane {
     void receive(String fromServer, Envelope in) {
         Seat from = new Seat(fromServer, in.getFromId());
         Replica replica = replicas.get(in.getGroup());
-        if (replica != null && isSuperseded(replica, in)) {
+        if (replica != null && in.getGeneration() > replica.generation()) {
             delete(replica, "a later one takes its place");
             replica = null;
         }
-        if (replica == null && in.hasInstall()) {
-            start(Checkpoints.empty(in.getInstall(), in.getToId(), true), true, false);
-            replica = replicas.get(in.getGroup());
+        if (in.hasInstall()) {
+            replica = install(replica, in);
         }
         boolean forAnySeat = in.hasSurvey() || in.hasStanding();
         if (replica == null || (!forAnySeat && in.getToId() != replica.seat.id())) {
@@ -158,9 +157,17 @@ final class ReplicaLane {
         }
     }
 
-    private static boolean isSuperseded(Replica replica, Envelope in) {
-        return in.getGeneration() > replica.generation()
-                || (in.hasInstall() && in.getGeneration() == replica.generation() && in.getToId() > replica.seat.id());
+    /** Fills the seat that a leader offers: with the log from an earlier seat if there is one, to save copying it. */
+    private @Nullable Replica install(@Nullable Replica existing, Envelope in) {
+        if (existing == null) {
+            start(Checkpoints.empty(in.getInstall(), in.getToId(), true), true, false);
+        } else if (in.getGeneration() == existing.generation() && in.getToId() > existing.seat.id()) {
+            Checkpoint.Builder contents = existing.store.contents().toBuilder();
+            contents.getStateBuilder().setMemberId(in.getToId()).setIncomplete(true);
+            remove(existing);
+            start(contents.build(), true, false);
+        }
+        return replicas.get(in.getGroup());
     }
 
     private void answerForNobody(String fromServer, Envelope in) {

@@ -58,6 +58,10 @@ final class ReplicaStore implements RaftStore {
         return tailBytes;
     }
 
+    long lastIndex() {
+        return snapshot().getIndex() + tail.size();
+    }
+
     int tailEntries() {
         return tail.size();
     }

@@ -20,6 +20,9 @@ final class Statuses {
         List<String> lagging = new ArrayList<>(0);
         for (RaftEndpoint member : state.members()) {
             Seat seat = (Seat) member;
+            if (seat.equals(Seat.VACANT)) {
+                continue;
+            }
             (state.isVotingMember(seat) ? voters : learners).add(seat.server());
             if (replica.core.isLeader() && !seat.equals(replica.seat) && !replica.followers.isCaughtUp(seat)) {
                 lagging.add(seat.server());
@@ -42,6 +45,9 @@ final class Statuses {
     private static @Nullable String waiting(Replica replica) {
         if (replica.server.log().isStalled()) {
             return "the disk is full or failing";
+        }
+        if (replica.gate.isDropped()) {
+            return "waiting to be taken back into its group";
         }
         String obstacle = replica.gate.obstacle();
         if (obstacle != null) {

@@ -79,6 +79,9 @@ final class Survey {
         if (lost.size() > voters.size() / 2) {
             return "the data on " + String.join(", ", lost) + " is missing or damaged, which is a majority";
         }
+        if (answers.entrySet().stream().anyMatch(Survey::knowsLatestMembership)) {
+            return null;
+        }
         if (witnesses == null) {
             return "the map cannot be read to confirm the membership";
         }
@@ -93,6 +96,18 @@ final class Survey {
     Bar bar() {
         int term = answers.values().stream().mapToInt(Envelope::getTerm).max().orElseThrow();
         return new Bar(term, latest().getLast());
+    }
+
+    /** One of two voters has a part in every change, so if it has forgotten nothing, no witness can know more. */
+    private static boolean knowsLatestMembership(Map.Entry<String, Envelope> answer) {
+        Standing standing = answer.getValue().getStanding();
+        Seat sender = new Seat(answer.getKey(), answer.getValue().getFromId());
+        Membership members = standing.getCommitted();
+        return standing.getOpen()
+                && members.equals(standing.getEffective())
+                && members.getLearnersCount() == 0
+                && members.getVotersCount() == 2
+                && members.getVotersList().stream().map(Seat::of).anyMatch(sender::equals);
     }
 
     /** The standing with the most complete log. */
@@ -115,12 +130,12 @@ final class Survey {
     }
 
     /**
-     * A learner matters only beside fewer than three voters, where it may have been promoted unseen. Beside three, a
-     * removal must be committed first, and two of them would hold that.
+     * A learner matters only beside fewer than three voters, where it may have been promoted unseen. Beside three,
+     * it hears of its promotion only once two of them hold it.
      */
     private static List<String> needed(Membership members) {
         return Models.servers(
-                members.getVotersCount() == Replicas.MAX_VOTERS ? members.getVotersList() : Models.everyone(members));
+                members.getVotersCount() >= Replicas.MAX_VOTERS ? members.getVotersList() : Models.everyone(members));
     }
 
     private List<String> silentAmong(Collection<String> servers) {

@@ -63,7 +63,7 @@ public final class GroupReads<R extends MessageLite> {
                             .thenApply(bytes -> Futures.parse(replies, bytes))
                     : CompletableFuture.failedFuture(failure));
         }
-        return reply;
+        return replicas.unlessStuck(group, servers, reply);
     }
 
     private CompletableFuture<R> readLocally(GroupRead read) {

@@ -31,6 +31,7 @@ public final class Patience {
     private final Loop loop;
     private final Executor background;
     private final long deadlineNanos;
+    private boolean forCaller;
     private volatile boolean cancelled;
 
     public Patience(Host host, long nanos) {
@@ -40,12 +41,16 @@ public final class Patience {
         this.deadlineNanos = clock.monotonicNanos() + nanos;
     }
 
-    /** Runs {@code request} in the background. Cancelling the future that this returns ends its patience. */
+    /**
+     * Runs a caller's {@code request} in the background. It does not wait for a group that has lost its majority, and
+     * its other steps stop once it has failed or been cancelled.
+     */
     public static <T> CompletableFuture<T> run(
             Host host, long nanos, Function<Patience, CompletableFuture<T>> request) {
         Patience patience = new Patience(host, nanos);
+        patience.forCaller = true;
         CompletableFuture<T> result = Futures.done().thenComposeAsync(_ -> request.apply(patience), host.background());
-        result.whenComplete((_, _) -> patience.cancelled = result.isCancelled());
+        result.whenComplete((_, failure) -> patience.cancelled = failure != null);
         return result;
     }
 
@@ -110,7 +115,9 @@ public final class Patience {
             } else if (!(Futures.cause(failure) instanceof ClusterException cause)
                     || cause.reason() == ClusterException.Reason.FAILED) {
                 result.completeExceptionally(Futures.cause(failure));
-            } else if (isOver() || cause.reason() == ClusterException.Reason.DISK_FULL) {
+            } else if (isOver()
+                    || cause.reason() == ClusterException.Reason.DISK_FULL
+                    || (forCaller && cause.reason() == ClusterException.Reason.NO_MAJORITY)) {
                 result.completeExceptionally(new Refusal(
                         Refusal.Code.UNAVAILABLE,
                         "the cluster cannot do this now (" + cause.getMessage() + "); see status"));

@@ -13,6 +13,7 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.wire.Watch;
 import org.harbinger.index.map.wire.WatchReply;
+import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class MapWatch {
     private static final long SEARCH_GAP_NANOS = 250_000_000;
     private static final long IDLE_GAP_NANOS = 1_000_000_000;
 
+    private final Clock clock;
     private final MapCache map;
     private final Rpc rpc;
     private final Replicas replicas;
@@ -46,8 +48,11 @@ public final class MapWatch {
     private final List<CompletableFuture<Void>> held = new ArrayList<>();
 
     private volatile @Nullable String reportedLeader;
+    private volatile long heardLeaderNanos;
 
     public MapWatch(Host host, MapCache map, Rpc rpc, Replicas replicas, Server self) {
+        this.clock = host.clock();
+        this.heardLeaderNanos = clock.monotonicNanos() - TIMEOUT.toNanos();
         this.map = map;
         this.rpc = rpc;
         this.replicas = replicas;
@@ -66,6 +71,11 @@ public final class MapWatch {
     public @Nullable String leader() {
         String local = localLeader();
         return local == null ? reportedLeader : local;
+    }
+
+    /** Whether the map's leader has been heard from lately. Any thread may ask. */
+    boolean hearsLeader() {
+        return localLeader() != null || clock.monotonicNanos() - heardLeaderNanos < TIMEOUT.toNanos();
     }
 
     /** Asks {@code server} what it knows right now, and adopts whatever is newer. */
@@ -119,6 +129,9 @@ public final class MapWatch {
                 .thenApply(bytes -> {
                     WatchReply reply = Futures.parse(WatchReply.parser(), bytes);
                     map.adopt(reply.getDelta());
+                    if (reply.getLeader().equals(server)) {
+                        heardLeaderNanos = clock.monotonicNanos();
+                    }
                     return reply;
                 });
     }

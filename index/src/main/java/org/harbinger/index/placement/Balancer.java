@@ -165,13 +165,16 @@ final class Balancer {
 
     /**
      * The nearest to {@code wanted} that needs nothing of a server that is down. It differs when a server dies during a
-     * move, so that the one being relieved must stay, or when a forced recovery has gone on without one.
+     * move, so that the one being relieved must stay, or when a forced recovery has gone on without one. A group that
+     * has two voters keeps a dead third's place, to which it can return at once, until another server takes it.
      */
     private List<String> attainable(List<String> wanted, List<String> voters) {
         Predicate<String> down = layout.topology()::isDown;
-        return Stream.concat(
+        return Stream.of(
                         Stream.concat(wanted.stream(), voters.stream()).filter(down.negate()),
-                        voters.stream().filter(down))
+                        voters.stream(),
+                        voters.size() == Layout.COPIES - 1 ? wanted.stream() : Stream.<String>empty())
+                .flatMap(servers -> servers)
                 .distinct()
                 .limit(Layout.COPIES)
                 .toList();

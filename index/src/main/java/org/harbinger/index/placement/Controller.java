@@ -1,6 +1,7 @@
 package org.harbinger.index.placement;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -159,9 +160,12 @@ public final class Controller {
         } else if (group.getShard().getParent() != 0 && (Balancer.isSettled(group) || !load.hasLeader())) {
             run(id, () -> splits.finish(group));
         } else if (load.hasLeader() && (votersDiffer || !Balancer.isSettled(group))) {
-            // Waiting for a server that is down would only delay the next plan, which leaves it out.
-            if (group.getWantedList().stream()
-                    .allMatch(server -> load.voters().contains(server) || !topology.isDown(server))) {
+            // Waiting for a server that is silent would only delay the next plan, which leaves it out.
+            List<String> newcomers = new ArrayList<>(group.getWantedList());
+            newcomers.removeAll(load.voters());
+            if (newcomers.isEmpty()
+                    || load.voters().size() > Layout.COPIES
+                    || newcomers.stream().anyMatch(heard::isAlive)) {
                 run(id, () -> tasks.place(id));
             }
         } else if (load.hasLeader()

@@ -74,7 +74,7 @@ final class Heartbeats {
         return last != null && isAlive(server) && !last.heartbeat().getDiskFull();
     }
 
-    private boolean isAlive(String server) {
+    boolean isAlive(String server) {
         return heard.containsKey(server) && silenceNanos(server) < FRESH_NANOS;
     }
 

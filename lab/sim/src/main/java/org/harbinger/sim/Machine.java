@@ -22,6 +22,7 @@ public final class Machine {
     private @Nullable SimHost process;
     private boolean powered = true;
     private long maxLagNanos;
+    private long heapBytes = 4L << 30;
 
     Machine(Simulation simulation, int id, String name, Role role, int loops, SplittableRandom random) {
         this.simulation = simulation;
@@ -94,6 +95,15 @@ public final class Machine {
     /** Delays each task by up to {@code maxLag}, as a busy CPU would, so that loops overtake one another. */
     public void lag(Duration maxLag) {
         maxLagNanos = maxLag.toNanos();
+    }
+
+    /** Sets the heap that the process is told that it has. */
+    public void setHeapBytes(long bytes) {
+        heapBytes = bytes;
+    }
+
+    long heapBytes() {
+        return heapBytes;
     }
 
     /** Whether a process exists, paused or not. */

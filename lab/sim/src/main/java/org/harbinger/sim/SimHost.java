@@ -15,8 +15,6 @@ import org.harbinger.runtime.Receiver;
 
 /** One life of a process on a {@link Machine}. Once it is dead, nothing that it does has any effect. */
 final class SimHost implements Host, Clock, Network {
-    private static final long HEAP_BYTES = 4L << 30;
-
     /** What socket buffers hold for a paused process. Further frames are lost. */
     private static final int MAX_BACKLOG_FRAMES = 4_096;
 
@@ -78,7 +76,7 @@ final class SimHost implements Host, Clock, Network {
 
     @Override
     public long heapBytes() {
-        return HEAP_BYTES;
+        return machine.heapBytes();
     }
 
     @Override
