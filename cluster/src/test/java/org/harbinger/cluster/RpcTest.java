@@ -68,9 +68,10 @@ class RpcTest {
                 Frame.newBuilder().setTo("a").setFromAddress("b:1").setService(SERVICE);
         Endpoint endpoint = cluster.host("b").network().dial((_, _) -> {});
 
-        endpoint.send("a:1", frame.setFrom("old").setCluster(firstMark).build().toByteArray());
         endpoint.send(
-                "a:1", frame.setFrom("new").setCluster(firstMark + 1).build().toByteArray());
+                "a:1", frame.setFrom("old").setCluster(firstMark + 1).build().toByteArray());
+        endpoint.send(
+                "a:1", frame.setFrom("new").setCluster(firstMark + 2).build().toByteArray());
         cluster.simulation.runFor(TIMEOUT);
 
         assertThat(heard).containsExactly("new");

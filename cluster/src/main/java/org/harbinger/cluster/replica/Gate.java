@@ -91,11 +91,9 @@ final class Gate {
         return bar == null || leaderlessTicks >= PATIENCE_TICKS ? survey.obstacle() : null;
     }
 
-    /** Why there is no leader, once that has outlasted any ordinary election. */
-    @Nullable
-    String lastingObstacle() {
-        String obstacle = leaderlessTicks >= STUCK_TICKS ? obstacle() : null;
-        return obstacle == null && leaderlessTicks >= 3 * STUCK_TICKS ? "no election succeeds" : obstacle;
+    /** Whether the lack of a leader has outlasted an ordinary election. */
+    boolean hasLongLackedLeader() {
+        return leaderlessTicks >= STUCK_TICKS;
     }
 
     /** Opens when the log has reached the bar. Call after each step. */

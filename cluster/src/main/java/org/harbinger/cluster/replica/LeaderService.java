@@ -22,9 +22,13 @@ final class LeaderService {
             // A leader that has been replaced without knowing it must not report its own view as the group's.
             return replica.confirmRead().thenApply(_ -> done(ByteString.EMPTY));
         }
+        String obstacle = replica.gate.hasLongLackedLeader() ? replica.status().waiting() : null;
         return CompletableFuture.completedFuture(LeaderReply.newBuilder()
                 .setLeader(Objects.requireNonNullElse(replica.leader(), ""))
-                .setObstacle(Objects.requireNonNullElse(replica.gate.lastingObstacle(), ""))
+                .setObstacle(Objects.requireNonNullElse(obstacle, ""))
+                .setMayVote(replica.gate.isOpen()
+                        && replica.isVoter()
+                        && !replica.server.log().isStalled())
                 .addAllVoters(replica.status().voters())
                 .setMembershipIndex(replica.core.state.committedGroupMembers().getLogIndex())
                 .build());

@@ -76,7 +76,7 @@ final class Outages {
         String obstacle = obstacleOf(group, servers);
         return obstacle != null
                 && result.completeExceptionally(
-                        new ClusterException(Reason.NO_MAJORITY, "group " + group + " has no leader: " + obstacle));
+                        new ClusterException(Reason.NO_MAJORITY, "group " + group + " cannot go on; " + obstacle));
     }
 
     private synchronized @Nullable String obstacleOf(long group, List<String> servers) {
@@ -115,13 +115,14 @@ final class Outages {
                                 .toList()));
     }
 
-    /** The group is stuck if every replica that answers says so, or none has answered for a while. */
+    /** The group is stuck if those that answer have long had no leader and cannot elect one, or if none answers. */
     private synchronized void conclude(Inquiry inquiry, List<String> servers, List<LeaderReply> replies) {
         inquiry.asking = false;
         if (!replies.isEmpty()) {
             inquiry.heardNanos = server.nowNanos();
-            boolean stuck =
-                    replies.stream().noneMatch(reply -> reply.getObstacle().isEmpty());
+            long electors = replies.stream().filter(LeaderReply::getMayVote).count();
+            boolean stuck = replies.stream()
+                    .noneMatch(reply -> reply.getObstacle().isEmpty() || 2 * electors > reply.getVotersCount());
             inquiry.obstacle = stuck ? replies.getFirst().getObstacle() : null;
         } else if (server.nowNanos() - inquiry.heardNanos > SILENCE_NANOS) {
             inquiry.obstacle = "no answer from " + String.join(", ", servers);
