@@ -47,6 +47,13 @@ public final class ShardSearch {
         return evidence;
     }
 
+    /** The chance that answers would now state for one sensor. */
+    public float probability(int slot, Range range, long nowMillis) {
+        float[] probability = new float[1];
+        odds.probabilities(new int[] {slot}, 0, 1, range, nowMillis, probability);
+        return probability[0];
+    }
+
     /** Fills {@code scope} with the sensors that the query concerns now, and their forecasts. */
     public void scope(Query query, long nowMillis, Scope scope) {
         if (query.mode() == Mode.TOP && query.area() instanceof Area.Circle circle) {
