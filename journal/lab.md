@@ -3,7 +3,7 @@
 ## The problem
 
 One checker and one scorer must serve a trial on one machine, a run over many, a replay on a virtual clock and the
-planner's quick harness. On real processes they must not slow the run that they time. At the peak the servers send 48 MB of
+baselines. On real processes they must not slow the run that they time. At the peak the servers send 48 MB of
 answers a second, and a city-wide listing has 300,000 rows.
 
 ## Check while running, or afterwards
@@ -27,10 +27,14 @@ must be under 5 s old at the last moment at which a client could still hold the 
 
 ## Counts
 
-A count's total covers sensors that cannot be scored (dead, or in a gap), so its error cannot be taken from the total.
-Following each count with a listing would add demand that the planner sees. The mix already has city-wide listings of the
-same range, so one every 20 s is always judged, and gives the probabilities behind the count. The rough figure from the
-totals is reported beside it.
+A count's total covers sensors that cannot be scored (dead, or in a gap), and does not say what it made of them. At first
+we judged only the city-wide listings of the same range, which show the probabilities. That left the totals that apps really
+get unjudged, and a scenario with no listing had a count error made of failed queries alone (0.998).
+
+Comparing shares (stated over the scope, true over the scored) charges a policy for what it believes of sensors in a gap.
+With 23 air sources, one gap is 4% of the scope, against an allowance of about 0.3%. So a total's error is its distance from
+the interval that any truth of the unscored sensors allows. That is lenient on one side while a source is in a gap, so the
+exact figure from listings stays beside it, and both must pass.
 
 ## Cutting a server off
 
