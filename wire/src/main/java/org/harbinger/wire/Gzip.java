@@ -13,25 +13,25 @@ public final class Gzip {
     private static final ThreadLocal<Deflater> DEFLATER =
             ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED, true));
 
+    private final Format format;
     private int sentCrc;
     private long sentBytes;
+
+    public Gzip(Format format) {
+ this.format = format;
+}
 
     /** Replaces the contents of {@code out} with a compressed piece. Only a {@code last} one may be made again. */
     public void compress(Bytes plain, boolean last, Bytes out) {
         out.resize(0);
-        out.reserve(plain.size() + plain.size() / 8 + 128);
         if (sentBytes == 0) {
             out.put(HEADER);
         }
-        Deflater deflater = DEFLATER.get();
-        deflater.reset();
-        deflater.setInput(plain.array(), 0, plain.size());
-        if (last) {
-            deflater.finish();
+        if (format == Format.JSON || format == Format.GEOJSON) {
+            RowDeflater.deflate(plain, last, out);
+        } else {
+            deflate(plain, last, out);
         }
-        int room = out.array().length - out.size();
-        out.resize(out.size() + deflater.deflate(out.array(), out.size(), room, Deflater.SYNC_FLUSH));
-
         CRC32 own = new CRC32();
         own.update(plain.array(), 0, plain.size());
         int crc = shifted(sentCrc, plain.size()) ^ (int) own.getValue();
@@ -42,6 +42,18 @@ public final class Gzip {
             sentCrc = crc;
             sentBytes += plain.size();
         }
+    }
+
+    private static void deflate(Bytes plain, boolean last, Bytes out) {
+        out.reserve(plain.size() + plain.size() / 8 + 128);
+        Deflater deflater = DEFLATER.get();
+        deflater.reset();
+        deflater.setInput(plain.array(), 0, plain.size());
+        if (last) {
+            deflater.finish();
+        }
+        int room = out.array().length - out.size();
+        out.resize(out.size() + deflater.deflate(out.array(), out.size(), room, Deflater.SYNC_FLUSH));
     }
 
     /** What a checksum adds to that of the {@code bytes} after it: itself, times x to the power of their bits. */

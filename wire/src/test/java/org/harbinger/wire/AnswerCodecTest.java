@@ -1,4 +1,6 @@
 package org.harbinger.wire;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,7 +98,7 @@ class AnswerCodecTest {
     @ValueSource(ints = {200, 1 << 20})
     void aPauseWhileCompressingDemotesWhatRanOut(int pieceBytes) throws IOException {
         AnswerEncoder encoder = new AnswerEncoder(Format.JSON, QUERY, Samples.answer(3, 40), 0);
-        Gzip gzip = new Gzip();
+        Gzip gzip = new Gzip(Format.JSON);
         Bytes piece = new Bytes();
         Bytes packed = new Bytes();
         ByteArrayOutputStream all = new ByteArrayOutputStream();
@@ -116,6 +118,28 @@ class AnswerCodecTest {
                 decode(Format.JSON, new GZIPInputStream(new ByteArrayInputStream(all.toByteArray())).readAllBytes());
         assertThat(got.rows().size()).isEqualTo(40);
         assertThat(got.rows().counts().verifiedMatch()).isZero();
+    }
+
+    @Property(tries = 300, seed = "12")
+    void compressedPiecesInflateToWhatWentIn(@ForAll long seed, @ForAll Format format) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        byte[] plain = Samples.encode(format, QUERY, Samples.answer(seed, 1 << random.nextInt(10)), 1 << 20, () -> 0);
+        for (int i = random.nextInt(3) * random.nextInt(plain.length); i > 0; i--) {
+            plain[random.nextInt(plain.length)] = (byte) (seed % 2 == 0 ? ',' : random.nextInt(1, 256));
+        }
+        Gzip gzip = new Gzip(format);
+        Bytes piece = new Bytes();
+        Bytes packed = new Bytes();
+        ByteArrayOutputStream all = new ByteArrayOutputStream();
+        for (int from = 0, to; from < plain.length; from = to) {
+            to = Math.min(plain.length, from + random.nextInt(1, 2 << random.nextInt(17)));
+            piece.resize(0);
+            piece.reserve(to - from);
+            piece.put(Arrays.copyOfRange(plain, from, to));
+            gzip.compress(piece, to == plain.length, packed);
+            all.write(packed.array(), 0, packed.size());
+        }
+        assertThat(new GZIPInputStream(new ByteArrayInputStream(all.toByteArray())).readAllBytes()).isEqualTo(plain);
     }
 
     @Test

@@ -36,8 +36,6 @@ public final class SearchRoute {
     private static final ThreadLocal<Bytes> SCRATCH = ThreadLocal.withInitial(Bytes::new);
 
     private static final ThreadLocal<Bytes> PACKED = ThreadLocal.withInitial(Bytes::new);
-    /** An answer with fewer fits in one packet as it is. */
-    private static final int LEAST_COMPRESSED_ROWS = 6;
 
     /**
      * What answers a query. It is called on a loop, must not block, and completes its future on that loop, with rows
@@ -95,9 +93,9 @@ public final class SearchRoute {
 
     private Reply reply(Request request, Query query, Format format, Answer answer) {
         AnswerEncoder encoder = new AnswerEncoder(format, query, answer, request.arrivedNanos());
-        boolean compressed = answer.rows().size() >= LEAST_COMPRESSED_ROWS
+        boolean compressed = answer.rows().size() > 0
                 && Format.weightIn(request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, ""), "gzip") > 0;
-        Content content = new AnswerContent(encoder, answer.rows(), compressed ? new Gzip() : null);
+        Content content = new AnswerContent(encoder, answer.rows(), compressed ? new Gzip(format) : null);
         Reply reply = Reply.of(HttpResponseStatus.OK, format.mediaType(), content);
         if (compressed) {
             reply.with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
