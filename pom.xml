@@ -267,6 +267,13 @@
       </modules>
     </profile>
     <profile>
+      <!-- JMH and jcstress, whose generated code no linter would pass. lab/micro/run turns it on. -->
+      <id>micro</id>
+      <modules>
+        <module>lab/micro</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- Spotless and Error Prone on all code, NullAway on the source alone. bin/test turns it on. -->
       <id>lint</id>
       <modules>

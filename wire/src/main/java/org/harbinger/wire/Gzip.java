@@ -18,8 +18,8 @@ public final class Gzip {
     private long sentBytes;
 
     public Gzip(Format format) {
- this.format = format;
-}
+        this.format = format;
+    }
 
     /** Replaces the contents of {@code out} with a compressed piece. Only a {@code last} one may be made again. */
     public void compress(Bytes plain, boolean last, Bytes out) {

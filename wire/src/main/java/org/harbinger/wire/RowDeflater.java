@@ -1,9 +1,9 @@
 package org.harbinger.wire;
-import java.util.stream.IntStream;
 
 import static org.harbinger.wire.Bytes.LONGS;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Compresses the JSON of answers into a deflate block (RFC 1951), several times faster than a general compressor.
@@ -154,7 +154,8 @@ final class RowDeflater {
         "\".}".chars().forEach(common -> bits[common] = 5);
         ":Z-,".chars().forEach(common -> bits[common] = 7);
         // A code must leave no pattern unused.
-        int unused = (1 << LONGEST_CODE_BITS) - Arrays.stream(bits).map(n -> 1 << (LONGEST_CODE_BITS - n)).sum();
+        int unused = (1 << LONGEST_CODE_BITS)
+                - Arrays.stream(bits).map(n -> 1 << (LONGEST_CODE_BITS - n)).sum();
         for (int symbol = ' '; unused > 0; symbol++) {
             if (bits[symbol] == LONGEST_CODE_BITS) {
                 bits[symbol]--;
@@ -213,10 +214,13 @@ final class RowDeflater {
         Arrays.fill(lengthBits, 1, 17, 4);
         int[] lengthCodes = canonical(lengthBits);
         IntStream.Builder codes = IntStream.builder();
-        codes.add(code(SYMBOL_BITS.length - 257, 5)).add(code(DISTANCE_BITS.length - 1, 5)).add(code(19 - 4, 4));
+        codes.add(code(SYMBOL_BITS.length - 257, 5))
+                .add(code(DISTANCE_BITS.length - 1, 5))
+                .add(code(19 - 4, 4));
         IntStream.of(16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15)
                 .forEach(symbol -> codes.add(code(lengthBits[symbol], 3)));
-        int[] all = IntStream.concat(Arrays.stream(SYMBOL_BITS), Arrays.stream(DISTANCE_BITS)).toArray();
+        int[] all = IntStream.concat(Arrays.stream(SYMBOL_BITS), Arrays.stream(DISTANCE_BITS))
+                .toArray();
         for (int i = 0; i < all.length; ) {
             int repeats = 0;
             while (i > 0 && repeats < 6 && i + repeats < all.length && all[i + repeats] == all[i - 1]) {

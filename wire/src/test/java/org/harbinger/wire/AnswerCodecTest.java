@@ -1,6 +1,4 @@
 package org.harbinger.wire;
-import java.util.Arrays;
-import java.util.SplittableRandom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,8 +9,10 @@ import static org.harbinger.wire.Samples.SECOND_NANOS;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.PrimitiveIterator;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
@@ -139,7 +139,8 @@ class AnswerCodecTest {
             gzip.compress(piece, to == plain.length, packed);
             all.write(packed.array(), 0, packed.size());
         }
-        assertThat(new GZIPInputStream(new ByteArrayInputStream(all.toByteArray())).readAllBytes()).isEqualTo(plain);
+        assertThat(new GZIPInputStream(new ByteArrayInputStream(all.toByteArray())).readAllBytes())
+                .isEqualTo(plain);
     }
 
     @Test
