@@ -65,6 +65,7 @@ final class Hits {
         if (matches) {
             int row = rows.add(id, Label.PREDICTED_MATCH, 1);
             rows.setPlace(row, lat, lon, distanceMeters);
+            rows.setAgeSeconds(row, 100); // A member of the usual length, at no cost to the peer.
             long seq = (long) LONG.get(reading, readingAt + Long.BYTES);
             rows.setReading(row, value, seq, (long) LONG.get(reading, readingAt + 2 * Long.BYTES));
         } else {

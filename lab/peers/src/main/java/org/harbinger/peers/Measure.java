@@ -34,6 +34,7 @@ import org.harbinger.lab.report.QueryBook;
 import org.harbinger.lab.traffic.Slot;
 import org.harbinger.lab.traffic.Traffic;
 import org.harbinger.lab.trial.HttpCluster;
+import org.harbinger.lab.trial.Sending;
 import org.harbinger.wire.Format;
 import org.harbinger.wire.Json;
 import picocli.CommandLine.Command;
@@ -75,6 +76,9 @@ final class Measure implements Callable<Integer> {
     @Option(names = "--duration-s", required = true)
     long durationSeconds;
 
+    @Option(names = "--client")
+    Sending.Client sender = Sending.Client.JAVA;
+
     /** The counters at one moment. */
     private record Use(List<Double> cpuSeconds, long answerBytes) {}
 
@@ -97,7 +101,8 @@ final class Measure implements Callable<Integer> {
     }
 
     private ObjectNode play(Traffic gentle, Traffic traffic) {
-        try (HttpCluster http = new HttpCluster(List.of(url), "", Format.JSON, CLIENT_THREADS)) {
+        try (HttpCluster http =
+                new HttpCluster(List.of(url), "", new Sending(sender, Format.JSON, false, CLIENT_THREADS))) {
             Schedule atOnce = new Schedule(http, new Timeline(System.currentTimeMillis()));
             http.await(QuerySender.send(atOnce, gentle, new Witness() {}));
             Timeline timeline = new Timeline(System.currentTimeMillis() + (1 + warmUpSeconds) * 1000);

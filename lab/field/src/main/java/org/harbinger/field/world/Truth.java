@@ -26,6 +26,7 @@ public final class Truth {
     private final Luck polls;
 
     private final Copies copies;
+    private long historyEndMillis = -Scenario.WARM_UP_MILLIS;
     private Int2ObjectMap<Jump> jumps = new Int2ObjectOpenHashMap<>();
 
     public Truth(Scenario scenario, City city, Traces traces) {
@@ -141,6 +142,11 @@ public final class Truth {
         return List.of(storms);
     }
 
+    /** Lets history run on to this scenario time, for a run with a shorter warm-up. Call it before any is asked for. */
+    public void endHistoryAt(long millis) {
+        historyEndMillis = Math.clamp(millis, -Scenario.WARM_UP_MILLIS, 0);
+    }
+
     /**
      * Fills {@code out} with what a poll every 121 s, over the scenario's lossy radio, saw of the sensor before the
      * warm-up. It takes time in proportion to the trace's changes, not to the polls. The history is cut short where it
@@ -148,7 +154,7 @@ public final class Truth {
      */
     public void history(int sensor, History out) {
         long period = History.POLL_PERIOD_MILLIS;
-        long lastPoll = -Scenario.WARM_UP_MILLIS - (long) (polls.unit(sensor, 1) * (double) period);
+        long lastPoll = historyEndMillis - (long) (polls.unit(sensor, 1) * (double) period);
         out.reset(lastPoll);
         Trace source = copies.source(sensor);
         if (source == null) {

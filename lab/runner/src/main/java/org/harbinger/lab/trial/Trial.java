@@ -95,6 +95,8 @@ public final class Trial {
         Scenario scenario = world.scenario();
         long loadMillis = (long) (scenario.city().sensors() * LOAD_MILLIS_PER_SENSOR);
         Timeline guess = new Timeline(System.currentTimeMillis() + loadMillis + options.warmUpMillis());
+        // With older history, a short run would show only the catching up with max_age_s.
+        world.truth().endHistoryAt(guess.scenarioMillis(System.currentTimeMillis()));
         boolean faulty = ProcessMachines.needsFaultyHosts(scenario.events(Event.Fault.class));
         CompletableFuture<IOException> death = new CompletableFuture<>();
         try (var cluster =
@@ -118,7 +120,8 @@ public final class Trial {
                 .remark("Machine", describeMachine())
                 .remark(
                         "Start",
-                        "full budgets, history an hour old, and " + options.warmUpMillis() / 1000 + " s of warm-up");
+                        "full budgets, history up to the start of loading, and " + options.warmUpMillis() / 1000
+                                + " s of warm-up");
         findings.forEach(finding -> finding.accept(files));
         progress.accept("\n" + files.write(layout.folder()));
         return report;
