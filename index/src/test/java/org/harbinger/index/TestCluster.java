@@ -50,6 +50,9 @@ public final class TestCluster {
     /** What every sensor answers from now on. */
     Reply reply = Reply.fresh(7);
 
+    /** Makes the radio of each gateway that starts from now on. */
+    Function<Host, Radio> radios = this::plainRadio;
+
     Duration replyDelay = Duration.ofMillis(100);
 
     private final Map<String, Machine> gateways = new HashMap<>();
@@ -241,7 +244,15 @@ public final class TestCluster {
     /** Starts a gateway, new or stopped. */
     void startGateway(String id) {
         Host host = gateway(id).boot();
-        Radio radio = new Radio() {
+        Radio radio = radios.apply(host);
+        host.network()
+                .listen(
+                        id + ":1",
+                        new Relay(id, 1_000, radio, host.clock(), host.loops().getFirst(), host.newRandom()));
+    }
+
+    private Radio plainRadio(Host host) {
+        return new Radio() {
             @Override
             public boolean reaches(String sensor) {
                 return true;
@@ -256,9 +267,5 @@ public final class TestCluster {
                 host.loops().getFirst().schedule(replyDelay.toNanos(), () -> done.accept(taken));
             }
         };
-        host.network()
-                .listen(
-                        id + ":1",
-                        new Relay(id, 1_000, radio, host.clock(), host.loops().getFirst(), host.newRandom()));
     }
 }

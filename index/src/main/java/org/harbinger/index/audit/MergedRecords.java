@@ -68,13 +68,13 @@ final class MergedRecords {
     }
 
     /**
-     * Charges are numbered one by one, so a run back to the first, or to one older than the hour, leaves none out. A
+     * Each charge gives the number of the one before, so a run back to the first, or to one older than the hour, leaves none out. A
      * run may also end where older records have been pruned: then only the witnesses can say that nothing was lost.
      */
     private boolean isWhole(long lastSeq) {
         long seq = lastSeq;
         while (listed.containsKey(seq)) {
-            seq--;
+            seq -= 1 + listed.get(seq).getSkipped();
         }
         return seq <= lastOldSeq
                 || (witnessed
@@ -88,6 +88,7 @@ final class MergedRecords {
                 .setGateway(charge.getGateway())
                 .setPurpose(charge.getPurpose())
                 .setApp(charge.getApp())
+                .setSkipped(charge.getSkipped())
                 .setChargedAtMs(charge.getChargedAtMs());
     }
 

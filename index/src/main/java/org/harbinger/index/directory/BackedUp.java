@@ -28,6 +28,7 @@ public record BackedUp(Sensor sensor, @Nullable Reading reading, int misses, Byt
         Carried.Builder carried = intent.getSensorBuilder()
                 .getCarriedBuilder()
                 .mergeFrom(left)
+                .setLedgerLost(true)
                 .setDebtMs(Math.max(left.getDebtMs(), Ledger.spentMillis(sensor.readsPerHour())))
                 .setLastSeq(seq)
                 .setKind(sensor.kind())

@@ -111,8 +111,13 @@ final class Handover {
         List<Row> tombstones = rows.stream()
                 .map(row -> {
                     Carried left = carried.getOrDefault(row.getId(), unknownPast(1));
-                    Carried.Builder tombstone =
-                            Carried.newBuilder().setDebtMs(left.getDebtMs()).setLastSeq(left.getLastSeq());
+                    Carried.Builder tombstone = Carried.newBuilder()
+                            .setDebtMs(left.getDebtMs())
+                            .setLastSeq(left.getLastSeq())
+                            .setLedgerLost(left.getLedgerLost());
+                    if (left.hasReporting()) {
+                        tombstone.setReporting(left.getReporting().toBuilder().clearArm());
+                    }
                     if (left.hasOpenCharge()) {
                         tombstone.setOpenCharge(left.getOpenCharge());
                     }
@@ -143,6 +148,7 @@ final class Handover {
      */
     private Carried unknownPast(int readsPerHour) {
         return Carried.newBuilder()
+                .setLedgerLost(true)
                 .setDebtMs(Ledger.spentMillis(readsPerHour))
                 .setLastSeq(map.topology().cluster().getSeqFloor())
                 .build();

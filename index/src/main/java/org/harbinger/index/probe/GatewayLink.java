@@ -2,11 +2,15 @@ package org.harbinger.index.probe;
 
 import java.util.List;
 import org.harbinger.api.Gateway;
+import org.harbinger.api.Reason;
 import org.harbinger.core.ledger.GatewayMeter;
+import org.harbinger.index.shard.wire.GatewayNews.Condition;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
+import org.harbinger.protocol.wire.SensorSeq;
+import org.harbinger.protocol.wire.Watch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,13 @@ final class GatewayLink {
     private static final long ASK_PERIOD_MILLIS = 1_000;
     private static final long STATUS_LIFE_MILLIS = 2_000;
     private static final long IDLE_MILLIS = 10_000;
+    /** Silence this long goes in the log. */
+    private static final long LASTING_SILENCE_MILLIS = 3_000;
+    /** New crossings are sent unasked. A watch brings any that were missed, and shows that the gateway listens. */
+    private static final long WATCH_PERIOD_MILLIS = 2_000;
+    /** After a crowd, sensors take about this long to repeat what went unheard. */
+    private static final long CROWDED_MILLIS = 90_000;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final String id;
@@ -34,6 +45,9 @@ final class GatewayLink {
     private long askedMillis = NEVER;
     private long unansweredSinceMillis = NEVER;
     private long heardMillis = NEVER;
+    private long heardBeforeBootMillis = NEVER;
+    private long watchedMillis = NEVER;
+    private Request.Builder nextWatch = Request.newBuilder();
     private Report status = Report.getDefaultInstance();
 
     GatewayLink(String id, long sender, GatewayPort port, long nowMillis) {
@@ -62,19 +76,77 @@ final class GatewayLink {
         return meter;
     }
 
-    /** Whether a probe may be charged now. Asking keeps the status fresh. */
-    boolean canTake(long nowMillis) {
+    /**
+     * Why no probe may be charged now, or null if one may. Only {@code GATEWAY_BUSY} is worth waiting out. Asking keeps
+     * the status fresh.
+     */
+    @Nullable
+    Reason refusal(long nowMillis) {
         if (nowMillis - heardMillis > STATUS_LIFE_MILLIS) {
             ask(nowMillis);
         }
-        boolean silent = unansweredSinceMillis != NEVER && nowMillis - unansweredSinceMillis > SILENCE_MILLIS;
-        return gateway != null && !gateway.paused() && status.getBootId() != 0 && !silent && meter.hasRoom(nowMillis);
+        if (gateway != null && gateway.paused()) {
+            return Reason.BUDGET;
+        }
+        if (isSilent(nowMillis, SILENCE_MILLIS)) {
+            return Reason.NO_REPLY;
+        }
+        return gateway != null && status.getBootId() != 0 && meter.hasRoom(nowMillis) ? null : Reason.GATEWAY_BUSY;
+    }
+
+    private boolean isSilent(long nowMillis, long forMillis) {
+        return unansweredSinceMillis != NEVER && nowMillis - unansweredSinceMillis > forMillis;
+    }
+
+    /** Null while that is not yet known. */
+    @Nullable
+    Condition condition(long nowMillis) {
+        if (gateway != null && gateway.paused()) {
+            return Condition.CONDITION_PAUSED;
+        }
+        if (isSilent(nowMillis, LASTING_SILENCE_MILLIS)) {
+            return Condition.CONDITION_SILENT;
+        }
+        if (status.getBootId() == 0) {
+            return null;
+        }
+        boolean crowded = status.getDeafUntilMs() > 0 && status.getClockMs() - status.getDeafUntilMs() < CROWDED_MILLIS;
+        return crowded ? Condition.CONDITION_CROWDED : Condition.CONDITION_HEARD;
+    }
+
+    /** How long ago the gateway was last heard in a boot; a guess if this leader has not heard it in that one. */
+    long unheardMillis(long bootId, long nowMillis) {
+        long lastMillis = bootId == status.getBootId() ? heardMillis : heardBeforeBootMillis;
+        return lastMillis == NEVER ? 2 * IDLE_MILLIS : nowMillis - lastMillis;
     }
 
     /** Learns of an idle gateway's restart or death before a sensor's budget is spent on finding it out. */
     void keepInTouch(long nowMillis) {
-        if (nowMillis - heardMillis > IDLE_MILLIS) {
+        if (nowMillis - heardMillis > IDLE_MILLIS || isSilent(nowMillis, SILENCE_MILLIS)) {
             ask(nowMillis);
+        }
+    }
+
+    boolean canArm() {
+        return status.getCanArm();
+    }
+
+    /** Asks for crossings, if it is time to, and says which are saved. */
+    void watch(Watch watch, long nowMillis) {
+        if (canArm() && nowMillis - watchedMillis >= WATCH_PERIOD_MILLIS) {
+            watchedMillis = nowMillis;
+            send(nextWatch.setWatch(watch), nowMillis);
+            nextWatch = Request.newBuilder();
+        }
+    }
+
+    /** The log has a sensor's crossing. If its arm is not {@code wanted}, the gateway is to drop that. */
+    void saved(String sensor, long seq, boolean wanted) {
+        SensorSeq crossing =
+                SensorSeq.newBuilder().setSensor(sensor).setSeq(seq).build();
+        nextWatch.addSaved(crossing);
+        if (!wanted) {
+            nextWatch.addDropped(crossing);
         }
     }
 
@@ -99,6 +171,10 @@ final class GatewayLink {
     }
 
     void send(List<Probe> probes, long nowMillis) {
+        send(Request.newBuilder().addAllProbes(probes), nowMillis);
+    }
+
+    private void send(Request.Builder request, long nowMillis) {
         if (gateway == null) {
             return;
         }
@@ -106,9 +182,9 @@ final class GatewayLink {
         if (unansweredSinceMillis == NEVER) {
             unansweredSinceMillis = nowMillis;
         }
-        Request.Builder request =
-                Request.newBuilder().setSender(sender).setNonce(++lastNonce).setGateway(id);
-        port.send(gateway.address(), request.addAllProbes(probes).build());
+        port.send(
+                gateway.address(),
+                request.setSender(sender).setNonce(++lastNonce).setGateway(id).build());
     }
 
     /** Takes in a report's status, unless a newer one has overtaken it. */
@@ -119,10 +195,12 @@ final class GatewayLink {
         }
         if (!sameBoot) {
             meter.forgetCount();
+            heardBeforeBootMillis = heardMillis;
         }
         meter.report(report.getOffered(), nowMillis);
         status = report.toBuilder()
                 .clearOutcomes()
+                .clearCrossings()
                 .setNonce(Math.max(report.getNonce(), status.getNonce()))
                 .build();
         heardMillis = nowMillis;

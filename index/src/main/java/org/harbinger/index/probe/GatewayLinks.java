@@ -7,7 +7,11 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.wire.GatewayNews;
+import org.harbinger.index.shard.wire.GatewayNews.Condition;
 import org.harbinger.protocol.wire.Report;
+import org.harbinger.protocol.wire.Watch;
 import org.jspecify.annotations.Nullable;
 
 /** One leader's links to gateways, made on first use and kept in step with the map. Only the group's loop may use it. */
@@ -35,8 +39,30 @@ final class GatewayLinks {
         }
     }
 
-    void keepInTouch(long nowMillis) {
-        byId.values().forEach(link -> link.keepInTouch(nowMillis));
+    /** Keeps in touch with every gateway of the shard, and gives those whose boot or condition the log has wrong. */
+    List<GatewayNews> survey(ShardState state, long nowMillis, long wallMillis) {
+        List<GatewayNews> news = new ArrayList<>();
+        state.contents().table().gatewayIds().forEach(id -> to(id, nowMillis));
+        for (GatewayLink link : byId.values()) {
+            link.keepInTouch(nowMillis);
+            GatewayNews known = state.gateway(link.id());
+            Condition condition = link.condition(nowMillis);
+            long bootId = link.bootId() != 0 ? link.bootId() : known.getBootId();
+            if (condition != null && (condition != known.getCondition() || bootId != known.getBootId())) {
+                news.add(GatewayNews.newBuilder()
+                        .setId(link.id())
+                        .setBootId(bootId)
+                        .setCondition(condition)
+                        .setSinceMs(wallMillis - link.unheardMillis(known.getBootId(), nowMillis))
+                        .setAtMs(wallMillis)
+                        .build());
+            }
+        }
+        return news;
+    }
+
+    void watch(Watch watch, long nowMillis) {
+        byId.values().forEach(link -> link.watch(watch, nowMillis));
     }
 
     /** Passes a report to its link. False if this leader has never dealt with that gateway. */

@@ -25,11 +25,15 @@ import org.harbinger.index.map.Topology;
 import org.harbinger.index.search.wire.AskReads;
 import org.harbinger.index.search.wire.ReadsReply;
 import org.harbinger.index.search.wire.WantedRead;
+import org.harbinger.index.shard.Arming;
 import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.time.ServerClock;
+import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.runtime.Cancellable;
@@ -146,6 +150,17 @@ public final class Prober implements Reads {
         waiters.release(id);
     }
 
+    /** The log has dealt with a crossing. */
+    public void crossed(Crossing crossing, Arming.Fate fate) {
+        if (fate != Arming.Fate.DEFERRED) {
+            links.to(crossing.getGateway(), nowMillis)
+                    .saved(
+                            crossing.getReport().getId(),
+                            crossing.getReport().getSeq(),
+                            LeaderArms.isWanted(state, crossing, fate));
+        }
+    }
+
     /** Offers a query's wants to the planner, and waits for those that are being read. */
     public CompletableFuture<ReadsReply> request(AskReads ask, long arrivedNanos) {
         if (!beginTask()) {
@@ -196,12 +211,16 @@ public final class Prober implements Reads {
         if (!state.owns(slot) || uncommitted.size() >= MOST_UNCOMMITTED) {
             return Reason.SHARD_UNAVAILABLE;
         }
+        Reason gateways = linkOf(slot).refusal(nowMillis);
+        if (gateways == Reason.NO_REPLY) {
+            return gateways;
+        }
         if (table.has(slot, SensorTable.PAUSED)
                 || !Ledger.allows(table.fullAtMillis(slot), tickMillis)
                 || isResting(slot)) {
             return Reason.BUDGET;
         }
-        return linkOf(slot).canTake(nowMillis) ? null : Reason.GATEWAY_BUSY;
+        return gateways;
     }
 
     @Override
@@ -233,15 +252,15 @@ public final class Prober implements Reads {
         link.meter().take(nowMillis);
         String id = table.id(slot);
         uncommitted.add(id);
-        nextEntry.addCharges(Charge.newBuilder()
-                .setId(id)
-                .setCharge(OpenCharge.newBuilder()
-                        .setGateway(link.id())
-                        .setBootId(link.bootId())
-                        .setDeadlineMs(link.deadlineMillis(nowMillis))
-                        .setPurpose(purpose.ordinal())
-                        .setApp(askingApp)
-                        .setChargedAtMs(clock.wallMillis())));
+        OpenCharge.Builder charge = OpenCharge.newBuilder()
+                .setGateway(link.id())
+                .setBootId(link.bootId())
+                .setDeadlineMs(link.deadlineMillis(nowMillis))
+                .setPurpose(purpose.ordinal())
+                .setApp(askingApp)
+                .setChargedAtMs(clock.wallMillis());
+        ArmTerms arm = LeaderArms.choose(state, slot, link);
+        nextEntry.addCharges(Charge.newBuilder().setId(id).setCharge(arm == null ? charge : charge.setArm(arm)));
         queueFlush();
         return true;
     }
@@ -262,6 +281,10 @@ public final class Prober implements Reads {
         for (Arrival arrival = inbox.poll(); arrival != null; arrival = inbox.poll()) {
             if (links.hear(arrival.report, Math.min(arrival.atMillis, nowMillis))) {
                 settlement.closeReported(state, arrival.report);
+                for (Outcome crossing : arrival.report.getCrossingsList()) {
+                    long heardMillis = clock.wallMillis() - Math.max(0, nowMillis - arrival.atMillis);
+                    nextEntry.addCrossings(LeaderArms.crossing(arrival.report.getGateway(), crossing, heardMillis));
+                }
             }
         }
         return true;
@@ -274,7 +297,10 @@ public final class Prober implements Reads {
         if (nowMillis - settledMillis >= SETTLE_PERIOD_MILLIS) {
             settledMillis = nowMillis;
             settlement.closeOverdue(state, uncommitted, nowMillis);
-            links.keepInTouch(nowMillis);
+            nextEntry.addAllGateways(links.survey(state, nowMillis, clock.wallMillis()));
+            if (table.mayHave(SensorTable.REPORTING)) {
+                links.watch(LeaderArms.watch(state), nowMillis);
+            }
             warnOfRationing();
         }
         Planner planner = state.contents().planner();
@@ -309,7 +335,12 @@ public final class Prober implements Reads {
     }
 
     private boolean hasNews() {
-        return nextEntry.getChargesCount() + nextEntry.getClosesCount() > 0 || state.needsTick();
+        return nextEntry.getChargesCount()
+                                + nextEntry.getClosesCount()
+                                + nextEntry.getCrossingsCount()
+                                + nextEntry.getGatewaysCount()
+                        > 0
+                || state.needsTick();
     }
 
     /** Everything decided up to a beat shares an entry. */
@@ -351,14 +382,17 @@ public final class Prober implements Reads {
                 continue;
             }
             settlement.sending(id, seq, charge.getGateway(), nowMillis);
+            Probe.Builder probe = Probe.newBuilder()
+                    .setSensor(id)
+                    .setSeq(seq)
+                    .setBootId(charge.getBootId())
+                    .setDeadlineMs(charge.getDeadlineMs());
+            if (charge.hasArm()) {
+                probe.setArm(LeaderArms.toSend(state, id, charge.getArm()));
+            }
             byGateway
                     .computeIfAbsent(charge.getGateway(), _ -> new ArrayList<>())
-                    .add(Probe.newBuilder()
-                            .setSensor(id)
-                            .setSeq(seq)
-                            .setBootId(charge.getBootId())
-                            .setDeadlineMs(charge.getDeadlineMs())
-                            .build());
+                    .add(probe.build());
         }
         byGateway.forEach((gateway, probes) -> links.to(gateway, nowMillis).send(probes, nowMillis));
     }

@@ -2,12 +2,14 @@ package org.harbinger.index.probe;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
+import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Report;
@@ -59,13 +61,7 @@ final class Settlement {
             OpenCharge charge = state.openCharges().get(outcome.getSensor());
             // Another boot cannot know what this one did with a repeated frame.
             if (charge != null && charge.getBootId() == report.getBootId()) {
-                Close.Builder close = Close.newBuilder()
-                        .setId(outcome.getSensor())
-                        .setSeq(outcome.getSeq())
-                        .setEnding(endingOf(outcome.getResult()))
-                        .setValue(outcome.getValue())
-                        .setIsBoolean(outcome.getIsBoolean());
-                closes.accept(outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close);
+                closes.accept(closeOf(outcome));
             }
         }
     }
@@ -98,6 +94,20 @@ final class Settlement {
         } else {
             link.ask(nowMillis);
         }
+    }
+
+    /** An outcome or a crossing, as the log holds it. */
+    static Close.Builder closeOf(Outcome outcome) {
+        Close.Builder close = Close.newBuilder()
+                .setId(outcome.getSensor())
+                .setSeq(outcome.getSeq())
+                .setEnding(endingOf(outcome.getResult()))
+                .setValue(outcome.getValue())
+                .setIsBoolean(outcome.getIsBoolean())
+                .setHeld(Objects.requireNonNullElse(Held.forNumber(outcome.getArmingValue()), Held.HELD_UNKNOWN))
+                .setEdges(outcome.getEdges())
+                .setBurst(outcome.getBurst());
+        return outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close;
     }
 
     /** An expired probe is still paid for: it may be the late copy of one that was transmitted. */

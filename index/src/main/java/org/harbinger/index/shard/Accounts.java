@@ -1,13 +1,13 @@
 package org.harbinger.index.shard;
 
 import java.util.List;
-import org.harbinger.api.Family;
-import org.harbinger.api.Kind;
+import org.harbinger.core.arm.Terms;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.ShardTime;
@@ -17,14 +17,14 @@ import org.harbinger.index.shard.wire.ShardTime;
  * it applies it, so no mistake by a leader or its planner can break the budget.
  */
 public final class Accounts {
-    /** More charges than a sensor could have had in entries that were lost: about four years' worth. */
+    /** More charges than a sensor could have had in entries that were lost: four years' worth, or six weeks' with arms. */
     private static final long LOST_CHARGES = 1 << 20;
-
-    private static final long OLDEST_USEFUL_MILLIS = 3_600_000;
 
     /** Hears of each charge as it closes, on the group's loop. */
     public interface Listener {
         void closed(Close close, OpenCharge charge);
+
+        default void crossed(Crossing crossing, Arming.Fate fate) {}
     }
 
     private Accounts() {}
@@ -46,6 +46,8 @@ public final class Accounts {
                 time.setTickMs(Math.max(time.getTickMs(), entry.getTickMs())).build();
         anchor(state, entry.getSeenChange());
         entry.getClosesList().forEach(close -> close(state, close, listener));
+        entry.getCrossingsList().forEach(crossing -> listener.crossed(crossing, Arming.cross(state, crossing)));
+        entry.getGatewaysList().forEach(news -> Arming.follow(state, news));
         return entry.getChargesList().stream()
                 .map(charge -> charge(state, charge))
                 .toList();
@@ -61,7 +63,7 @@ public final class Accounts {
         state.openCharges.clear();
         for (int slot = 0; slot < table.slots(); slot++) {
             if (table.isLive(slot)) {
-                state.owe(slot, Ledger.spentMillis(table.readsPerHour(slot)), table.change());
+                state.loseLedger(slot, 0, table.change());
                 table.setLastSeq(slot, Math.max(table.lastSeq(slot) + LOST_CHARGES, seqFloor));
                 if (keepsReadings && table.seq(slot) != 0) {
                     table.setReading(slot, table.value(slot), table.lastSeq(slot), table.takenAtMillis(slot), 0);
@@ -91,14 +93,22 @@ public final class Accounts {
         if (!state.owns(slot)
                 || table.has(slot, SensorTable.CHARGED | SensorTable.PAUSED)
                 || !table.gatewayId(slot).equals(charge.getCharge().getGateway())
-                || !Ledger.allows(table.fullAtMillis(slot), nowMillis)) {
+                || !Ledger.allows(table.fullAtMillis(slot), nowMillis)
+                || !Arming.allows(table, slot, charge.getCharge().getArm())) {
             return 0;
+        }
+        int skipped = table.has(slot, SensorTable.REPORTING) ? Terms.MOST_REPORTS : 0;
+        if (charge.getCharge().getArm().getEdgesCount() > 0) {
+            table.setFlag(slot, SensorTable.REPORTING, true);
         }
         state.openCharges.put(
                 charge.getId(),
-                charge.getCharge().toBuilder().setTickMs(nowMillis).build());
+                charge.getCharge().toBuilder()
+                        .setTickMs(nowMillis)
+                        .setSkipped(skipped)
+                        .build());
         table.setFlag(slot, SensorTable.CHARGED, true);
-        table.setLastSeq(slot, table.lastSeq(slot) + 1);
+        table.setLastSeq(slot, table.lastSeq(slot) + skipped + 1);
         return table.lastSeq(slot);
     }
 
@@ -117,51 +127,15 @@ public final class Accounts {
         if (close.getEnding() != Ending.ENDING_NOT_SENT) {
             table.setFullAtMillis(
                     slot,
-                    Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), table.readsPerHour(slot)));
-        }
-        if (close.getEnding() == Ending.ENDING_UNKNOWN || charge.getSuperseded()) {
-            state.contents.planner().onLostOutcome(slot, charge.getChargedAtMs());
-        } else if (close.getEnding() != Ending.ENDING_NOT_SENT) {
-            learn(state, slot, close, charge);
+                    Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), state.readsPerHour(slot)));
+            Arming.release(state, slot, close, charge);
+            if (close.getEnding() == Ending.ENDING_UNKNOWN || charge.getSuperseded()) {
+                state.contents.planner().onLostOutcome(slot, charge.getChargedAtMs());
+            } else {
+                Readings.learnAnswer(state, slot, close, charge);
+            }
+            Arming.probed(state, slot, close, charge);
         }
         listener.closed(close, charge);
-    }
-
-    /**
-     * A value measured before its probe is learnt and shown, but never verified. One of unknown or great age, or that the
-     * kind cannot have, teaches no more than silence does.
-     */
-    private static void learn(ShardState state, int slot, Close close, OpenCharge charge) {
-        Contents contents = state.contents;
-        boolean fresh = close.getEnding() == Ending.ENDING_READING;
-        long ageMillis = fresh ? 0 : close.getAgeMs();
-        boolean dated = close.getEnding() == Ending.ENDING_STALE_READING
-                && close.hasAgeMs()
-                && 0 <= ageMillis
-                && ageMillis <= OLDEST_USEFUL_MILLIS
-                && charge.getChargedAtMs() - ageMillis > state.table.takenAtMillis(slot);
-        boolean usable = (fresh || dated) && isReading(state, slot, close);
-        long atMillis = charge.getChargedAtMs() - (usable ? ageMillis : 0);
-        contents.planner().onOutcome(slot, usable ? close.getValue() : Double.NaN, atMillis);
-        if (usable) {
-            boolean verifies = fresh && !state.table.has(slot, SensorTable.MARKED_OUT);
-            contents.forecaster().learn(slot, close.getValue(), atMillis);
-            state.table.setReading(slot, close.getValue(), close.getSeq(), atMillis, verifies ? charge.getTickMs() : 0);
-            state.table.setMisses(slot, 0);
-            state.table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
-        } else {
-            state.table.setMisses(slot, state.table.misses(slot) + 1);
-        }
-        if (close.getEnding() == Ending.ENDING_OUT_OF_SERVICE) {
-            state.table.setFlag(slot, SensorTable.ANSWERED_OUT, true);
-            state.unvouch(slot);
-        }
-    }
-
-    /** Whether a value is one that the sensor could have measured, and not a fault code. */
-    private static boolean isReading(ShardState state, int slot, Close close) {
-        Kind kind = state.contents.kind();
-        return kind.accepts(close.getValue(), state.table.capacity(slot))
-                && (!close.getIsBoolean() || kind.family() == Family.TWO_STATE);
     }
 }

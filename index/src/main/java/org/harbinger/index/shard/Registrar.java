@@ -109,10 +109,21 @@ final class Registrar {
             note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, point(row.getLat(), row.getLon()), null);
         }
         if (table.lat(slot) == row.getLat() && table.lon(slot) == row.getLon()) {
+            boolean sameGateway = table.gatewayId(slot).equals(row.getGateway());
+            if (!sameGateway || row.getReadsPerHour() < table.readsPerHour(slot)) {
+                state.distrustArm(slot);
+            }
+            if (!sameGateway) {
+                table.setFlag(slot, SensorTable.UNARMABLE, false);
+            }
             table.update(slot, sensor, row.getVersion());
+            state.followGateway(slot);
             table.setFlag(slot, SensorTable.FROZEN, false);
         } else {
             moveWithin(slot, row);
+        }
+        if (!row.getReports()) {
+            table.setFlag(table.slotOf(row.getId()), SensorTable.UNARMABLE | SensorTable.OFFENDER, false);
         }
         if (row.getOutOfService()) {
             state.unvouch(table.slotOf(row.getId()));
@@ -126,7 +137,9 @@ final class Registrar {
             arriving.getCarriedBuilder().getOpenChargeBuilder().clearTickMs();
         }
         int slot = state.install(row.getCarried().hasOpenCharge() ? arriving.build() : row, change, 0);
-        if (row.getCarried().getDebtMs() > 0) {
+        if (row.getCarried().getLedgerLost()) {
+            state.loseLedger(slot, row.getCarried().getDebtMs(), change);
+        } else if (row.getCarried().getDebtMs() > 0) {
             state.owe(slot, row.getCarried().getDebtMs(), change);
         }
         if (row.hasCarried()) {
@@ -151,18 +164,21 @@ final class Registrar {
 
     /** What a sensor said at another place, or as another kind, is no evidence here. Its budget and numbers carry on. */
     private void forgetIfElsewhere(int slot, Carried carried) {
+        // An arm's reports go to the shard of the cell where it was sent.
+        state.distrustArm(slot);
+        table.setFlag(slot, SensorTable.UNARMABLE, false);
         Point before = carried.getPlace();
         Shape near = new Shape(new Area.Circle(before.getLat(), before.getLon(), SAME_PLACE_METERS));
         boolean same = carried.hasPlace()
                 && carried.getKind().equals(state.kindSpec.getName())
                 && near.contains(table.lat(slot), table.lon(slot));
-        if (same) {
-            return;
-        }
         state.openCharges.computeIfPresent(
                 table.id(slot),
-                (_, open) -> open.toBuilder().setSuperseded(true).build());
-        if (!carried.getModel().isEmpty()) {
+                (_, open) -> open.toBuilder()
+                        .setSuperseded(open.getSuperseded() || !same)
+                        .setMoved(true)
+                        .build());
+        if (!same && !carried.getModel().isEmpty()) {
             state.forgetReadings(slot);
             table.setMisses(slot, 0);
             table.setFlag(slot, SensorTable.ANSWERED_OUT, false);

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.harbinger.core.arm.Arms;
 import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
@@ -22,6 +23,7 @@ record SensorRows(
         NarrowColumn modelVersions,
         Map<String, OpenCharge> openCharges,
         Map<String, ShardState.Unanchored> unanchored,
+        Arms arms,
         IntFunction<byte[]> models) {
 
     /** A slot as it would be placed anywhere else. Its debt counts from the last tick, so it errs on the high side. */
@@ -59,6 +61,9 @@ record SensorRows(
                     .setValue(table.value(slot))
                     .setSeq(table.seq(slot))
                     .setTakenAtMs(table.takenAtMillis(slot)));
+        }
+        if (table.has(slot, ArmRows.FLAGS)) {
+            carried.setReporting(ArmRows.read(table, arms, slot));
         }
         if (withModel) {
             carried.setModel(UnsafeByteOperations.unsafeWrap(models.apply(slot)));

@@ -68,6 +68,8 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
                 .addAllFences(state.fences.values())
                 .setForecaster(ByteString.copyFrom(state.contents.forecaster().exportShared()))
                 .setPlanner(ByteString.copyFrom(state.contents.planner().exportState()))
+                .addAllGateways(state.gateways.values())
+                .setArmUnreliability(state.arms.isEmpty() ? 0 : state.armedOdds.unreliability())
                 .setKindModel(state.kindModel);
         state.contents.movers().all().stream()
                 .filter(mover -> holds(

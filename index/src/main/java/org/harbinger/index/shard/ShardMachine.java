@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Purpose;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.ReadPoint;
 import org.harbinger.cluster.StateMachine;
@@ -26,6 +27,7 @@ import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.KindSpec;
 import org.harbinger.index.shard.wire.Open;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -59,6 +61,7 @@ public final class ShardMachine implements StateMachine {
     private final Splitting splitting;
     private final Cancellable tending;
     private final LongAdder queriesServed = new LongAdder();
+    private final Listener listener = new Listener();
     private volatile @Nullable Contents contents;
     private volatile ShardInfo info = ShardInfo.getDefaultInstance();
     private @Nullable ShardState state;
@@ -111,7 +114,7 @@ public final class ShardMachine implements StateMachine {
         long debtMillis = row.getCarried().getDebtMs();
         return SensorDetail.newBuilder()
                 .setRegistration(row)
-                .setReadsAvailable((int) Ledger.available(debtMillis, sinceTickMillis, row.getReadsPerHour()))
+                .setReadsAvailable((int) Ledger.available(debtMillis, sinceTickMillis, current.readsPerHour(slot)))
                 .setNextReadInMs(Ledger.waitMillis(debtMillis, sinceTickMillis))
                 .setStuck(current.contents.forecaster().isStuck(slot))
                 .build();
@@ -216,7 +219,7 @@ public final class ShardMachine implements StateMachine {
     }
 
     private List<Long> account(ShardState current, Contacts contacts) {
-        List<Long> seqs = Accounts.apply(current, contacts, this::closed);
+        List<Long> seqs = Accounts.apply(current, contacts, listener);
         lastTickMillis = current.time.getTickMs();
         if (prober != null) {
             prober.applied();
@@ -224,10 +227,28 @@ public final class ShardMachine implements StateMachine {
         return seqs;
     }
 
-    private void closed(Close close, OpenCharge charge) {
-        shards.audit().record(close, charge, prober != null);
-        if (prober != null) {
-            prober.closed(close.getId());
+    private final class Listener implements Accounts.Listener {
+        @Override
+        public void closed(Close close, OpenCharge charge) {
+            shards.audit().record(close, charge, prober != null);
+            if (prober != null) {
+                prober.closed(close.getId());
+            }
+        }
+
+        @Override
+        public void crossed(Crossing crossing, Arming.Fate fate) {
+            if (fate == Arming.Fate.TAKEN) {
+                OpenCharge unasked = OpenCharge.newBuilder()
+                        .setGateway(crossing.getGateway())
+                        .setPurpose(Purpose.REPORT.ordinal())
+                        .setChargedAtMs(crossing.getHeardAtMs())
+                        .build();
+                shards.audit().record(crossing.getReport(), unasked, prober != null);
+            }
+            if (prober != null) {
+                prober.crossed(crossing, fate);
+            }
         }
     }
 

@@ -7,14 +7,20 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.arm.ArmedOdds;
+import org.harbinger.core.arm.Arms;
+import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.KindSpec;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.Leaver;
@@ -25,6 +31,7 @@ import org.harbinger.index.shard.wire.ShardTime;
 import org.harbinger.index.shard.wire.StateHeader;
 import org.harbinger.index.shard.wire.Successor;
 import org.harbinger.index.shard.wire.UploadKindModel;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that an open shard replicates. Only the group's loop may use it, apart from {@link #contents}. The
@@ -49,6 +56,11 @@ public final class ShardState {
     /** For each id that has departed, the highest version that may not be placed here again. */
     final Map<String, Leaver> fences = new LinkedHashMap<>();
 
+    final Arms arms = new Arms();
+    final ArmedOdds armedOdds;
+    /** The leader's latest word on each gateway. */
+    final Map<String, GatewayNews> gateways = new LinkedHashMap<>();
+
     long writableToCell;
     boolean awaitsActivation;
     ShardTime time;
@@ -61,7 +73,12 @@ public final class ShardState {
         table = new SensorTable(header.getRows());
         modelVersions = new NarrowColumn(header.getRows());
         Forecaster forecaster = new Forecaster(kind, table);
-        ShardSearch search = new ShardSearch(table, new ServiceOdds(table, forecaster));
+        armedOdds = new ArmedOdds(kind, arms, forecaster);
+        if (header.getArmUnreliability() > 0) {
+            armedOdds.setUnreliability(header.getArmUnreliability());
+        }
+        ShardSearch search = new ShardSearch(table, new ServiceOdds(table, armedOdds));
+        search.evidence().setStretch(armedOdds);
         ShardInfo info = header.getInfo();
         contents = new Contents(
                 kind,
@@ -79,6 +96,7 @@ public final class ShardState {
         }
         header.getFencesList().forEach(fence -> fences.put(fence.getId(), fence));
         header.getMoversList().forEach(mover -> contents.movers().note(mover, nowNanos));
+        header.getGatewaysList().forEach(news -> gateways.put(news.getId(), news));
         writableToCell = info.getWritableToCell();
         awaitsActivation = header.getAwaitsActivation();
         time = header.getTime();
@@ -95,6 +113,25 @@ public final class ShardState {
 
     public Map<String, OpenCharge> openCharges() {
         return Collections.unmodifiableMap(openCharges);
+    }
+
+    public @Nullable HeldArm arm(int slot) {
+        return arms.get(slot);
+    }
+
+    public GatewayNews gateway(String id) {
+        return gateways.getOrDefault(id, GatewayNews.getDefaultInstance());
+    }
+
+    /** The cells whose sensors may change here end at this one. */
+    public long writableToCell() {
+        return writableToCell;
+    }
+
+    /** The part of a sensor's budget that is for reads. */
+    public int readsPerHour(int slot) {
+        int budget = table.readsPerHour(slot);
+        return table.has(slot, SensorTable.REPORTING) ? SharedBudget.readsPerHour(budget) : budget;
     }
 
     /** Whether some ledger is waiting for a fresh tick. */
@@ -149,6 +186,8 @@ public final class ShardState {
                 table.setReading(slot, reading.getValue(), reading.getSeq(), reading.getTakenAtMs(), sentTickMillis);
             }
         }
+        ArmRows.write(carried.getReporting(), table, arms, slot);
+        followGateway(slot);
         contents.forecaster().add(slot);
         if (sameKind && !carried.getModel().isEmpty()) {
             contents.forecaster().importModel(slot, carried.getModel().toByteArray());
@@ -163,7 +202,28 @@ public final class ShardState {
     void forgetReadings(int slot) {
         Forecaster forecaster = contents.forecaster();
         table.setReading(slot, Double.NaN, 0, 0, 0);
+        arms.set(slot, null);
         forecaster.importModel(slot, Habits.alone(contents.kind(), forecaster.exportModel(slot)));
+    }
+
+    /** Marks whether a slot's gateway can be reached. */
+    void followGateway(int slot) {
+        table.setFlag(slot, SensorTable.CUT_OFF, Arming.isCutOff(gateway(table.gatewayId(slot))));
+    }
+
+    /** Stops taking a sensor's silence as evidence, back to its last word. */
+    void distrustArm(int slot) {
+        HeldArm arm = arms.get(slot);
+        arms.set(slot, arm == null ? null : arm.ended(arm.wordMillis()));
+    }
+
+    /** Assumes the worst of a sensor whose past is not known: that it is armed if it can be, and has spent everything. */
+    void loseLedger(int slot, long leastDebtMillis, int afterChange) {
+        if (table.has(slot, SensorTable.REPORTS)) {
+            table.setFlag(slot, SensorTable.REPORTING, true);
+        }
+        arms.set(slot, null);
+        owe(slot, Math.max(leastDebtMillis, Ledger.spentMillis(readsPerHour(slot))), afterChange);
     }
 
     /** Keeps a sensor's last reading from verifying anything. */
@@ -211,6 +271,7 @@ public final class ShardState {
                 modelVersions,
                 openCharges,
                 unanchored,
+                arms,
                 contents.forecaster()::exportModel);
     }
 
@@ -223,6 +284,7 @@ public final class ShardState {
                 modelVersions.copy(),
                 new HashMap<>(openCharges),
                 new HashMap<>(unanchored),
+                arms.copy(),
                 contents.forecaster().captureModels());
     }
 }

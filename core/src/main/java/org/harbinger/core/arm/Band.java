@@ -1,0 +1,28 @@
+package org.harbinger.core.arm;
+
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+
+/** The values from one edge up to, but not at, the next. */
+record Band(double low, double high) {
+    /** An edge between whole numbers lies halfway, and one that no value of the kind can cross is infinite. */
+    static Band of(Range range, Kind kind) {
+        boolean whole = kind.family() != Family.CONTINUOUS;
+        double low = whole ? Math.ceil(range.min()) - 0.5 : range.min();
+        double high = whole ? Math.floor(range.max()) + 0.5 : Math.nextUp(range.max());
+        return new Band(reachable(low, kind), reachable(high, kind));
+    }
+
+    private static double reachable(double edge, Kind kind) {
+        return edge <= kind.min() ? Double.NEGATIVE_INFINITY : edge > kind.max() ? Double.POSITIVE_INFINITY : edge;
+    }
+
+    Range range() {
+        return new Range(low, Math.nextDown(high) == Double.MAX_VALUE ? high : Math.nextDown(high));
+    }
+
+    boolean contains(double value) {
+        return low <= value && value < high;
+    }
+}

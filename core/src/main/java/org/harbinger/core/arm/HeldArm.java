@@ -1,0 +1,101 @@
+package org.harbinger.core.arm;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of the arm that a sensor last confirmed. Times are by the wall clock, and no promise rests on them.
+ *
+ * @param seq its probe's number
+ * @param low with {@code high}, the edges on either side of the sensor's last word
+ * @param wordMillis when that reading or report was taken
+ * @param savedUpMillis when the sensor will have its whole burst saved again
+ * @param blindMillis for how long since the last word a report would have gone unheard, before the present spell
+ * @param blindSinceMillis when the present such spell began, or {@link #WATCHED}
+ */
+public record HeldArm(
+        Terms terms,
+        long seq,
+        double low,
+        double high,
+        long wordMillis,
+        long savedUpMillis,
+        long blindMillis,
+        long blindSinceMillis,
+        State state) {
+    public static final long WATCHED = Long.MAX_VALUE;
+
+    /** The order is stored. */
+    public enum State {
+        LIVE,
+        /** Its gateway has lately had more reports than it could hear. */
+        CROWDED,
+        /** The sensor may have dropped it. Its silence until then still counts. */
+        ENDED
+    }
+
+    /** A sensor has answered a probe with a value, and confirmed its arm. One that saves a single report starts afresh. */
+    public static HeldArm confirmed(Terms terms, long seq, double value, long atMillis, @Nullable HeldArm before) {
+        double lacking = before == null || terms.burst() == 1
+                ? terms.burst()
+                : (double) Math.max(0, before.savedUpMillis - atMillis) / before.terms.gapMillis();
+        long savedUpMillis = atMillis + (long) (Math.min(lacking, terms.burst()) * terms.gapMillis());
+        Band band = terms.bandOf(value);
+        return new HeldArm(terms, seq, band.low(), band.high(), atMillis, savedUpMillis, 0, WATCHED, State.LIVE);
+    }
+
+    /** The sensor has reported a value. */
+    public HeldArm reported(double value, long atMillis) {
+        Band band = terms.bandOf(value);
+        long fullMillis = (long) terms.burst() * terms.gapMillis();
+        long savedUp = Math.min(Math.max(savedUpMillis, atMillis) + terms.gapMillis(), atMillis + fullMillis);
+        long since = blindSinceMillis == WATCHED ? WATCHED : atMillis;
+        return new HeldArm(terms, seq, band.low(), band.high(), atMillis, savedUp, 0, since, state);
+    }
+
+    public HeldArm ended(long atMillis) {
+        return with(blindMillis, Math.clamp(atMillis, wordMillis, Math.max(wordMillis, blindSinceMillis)), State.ENDED);
+    }
+
+    /** Its gateway has not been heard since a moment. */
+    public HeldArm unheard(long sinceMillis) {
+        return blindSinceMillis == WATCHED ? with(blindMillis, Math.max(sinceMillis, wordMillis), state) : this;
+    }
+
+    /** Its gateway is being heard. */
+    public HeldArm heard(long atMillis, boolean crowded) {
+        return state == State.ENDED
+                ? this
+                : with(blindMillisAt(atMillis), WATCHED, crowded ? State.CROWDED : State.LIVE);
+    }
+
+    private HeldArm with(long blind, long blindSince, State next) {
+        return new HeldArm(terms, seq, low, high, wordMillis, savedUpMillis, blind, blindSince, next);
+    }
+
+    /** Whether the sensor's silence since its last word has told anything. */
+    public boolean wasWatched() {
+        return blindSinceMillis > wordMillis;
+    }
+
+    /** Whether a report with this number was made under this arm. */
+    public boolean numbers(long reportSeq) {
+        return seq < reportSeq && reportSeq <= seq + terms.mostReports();
+    }
+
+    long blindMillisAt(long nowMillis) {
+        return blindMillis + (nowMillis > blindSinceMillis ? nowMillis - blindSinceMillis : 0);
+    }
+
+    /** Until then the sensor has nothing saved, and cannot report. */
+    long mutedUntilMillis() {
+        return savedUpMillis - (long) (terms.burst() - 1) * terms.gapMillis();
+    }
+
+    boolean isInside(Band asked) {
+        return asked.low() <= low && high <= asked.high();
+    }
+
+    boolean isOutside(Band asked) {
+        return high <= asked.low() || asked.high() <= low;
+    }
+}

@@ -1,0 +1,37 @@
+package org.harbinger.core.arm;
+
+import java.util.List;
+
+/**
+ * What a sensor is asked to report. gateway.proto says what each part means to the sensor.
+ *
+ * @param edges the most useful first
+ */
+public record Terms(List<Double> edges, int mostReports, int gapMillis, int burst) {
+    /** An arm's reports are numbered on from its probe, so the next probe leaves room for this many. */
+    public static final int MOST_REPORTS = 63;
+
+    public Terms {
+        edges = List.copyOf(edges);
+    }
+
+    /** The terms that a sensor took, if it watches fewer edges or saves less. 0 stands for all. */
+    public Terms limitedTo(int mostEdges, int mostBurst) {
+        return new Terms(
+                mostEdges > 0 && mostEdges < edges.size() ? edges.subList(0, mostEdges) : edges,
+                mostReports,
+                gapMillis,
+                mostBurst > 0 ? Math.min(burst, mostBurst) : burst);
+    }
+
+    /** The values that lie between the same edges as this one. */
+    Band bandOf(double value) {
+        double low = Double.NEGATIVE_INFINITY;
+        double high = Double.POSITIVE_INFINITY;
+        for (double edge : edges) {
+            low = edge <= value ? Math.max(low, edge) : low;
+            high = edge > value ? Math.min(high, edge) : high;
+        }
+        return new Band(low, high);
+    }
+}

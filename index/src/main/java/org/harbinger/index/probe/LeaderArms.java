@@ -1,0 +1,103 @@
+package org.harbinger.index.probe;
+
+import org.harbinger.api.Family;
+import org.harbinger.core.arm.ArmPolicy;
+import org.harbinger.core.arm.ArmedOdds;
+import org.harbinger.core.arm.HeldArm;
+import org.harbinger.core.arm.Terms;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.ArmRows;
+import org.harbinger.index.shard.Arming;
+import org.harbinger.index.shard.Contents;
+import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.wire.ArmTerms;
+import org.harbinger.index.shard.wire.Crossing;
+import org.harbinger.protocol.wire.Arm;
+import org.harbinger.protocol.wire.Outcome;
+import org.harbinger.protocol.wire.Watch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's side of arms: what rides on a probe, and what is asked of gateways about crossings. An arm is filed under
+ * its sensor's kind and cell, so its crossings find their shard after any split or change of leader.
+ */
+final class LeaderArms {
+    /** A gateway keeps an arm this much longer than its silence is believed, so that no renewal finds it gone. */
+    private static final long SPARE_LIFE_MILLIS = 3_600_000;
+
+    private LeaderArms() {}
+
+    /** An arm, a cancel, or null for a plain read. */
+    static @Nullable ArmTerms choose(ShardState state, int slot, GatewayLink link) {
+        Contents contents = state.contents();
+        SensorTable table = contents.table();
+        if (!table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING) || !link.canArm()) {
+            return null;
+        }
+        Terms terms = Arming.isArmable(table, slot)
+                ? new ArmPolicy(contents.kind(), contents.planner().demand())
+                        .choose(
+                                slot,
+                                table.readsPerHour(slot),
+                                state.arm(slot),
+                                contents.planner().price(),
+                                contents.search().evidence().maxAgeMillis())
+                : null;
+        if (terms != null) {
+            return ArmRows.stored(terms);
+        }
+        return table.has(slot, SensorTable.REPORTING) ? ArmTerms.getDefaultInstance() : null;
+    }
+
+    /** An arm as it is sent. */
+    static Arm toSend(ShardState state, String id, ArmTerms terms) {
+        Contents contents = state.contents();
+        int slot = contents.table().slotOf(id);
+        long lifeMillis = ArmedOdds.lifeMillis(contents.search().evidence().maxAgeMillis());
+        return Arm.newBuilder()
+                .addAllEdges(terms.getEdgesList())
+                .setMostReports(terms.getMostReports())
+                .setGapMs(terms.getGapMs())
+                .setBurst(terms.getBurst())
+                .setLifeMs((int) (lifeMillis + SPARE_LIFE_MILLIS))
+                .setTwoState(contents.kind().family() == Family.TWO_STATE)
+                .setTopic(contents.kind().name())
+                .setKey(
+                        slot == SensorTable.NO_SLOT
+                                ? contents.fromCell()
+                                : contents.table().cell(slot))
+                .build();
+    }
+
+    static Watch watch(ShardState state) {
+        return Watch.newBuilder()
+                .setTopic(state.contents().kind().name())
+                .setFromKey(state.contents().fromCell())
+                .setToKey(state.writableToCell())
+                .build();
+    }
+
+    /** A gateway's crossing, whose age counts back from {@code wallMillis}, as the log holds it. */
+    static Crossing crossing(String gateway, Outcome outcome, long wallMillis) {
+        return Crossing.newBuilder()
+                .setReport(Settlement.closeOf(outcome))
+                .setGateway(gateway)
+                .setCell(outcome.getKey())
+                .setHeardAtMs(wallMillis)
+                .build();
+    }
+
+    /** Whether the arm under which a crossing was made is still of use. */
+    static boolean isWanted(ShardState state, Crossing crossing, Arming.Fate fate) {
+        if (fate == Arming.Fate.ORPHANED) {
+            return false;
+        }
+        SensorTable table = state.contents().table();
+        int slot = table.slotOf(crossing.getReport().getId());
+        HeldArm arm = state.arm(slot);
+        return arm != null
+                && arm.state() != HeldArm.State.ENDED
+                && Arming.isArmable(table, slot)
+                && !table.has(slot, SensorTable.PAUSED);
+    }
+}

@@ -1,0 +1,76 @@
+package org.harbinger.index.shard;
+
+import org.harbinger.core.arm.Arms;
+import org.harbinger.core.arm.HeldArm;
+import org.harbinger.core.arm.Terms;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.ArmTerms;
+import org.harbinger.index.shard.wire.Reporting;
+import org.harbinger.index.shard.wire.StoredArm;
+
+/** Turns arms into what the log and the snapshots store, and back. */
+public final class ArmRows {
+    /** A slot with none of these has nothing to store. */
+    static final int FLAGS = SensorTable.REPORTING | SensorTable.UNARMABLE | SensorTable.OFFENDER;
+
+    private static final HeldArm.State[] STATES = HeldArm.State.values();
+
+    private ArmRows() {}
+
+    public static ArmTerms stored(Terms terms) {
+        return ArmTerms.newBuilder()
+                .addAllEdges(terms.edges())
+                .setMostReports(terms.mostReports())
+                .setGapMs(terms.gapMillis())
+                .setBurst(terms.burst())
+                .build();
+    }
+
+    static Terms terms(ArmTerms stored) {
+        return new Terms(stored.getEdgesList(), stored.getMostReports(), stored.getGapMs(), stored.getBurst());
+    }
+
+    static Reporting.Builder read(SensorTable table, Arms arms, int slot) {
+        Reporting.Builder row = Reporting.newBuilder()
+                .setMayHoldArm(table.has(slot, SensorTable.REPORTING))
+                .setUnarmable(table.has(slot, SensorTable.UNARMABLE))
+                .setOffender(table.has(slot, SensorTable.OFFENDER));
+        HeldArm arm = arms.get(slot);
+        if (arm == null) {
+            return row;
+        }
+        StoredArm.Builder stored = StoredArm.newBuilder()
+                .setTerms(stored(arm.terms()))
+                .setSeq(arm.seq())
+                .setLow(arm.low())
+                .setHigh(arm.high())
+                .setWordMs(arm.wordMillis())
+                .setSavedUpMs(arm.savedUpMillis())
+                .setBlindMs(arm.blindMillis())
+                .setState(arm.state().ordinal());
+        return row.setArm(
+                arm.blindSinceMillis() == HeldArm.WATCHED ? stored : stored.setBlindSinceMs(arm.blindSinceMillis()));
+    }
+
+    /** An arm is only of use with the reading that it goes with. */
+    static void write(Reporting row, SensorTable table, Arms arms, int slot) {
+        table.setFlag(slot, SensorTable.REPORTING, row.getMayHoldArm());
+        table.setFlag(slot, SensorTable.UNARMABLE, row.getUnarmable());
+        table.setFlag(slot, SensorTable.OFFENDER, row.getOffender());
+        if (row.hasArm() && table.seq(slot) != 0) {
+            StoredArm arm = row.getArm();
+            arms.set(
+                    slot,
+                    new HeldArm(
+                            arms.shared(terms(arm.getTerms())),
+                            arm.getSeq(),
+                            arm.getLow(),
+                            arm.getHigh(),
+                            arm.getWordMs(),
+                            arm.getSavedUpMs(),
+                            arm.getBlindMs(),
+                            arm.hasBlindSinceMs() ? arm.getBlindSinceMs() : HeldArm.WATCHED,
+                            STATES[arm.getState()]));
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package org.harbinger.index.shard;
+
+import org.harbinger.core.arm.Arms;
+import org.harbinger.core.arm.HeldArm;
+import org.harbinger.core.arm.Terms;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.ledger.SharedBudget;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.ArmTerms;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Crossing;
+import org.harbinger.index.shard.wire.GatewayNews;
+import org.harbinger.index.shard.wire.GatewayNews.Condition;
+import org.harbinger.index.shard.wire.Held;
+import org.harbinger.index.shard.wire.OpenCharge;
+
+/**
+ * Applies what the log says of arms: their charges, the reports that they bring, and the gateways that must hear those.
+ *
+ * <p>The budget rests on one flag alone, {@link SensorTable#REPORTING}, which is set before an arm is sent and cleared
+ * only by the sensor's own word. Everything else here decides no more than how far silence is believed.
+ */
+public final class Arming {
+    /** What became of a crossing. */
+    public enum Fate {
+        /** It cannot be taken here and now, so the gateway must keep it. */
+        DEFERRED,
+        TAKEN,
+        /** It has been taken before, or a later reading is known. */
+        OVERTAKEN,
+        /** Its sensor is no longer here. */
+        ORPHANED
+    }
+
+    private Arming() {}
+
+    /** Whether the sensor may be sent an arm. */
+    public static boolean isArmable(SensorTable table, int slot) {
+        return table.has(slot, SensorTable.REPORTS)
+                && !table.has(slot, SensorTable.UNARMABLE | SensorTable.OFFENDER)
+                && table.readsPerHour(slot) >= SharedBudget.LEAST_BUDGET;
+    }
+
+    /** Whether these terms keep to the sensor's budget. */
+    static boolean allows(SensorTable table, int slot, ArmTerms terms) {
+        int budget = table.readsPerHour(slot);
+        return terms.getEdgesCount() == 0
+                || (isArmable(table, slot)
+                        && terms.getGapMs() >= SharedBudget.leastGapMillis(budget)
+                        && terms.getBurst() <= SharedBudget.burst(budget)
+                        && terms.getMostReports() <= Terms.MOST_REPORTS);
+    }
+
+    /** Gives the ledger its whole budget back, once a sensor has said that it holds no arm. */
+    static void release(ShardState state, int slot, Close close, OpenCharge charge) {
+        SensorTable table = state.table;
+        boolean refused =
+                close.getHeld() == Held.HELD_REFUSED && charge.getArm().getEdgesCount() > 0;
+        boolean cancelled = charge.hasArm()
+                && charge.getArm().getEdgesCount() == 0
+                && (close.getHeld() == Held.HELD_CANCELLED || close.getHeld() == Held.HELD_REFUSED);
+        if (refused) {
+            table.setFlag(slot, SensorTable.UNARMABLE, true);
+        }
+        if (refused || cancelled) {
+            table.setFlag(slot, SensorTable.REPORTING, false);
+            if (charge.getSkipped() > 0) {
+                long fullAtMillis = table.fullAtMillis(slot);
+                table.setFullAtMillis(
+                        slot, SharedBudget.afterCancel(fullAtMillis, state.time.getTickMs(), table.readsPerHour(slot)));
+            }
+        }
+    }
+
+    /** Notes what a sensor holds after a probe that may have reached it. Call it after any reading is learnt. */
+    static void probed(ShardState state, int slot, Close close, OpenCharge charge) {
+        Arms arms = state.arms;
+        HeldArm before = arms.get(slot);
+        long atMillis = charge.getChargedAtMs();
+        if (state.table.seq(slot) != close.getSeq()) {
+            arms.set(slot, before == null ? null : before.ended(atMillis));
+            return;
+        }
+        GatewayNews gateway = state.gateway(charge.getGateway());
+        boolean armed = close.getHeld() == Held.HELD_ARMED
+                && charge.getArm().getEdgesCount() > 0
+                && gateway.getBootId() == charge.getBootId()
+                && !charge.getMoved()
+                && state.table.gatewayId(slot).equals(charge.getGateway());
+        if (!armed) {
+            arms.set(slot, null);
+            return;
+        }
+        Terms terms = arms.shared(ArmRows.terms(charge.getArm()).limitedTo(close.getEdges(), close.getBurst()));
+        HeldArm arm = HeldArm.confirmed(terms, close.getSeq(), state.table.value(slot), atMillis, before);
+        arms.set(slot, behind(gateway, arm));
+    }
+
+    static Fate cross(ShardState state, Crossing crossing) {
+        SensorTable table = state.table;
+        Close report = crossing.getReport();
+        int slot = table.slotOf(report.getId());
+        if (!state.isWritable(crossing.getCell())) {
+            return Fate.DEFERRED;
+        }
+        if (slot == SensorTable.NO_SLOT || table.cell(slot) != crossing.getCell()) {
+            return Fate.ORPHANED;
+        }
+        if (table.has(slot, SensorTable.FROZEN | SensorTable.CHARGED)) {
+            return Fate.DEFERRED;
+        }
+        if (report.getHeld() == Held.HELD_BROKEN && !table.has(slot, SensorTable.OFFENDER)) {
+            convict(state, slot);
+        }
+        // With no reading to compare it to, it might be older than one that a client has seen.
+        if (table.seq(slot) == 0
+                || !table.has(slot, SensorTable.REPORTING)
+                || !table.gatewayId(slot).equals(crossing.getGateway())
+                || report.getSeq() > table.lastSeq(slot) + Terms.MOST_REPORTS) {
+            return Fate.ORPHANED;
+        }
+        if (report.getSeq() <= table.seq(slot)) {
+            return Fate.OVERTAKEN;
+        }
+        HeldArm arm = state.arms.get(slot);
+        boolean learnt = Readings.learnReport(state, slot, report, crossing.getHeardAtMs());
+        if (arm != null) {
+            long atMillis = table.takenAtMillis(slot);
+            HeldArm next = learnt ? arm.reported(table.value(slot), atMillis) : arm.ended(arm.wordMillis());
+            boolean goesOn = report.getHeld() == Held.HELD_ARMED && arm.numbers(report.getSeq());
+            state.arms.set(slot, goesOn ? next : next.ended(atMillis));
+        }
+        return Fate.TAKEN;
+    }
+
+    /** Nobody knows how often an offender has transmitted, so its ledger counts as lost. */
+    private static void convict(ShardState state, int slot) {
+        state.table.setFlag(slot, SensorTable.OFFENDER, true);
+        state.distrustArm(slot);
+        long spentMillis = state.time.getTickMs() + Ledger.spentMillis(state.readsPerHour(slot));
+        state.table.setFullAtMillis(slot, Math.max(state.table.fullAtMillis(slot), spentMillis));
+    }
+
+    /** Follows a change in a gateway. A new boot knows none of the old one's arms, and will reject their reports. */
+    static void follow(ShardState state, GatewayNews news) {
+        GatewayNews old = state.gateways.put(news.getId(), news);
+        boolean restarted = old != null && old.getBootId() != news.getBootId();
+        SensorTable table = state.table;
+        int number = table.gatewayIds().indexOf(news.getId());
+        if (old == null && news.getCondition() == Condition.CONDITION_HEARD) {
+            return;
+        }
+        for (int slot = 0; slot < table.slots(); slot++) {
+            if (table.gateway(slot) == number) {
+                table.setFlag(slot, SensorTable.CUT_OFF, isCutOff(news));
+                HeldArm arm = state.arms.get(slot);
+                if (arm != null) {
+                    state.arms.set(slot, restarted ? arm.ended(news.getSinceMs()) : behind(news, arm));
+                }
+            }
+        }
+    }
+
+    private static HeldArm behind(GatewayNews gateway, HeldArm arm) {
+        return isCutOff(gateway)
+                ? arm.unheard(gateway.getSinceMs())
+                : arm.heard(gateway.getAtMs(), gateway.getCondition() == Condition.CONDITION_CROWDED);
+    }
+
+    static boolean isCutOff(GatewayNews gateway) {
+        return gateway.getCondition() == Condition.CONDITION_SILENT
+                || gateway.getCondition() == Condition.CONDITION_PAUSED;
+    }
+}

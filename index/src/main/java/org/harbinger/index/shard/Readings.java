@@ -1,0 +1,92 @@
+package org.harbinger.index.shard;
+
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Precision;
+import org.harbinger.core.arm.HeldArm;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Ending;
+import org.harbinger.index.shard.wire.OpenCharge;
+
+/**
+ * Takes what a sensor said into the table, the forecasts and the planner.
+ *
+ * <p>A value measured before its probe, or with none, is learnt and shown but never verified. One of unknown or great
+ * age, or that is a fault code, teaches no more than silence does.
+ */
+final class Readings {
+    private static final long OLDEST_USEFUL_MILLIS = 3_600_000;
+
+    private Readings() {}
+
+    static void learnAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
+        Contents contents = state.contents;
+        SensorTable table = state.table;
+        boolean fresh = close.getEnding() == Ending.ENDING_READING;
+        long takenMillis = charge.getChargedAtMs() - (fresh ? 0 : close.getAgeMs());
+        boolean dated = fresh || (isDated(close) && takenMillis > table.takenAtMillis(slot));
+        double value = dated ? valueOf(state, slot, close) : Double.NaN;
+        if (Double.isNaN(value)) {
+            contents.planner().onOutcome(slot, value, charge.getChargedAtMs());
+            miss(state, slot, close);
+            return;
+        }
+        contents.planner().onOutcome(slot, value, takenMillis);
+        HeldArm arm = state.arms.get(slot);
+        if (arm != null && arm.wasWatched()) {
+            state.armedOdds.test(slot, value, takenMillis);
+            contents.forecaster().observe(slot, value, takenMillis);
+        } else {
+            contents.forecaster().learn(slot, value, takenMillis);
+        }
+        boolean verifies = fresh && !table.has(slot, SensorTable.MARKED_OUT);
+        keep(table, slot, value, close.getSeq(), takenMillis, verifies ? charge.getTickMs() : 0);
+    }
+
+    /** Says whether it held a reading. That came because it had changed, so the forecasts are not trained on it. */
+    static boolean learnReport(ShardState state, int slot, Close report, long heardMillis) {
+        SensorTable table = state.table;
+        double value = isDated(report) ? valueOf(state, slot, report) : Double.NaN;
+        if (Double.isNaN(value)) {
+            miss(state, slot, report);
+            return false;
+        }
+        long takenMillis = Math.max(heardMillis - report.getAgeMs(), table.takenAtMillis(slot) + 1);
+        state.contents.planner().onReport(slot, value, takenMillis);
+        state.contents.forecaster().observe(slot, value, takenMillis);
+        keep(table, slot, value, report.getSeq(), takenMillis, 0);
+        return true;
+    }
+
+    private static boolean isDated(Close close) {
+        return close.getEnding() == Ending.ENDING_STALE_READING
+                && close.hasAgeMs()
+                && 0 <= close.getAgeMs()
+                && close.getAgeMs() <= OLDEST_USEFUL_MILLIS;
+    }
+
+    /** NaN unless the sensor could have measured it. */
+    private static double valueOf(ShardState state, int slot, Close close) {
+        Kind kind = state.contents.kind();
+        double value = Precision.asWritten(close.getValue());
+        boolean real = kind.accepts(value, state.table.capacity(slot))
+                && (!close.getIsBoolean() || kind.family() == Family.TWO_STATE);
+        return real ? value : Double.NaN;
+    }
+
+    private static void keep(
+            SensorTable table, int slot, double value, long seq, long takenMillis, long sentTickMillis) {
+        table.setReading(slot, value, seq, takenMillis, sentTickMillis);
+        table.setMisses(slot, 0);
+        table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
+    }
+
+    private static void miss(ShardState state, int slot, Close close) {
+        state.table.setMisses(slot, state.table.misses(slot) + 1);
+        if (close.getEnding() == Ending.ENDING_OUT_OF_SERVICE) {
+            state.unvouch(slot);
+            state.table.setFlag(slot, SensorTable.ANSWERED_OUT, true);
+        }
+    }
+}
