@@ -210,8 +210,16 @@ class SensorFaultsTest {
 
             assertThat(demand().label(0)).isEqualTo(Label.UNCHECKED);
             assertThat(heard()).hasSize(spent);
-            cluster.runSeconds(130);
-            assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+            // A leap of every clock makes the reading an hour old, so the planner may take the next read first.
+            boolean verified = false;
+            for (int second = 0; second < 130 && !verified; second++) {
+                cluster.runSeconds(1);
+                verified = demand().label(0) == Label.VERIFIED_MATCH;
+            }
+            assertThat(verified).isTrue();
+            assertThat(heard()).hasSize(spent + 1);
+            assertThat(heard().getLast().nanos() - heard().get(spent - 3).nanos())
+                    .isGreaterThan(130_000_000_000L);
         }
     }
 

@@ -4,21 +4,15 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.ChannelMatchers;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.compression.StandardCompressionOptions;
-import io.netty.handler.codec.http.HttpContentCompressor;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -28,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.harbinger.api.Refusal;
@@ -39,16 +35,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An HTTP/1.1 server on a host's own event loops, with the bounds that its connections share. */
+/** An HTTP/1.1 and HTTP/2 server on a host's own event loops, with the bounds that its connections share. */
 public final class HttpFront implements AutoCloseable {
+    /** An event for a connection's pipeline. */
+    static final Object CLOSE_IF_IDLE = new Object();
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpFront.class);
     private static final int MAX_CONNECTIONS = 50_000;
-    private static final int MAX_HEADER_BYTES = 8 << 10;
-    /** A cursor grows with the shards that its query touches. */
-    private static final int MAX_LINE_BYTES = 32 << 10;
-
     private static final long MAX_BODY_BYTES_HELD = 256 << 20;
-    private static final int MIN_COMPRESSED_BYTES = 1024;
     /** Left to itself the kernel would take a whole page, and hide a slow reader. */
     private static final int SEND_BUFFER_BYTES = 192 << 10;
 
@@ -70,6 +64,10 @@ public final class HttpFront implements AutoCloseable {
     private final Map<Loop, HttpLane> lanes = new HashMap<>();
     private final EventLoopGroup acceptor = Transport.newEventLoops("http-accept", 1);
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    /** A handshake costs as much as dozens of queries, and hundreds may come at once. */
+    private final ExecutorService handshakes;
+
     private final Dispatcher dispatcher = new Dispatcher();
     private final AtomicLong bodyBytesHeld = new AtomicLong();
 
@@ -80,6 +78,9 @@ public final class HttpFront implements AutoCloseable {
         this.router = new Router(routes);
         this.guard = guard;
         this.observer = observer;
+        this.handshakes = Executors.newFixedThreadPool(
+                Math.ceilDiv(host.queryLoops().size(), 2),
+                new DefaultThreadFactory("https-handshake", true, Thread.MIN_PRIORITY + 1));
         host.queryLoops().forEach(loop -> lanes.put(loop, new HttpLane(loop)));
     }
 
@@ -101,7 +102,7 @@ public final class HttpFront implements AutoCloseable {
                 .channel(Transport.serverChannel())
                 .option(ChannelOption.SO_BACKLOG, 4096)
                 .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
-                .handler(new Door(maxConnections))
+                .handler(new Door(channels, maxConnections))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -114,43 +115,16 @@ public final class HttpFront implements AutoCloseable {
             String why = Objects.requireNonNullElse(bound.cause().getMessage(), "its host is unknown");
             throw new IOException("cannot serve HTTP on " + address + ": " + why, bound.cause());
         }
-        channels.add(bound.channel());
+        listeners.add(bound.channel());
         return ((InetSocketAddress) bound.channel().localAddress()).getPort();
-    }
-
-    /** Counts connections on the accepting thread. A busy loop would let them pile up before it closed any. */
-    private final class Door extends ChannelInboundHandlerAdapter {
-        private final int maxConnections;
-
-        Door(int maxConnections) {
-            this.maxConnections = maxConnections;
-        }
-
-        @Override
-        public void channelRead(ChannelHandlerContext context, Object accepted) {
-            Channel channel = (Channel) accepted;
-            if (connections() >= maxConnections) {
-                channel.unsafe().closeForcibly(); // It has no loop yet, which close() needs.
-            } else {
-                context.fireChannelRead(channel);
-                channels.add(channel);
-            }
-        }
     }
 
     private void accept(Channel channel, @Nullable SslContext tls) {
         if (tls != null) {
-            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+            channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
         }
-        HttpDecoderConfig limits = new HttpDecoderConfig()
-                .setMaxInitialLineLength(MAX_LINE_BYTES)
-                .setMaxHeaderSize(MAX_HEADER_BYTES)
-                .setMaxChunkSize(Content.PIECE_BYTES);
         HttpLane lane = Objects.requireNonNull(lanes.get(host.loopOf(channel.eventLoop())));
-        channel.pipeline()
-                .addLast(new HttpServerCodec(limits))
-                .addLast(new HttpContentCompressor(MIN_COMPRESSED_BYTES, StandardCompressionOptions.gzip(1, 15, 8)))
-                .addLast(new ClientConnection(this, lane));
+        channel.pipeline().addLast(new Versions(this, lane));
     }
 
     void reserveBodyBytes(long bytes) {
@@ -188,7 +162,7 @@ public final class HttpFront implements AutoCloseable {
     }
 
     public int connections() {
-        return Math.max(0, channels.size() - 1);
+        return channels.size();
     }
 
     /** How far behind the slowest loop is. */
@@ -199,12 +173,12 @@ public final class HttpFront implements AutoCloseable {
     /** Stops listening, and ends each connection with its next reply, so that clients go elsewhere and lose nothing. */
     public void beginDraining() {
         draining = true;
-        channels.close(ChannelMatchers.isServerChannel());
+        listeners.close();
     }
 
     /** Closes the idle connections, and waits up to {@code patience} for the others' replies. Not for a loop to call. */
     public void finishDraining(Duration patience) {
-        channels.forEach(channel -> channel.pipeline().fireUserEventTriggered(ClientConnection.CLOSE_IF_IDLE));
+        channels.forEach(channel -> channel.pipeline().fireUserEventTriggered(CLOSE_IF_IDLE));
         channels.newCloseFuture().awaitUninterruptibly(patience.toMillis());
     }
 
@@ -215,7 +189,10 @@ public final class HttpFront implements AutoCloseable {
     /** Stops listening and drops every connection. Not for a loop to call. */
     @Override
     public void close() {
-        channels.close().awaitUninterruptibly();
+        listeners.close().awaitUninterruptibly();
+        channels.forEach(channel -> channel.eventLoop().execute(() -> Transfer.drop(channel)));
+        channels.newCloseFuture().awaitUninterruptibly();
+        handshakes.shutdown();
         acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         dispatcher.close();
     }

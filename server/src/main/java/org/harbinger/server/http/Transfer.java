@@ -1,6 +1,7 @@
 package org.harbinger.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -132,9 +133,21 @@ final class Transfer {
     }
 
     void cut() {
-        if (context.channel().isOpen()) {
-            context.channel().config().setOption(ChannelOption.SO_LINGER, 0);
-            context.pipeline().firstContext().close(); // Past TLS, whose goodbye would wait for the reader.
+        cut(context.channel());
+    }
+
+    /** Resets a connection, which also drops what the kernel holds. */
+    static void cut(Channel channel) {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            drop(channel);
+        }
+    }
+
+    /** Closes a connection with no goodbye in TLS or HTTP/2, which would wait for the reader. */
+    static void drop(Channel channel) {
+        if (channel.isOpen()) {
+            channel.pipeline().firstContext().close();
         }
     }
 }

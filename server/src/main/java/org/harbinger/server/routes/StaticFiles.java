@@ -50,7 +50,7 @@ public final class StaticFiles {
         }
         return Reply.of(mediaType, CACHE.computeIfAbsent(path, StaticFiles::read))
                 .with(HttpHeaderNames.CACHE_CONTROL, path.startsWith("webjars/") ? "max-age=86400" : "no-cache")
-                .with(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING) // Netty compresses without saying so.
+                .with(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING)
                 .with(HttpHeaderNames.CONTENT_SECURITY_POLICY, POLICY);
     }
 

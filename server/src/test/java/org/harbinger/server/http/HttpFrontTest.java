@@ -21,6 +21,7 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -365,15 +366,33 @@ class HttpFrontTest {
     }
 
     @Test
-    void closesConnectionsPastItsLimitAndServesTheRest() throws IOException {
-        try (HttpFront small = new HttpFront(host, List.of(), (_, _) -> "", (_, _, _) -> {})) {
-            int smallPort = small.listen(HostPort.parse("127.0.0.1:0"), null, 1);
-            try (Socket first = new Socket(InetAddress.getLoopbackAddress(), smallPort);
-                    Socket second = new Socket(InetAddress.getLoopbackAddress(), smallPort)) {
-                assertThat(second.getInputStream().read()).isEqualTo(-1);
-                first.getOutputStream().write(("GET / HTTP/1.1\r\n" + CLOSE).getBytes(ISO_8859_1));
-                assertThat(new String(first.getInputStream().readAllBytes(), ISO_8859_1))
-                        .startsWith("HTTP/1.1 404");
+    void atItsLimitItClosesIdleConnectionsForNewcomersButNoBusyOne() throws IOException, InterruptedException {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        Semaphore arrived = new Semaphore(0);
+        Route slow = Route.onLoop("GET /slow", APP, request -> {
+            arrived.release();
+            return reply.thenApplyAsync(ready -> ready, request.loop());
+        });
+        List<Socket> sockets = new ArrayList<>();
+        try (HttpFront small = new HttpFront(host, List.of(slow), (_, _) -> "", (_, _, _) -> {})) {
+            int smallPort = small.listen(HostPort.parse("127.0.0.1:0"), null, 4);
+            for (int i = 0; i < 20; i++) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), smallPort));
+                if (i == 0 || i >= 17) {
+                    sockets.getLast().getOutputStream().write(("GET /slow HTTP/1.1\r\n" + CLOSE).getBytes(US_ASCII));
+                    arrived.acquire();
+                }
+            }
+            sockets.add(new Socket(InetAddress.getLoopbackAddress(), smallPort));
+            assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
+            assertThat(sockets.get(1).getInputStream().read()).isEqualTo(-1);
+
+            reply.complete(Reply.of("text/plain", "late".getBytes(US_ASCII)));
+            assertThat(new String(sockets.getFirst().getInputStream().readAllBytes(), US_ASCII))
+                    .contains("200 OK");
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
             }
         }
     }

@@ -1,0 +1,191 @@
+package org.harbinger.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Stream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the replies of one HTTP/2 connection, on its loop. Those of one turn of the loop share their system calls.
+ *
+ * <p>A piece is made only while few bytes are unsent, so a reply that waits for a slow reader is fresh when its turn
+ * comes. If its last piece is then held up until it expires, that never leaves: the stream is reset while flow control
+ * still has it, and otherwise the connection.
+ */
+final class Http2Replies {
+    private static final int MOST_UNSENT_BYTES = 192 << 10;
+    /** Over a loop's connections. Each holds up to a page of rows. */
+    private static final int MOST_WAITING = 1024;
+
+    /** A piece with less left than this does not wait for the end of the turn. */
+    private static final long URGENT_NANOS = 500_000_000;
+
+    private static final long EXPIRY_CHECK_NANOS = 5_000_000;
+
+    private static final ThreadLocal<int[]> WAITING_ON_THIS_LOOP = ThreadLocal.withInitial(() -> new int[1]);
+
+    private final Http2ConnectionHandler codec;
+    private final ChannelHandlerContext context;
+    private final Loop loop;
+    private final int[] waitingOnLoop = WAITING_ON_THIS_LOOP.get();
+    private final Deque<Outgoing> waiting = new ArrayDeque<>();
+    private final List<Outgoing> expiring = new ArrayList<>();
+    private int unsentBytes;
+    private boolean turnDue;
+    private boolean expiryWatched;
+
+    Http2Replies(Http2ConnectionHandler codec, ChannelHandlerContext context, Loop loop) {
+        this.codec = codec;
+        this.context = context;
+        this.loop = loop;
+        context.channel().closeFuture().addListener(_ -> wantTurn());
+    }
+
+    /** {@code whenSent} runs once the socket has taken everything; never, if the stream or the connection breaks. */
+    void send(Http2Stream stream, Http2Headers head, Content content, Runnable whenSent) {
+        Outgoing reply = new Outgoing(stream, head, content, whenSent);
+        if (waiting.isEmpty() && hasRoom()) {
+            reply.writePiece();
+        } else if (waitingOnLoop[0] < MOST_WAITING) {
+            await(reply);
+        } else {
+            reply.reset(Http2Error.ENHANCE_YOUR_CALM);
+        }
+        wantTurn();
+    }
+
+    private void await(Outgoing reply) {
+        waiting.add(reply);
+        waitingOnLoop[0]++;
+    }
+
+    private boolean hasRoom() {
+        if (unsentBytes >= MOST_UNSENT_BYTES) {
+            context.channel().flush();
+        }
+        return unsentBytes < MOST_UNSENT_BYTES;
+    }
+
+    private void wantTurn() {
+        if (!turnDue) {
+            turnDue = true;
+            loop.execute(this::takeTurn);
+        }
+    }
+
+    private void takeTurn() {
+        turnDue = false;
+        try {
+            while (!waiting.isEmpty() && (!context.channel().isOpen() || hasRoom())) {
+                waitingOnLoop[0]--;
+                waiting.remove().writePiece();
+            }
+            context.channel().flush();
+        } catch (RuntimeException e) {
+            HttpFront.logBroken(e);
+            Transfer.cut(context.channel());
+        }
+        watchExpiry();
+    }
+
+    /** A timer, for the pieces that the kernel has yet to take. Most are gone by the end of their turn. */
+    private void watchExpiry() {
+        if (!expiryWatched && !expiring.isEmpty()) {
+            expiryWatched = true;
+            loop.schedule(EXPIRY_CHECK_NANOS, () -> {
+                expiryWatched = false;
+                wantTurn();
+            });
+        }
+    }
+
+    /** Call it before each flush. */
+    void dropExpired() {
+        long nowNanos = expiring.isEmpty() ? 0 : System.nanoTime();
+        for (int i = expiring.size() - 1; i >= 0; i = Math.min(i, expiring.size()) - 1) {
+            if (expiring.get(i).expiresNanos - nowNanos <= EXPIRY_CHECK_NANOS) {
+                expiring.remove(i).expire();
+            }
+        }
+    }
+
+    private final class Outgoing {
+        private final Http2Stream stream;
+        private final Content content;
+        private final Runnable whenSent;
+        private @Nullable Http2Headers head;
+        private long expiresNanos;
+
+        Outgoing(Http2Stream stream, Http2Headers head, Content content, Runnable whenSent) {
+            this.stream = stream;
+            this.head = head;
+            this.content = content;
+            this.whenSent = whenSent;
+        }
+
+        void writePiece() {
+            if (!stream.state().localSideOpen()
+                    || stream.isResetSent()
+                    || !context.channel().isOpen()) {
+                return;
+            }
+            ByteBuf piece = content.nextPiece(context.alloc());
+            int bytes = piece.readableBytes();
+            boolean last = content.isDone();
+            boolean mayExpire = last && content.expiresNanos().isPresent();
+            if (mayExpire) {
+                expiresNanos = content.expiresNanos().getAsLong();
+                expiring.add(this);
+            }
+            if (head != null) {
+                codec.encoder().writeHeaders(context, stream.id(), head, 0, false, context.newPromise());
+                head = null;
+            }
+            unsentBytes += bytes;
+            codec.encoder()
+                    .writeData(context, stream.id(), piece, 0, last, context.newPromise())
+                    .addListener(done -> {
+                        unsentBytes -= bytes;
+                        if (mayExpire) {
+                            expiring.remove(this);
+                        }
+                        if (done.isSuccess() && last) {
+                            whenSent.run();
+                        } else if (done.isSuccess()) {
+                            // Unlike a plain task, a timer lets the loop read its sockets first.
+                            loop.schedule(0, () -> {
+                                await(this);
+                                wantTurn();
+                            });
+                        }
+                        if (!waiting.isEmpty()) {
+                            wantTurn();
+                        }
+                    });
+            if (mayExpire && expiresNanos - System.nanoTime() < URGENT_NANOS) {
+                context.channel().flush();
+            }
+        }
+
+        void expire() {
+            if (codec.encoder().flowController().hasFlowControlled(stream)) {
+                reset(Http2Error.CANCEL);
+                stream.close(); // Drops what flow control holds now, and not once the reset has been written.
+            } else {
+                Transfer.cut(context.channel());
+            }
+        }
+
+        void reset(Http2Error why) {
+            codec.resetStream(context, stream.id(), why.code(), context.newPromise());
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package org.harbinger.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import java.util.List;
+
+/** Tells HTTP/2 from HTTP/1 by a connection's first bytes, with TLS or without, and then leaves the pipeline. */
+final class Versions extends ByteToMessageDecoder {
+    static final int MAX_HEADER_BYTES = 8 << 10;
+    /** A cursor grows with the shards that its query touches. */
+    static final int MAX_LINE_BYTES = 32 << 10;
+
+    private static final ByteBuf PREFACE = Http2CodecUtil.connectionPrefaceBuf();
+
+    private final HttpFront front;
+    private final HttpLane lane;
+
+    Versions(HttpFront front, HttpLane lane) {
+        this.front = front;
+        this.lane = lane;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+        int compared = Math.min(in.readableBytes(), PREFACE.readableBytes());
+        Turn turn = context.channel().attr(Door.TURN).get();
+        if (!ByteBufUtil.equals(in, in.readerIndex(), PREFACE, 0, compared)) {
+            HttpDecoderConfig limits = new HttpDecoderConfig()
+                    .setMaxInitialLineLength(MAX_LINE_BYTES)
+                    .setMaxHeaderSize(MAX_HEADER_BYTES)
+                    .setMaxChunkSize(Content.PIECE_BYTES);
+            context.pipeline()
+                    .addLast(new HttpServerCodec(limits), new Http1Client(front, lane, turn))
+                    .remove(this);
+        } else if (compared == PREFACE.readableBytes()) {
+            context.pipeline().addLast(Http2Client.create(front, lane, turn)).remove(this);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (HttpFront.CLOSE_IF_IDLE.equals(event)) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        HttpFront.logBroken(cause);
+        context.close();
+    }
+}
