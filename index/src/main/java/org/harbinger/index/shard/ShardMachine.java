@@ -284,10 +284,12 @@ public final class ShardMachine implements StateMachine {
             return;
         }
         current.contents.movers().forgetOld(clock.monotonicNanos());
-        current.contents
-                .search()
-                .evidence()
-                .setMaxAgeSeconds(shards.topology().maxAgeSeconds(current.kindSpec.getName()));
+        if (shards.topology().kind(current.kindSpec.getName()) != null) {
+            current.contents
+                    .search()
+                    .evidence()
+                    .setMaxAgeSeconds(shards.topology().maxAgeSeconds(current.kindSpec.getName()));
+        }
         shards.shareDemand(group, leading, current.contents.planner());
         tidying.tend(current);
         if (leading) {
