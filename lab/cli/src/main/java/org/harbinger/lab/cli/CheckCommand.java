@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.harbinger.lab.report.Reduction;
 import org.harbinger.lab.report.Report;
 import org.harbinger.lab.report.ReportFiles;
 import org.harbinger.lab.report.Review;
@@ -27,11 +28,21 @@ final class CheckCommand implements Callable<Integer> {
             description = "Searched at any depth for the loads' files, contacts/*.csv and faults.csv. Repeat it.")
     List<Path> logs;
 
-    @Option(names = "--out", required = true, paramLabel = "DIR", description = "For the report.")
+    @Option(names = "--out", required = true, paramLabel = "DIR", description = "For the report, or the reduced logs.")
     Path folder;
+
+    @Option(
+            names = "--reduce",
+            description =
+                    "Only shrinks this machine's logs, for a later check of all machines'. A load needs load-0.registry.gz and faults.csv among them.")
+    boolean reduce;
 
     @Override
     public Integer call() throws IOException {
+        if (reduce) {
+            Reduction.write(worldOptions.world(), logs, folder);
+            return 0;
+        }
         Report report = Review.of(worldOptions.world(), logs);
         System.out.print(new ReportFiles(report).write(folder));
         return report.failures().isEmpty() ? 0 : 1;

@@ -16,6 +16,8 @@ import org.harbinger.field.world.City;
  * contact may not go unlogged.
  */
 public final class ContactLog implements Consumer<Transmission>, Closeable {
+    public static final String FOLDER = "contacts";
+
     static final String HEADER = "time_ms,gateway,sensor,outcome,seq,value";
 
     private final City city;

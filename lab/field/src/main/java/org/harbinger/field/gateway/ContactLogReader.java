@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.zip.GZIPInputStream;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.Contact.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,13 @@ public final class ContactLogReader implements Closeable {
     public ContactLogReader(Path file, City city) throws IOException {
         this.file = file;
         this.city = city;
-        this.in = Files.newInputStream(file);
+        this.in = open(file);
+    }
+
+    /** A log that has travelled may be compressed. */
+    static InputStream open(Path file) throws IOException {
+        InputStream raw = Files.newInputStream(file);
+        return file.toString().endsWith(".gz") ? new GZIPInputStream(raw) : raw;
     }
 
     /** The next row, or null if no further whole row has been written yet. */

@@ -36,7 +36,7 @@ public final class FieldProcess implements AutoCloseable {
         long nowMillis = host.clock().wallMillis();
         Path originFile = folder.resolve("field-origin");
         long originMillis = origin.isPresent() ? origin.getAsLong() : savedOrigin(originFile, nowMillis);
-        Path logFile = folder.resolve("contacts").resolve("g" + slice.first() + "-" + nowMillis + ".csv");
+        Path logFile = folder.resolve(ContactLog.FOLDER).resolve("g" + slice.first() + "-" + nowMillis + ".csv");
         FieldProcess process = new FieldProcess(
                 world,
                 new Timeline(originMillis),

@@ -3,8 +3,10 @@ package org.harbinger.field.gateway;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -25,7 +27,8 @@ public final class OfferLog implements Field.OfferListener, Closeable {
 
     /** Reads every whole row. A field that was killed leaves its last one cut short. */
     public static void play(Path file, Field.OfferListener listener) throws IOException {
-        try (BufferedReader in = Files.newBufferedReader(file)) {
+        try (BufferedReader in =
+                new BufferedReader(new InputStreamReader(ContactLogReader.open(file), StandardCharsets.UTF_8))) {
             for (String line = in.readLine(); line != null; line = in.readLine()) {
                 int comma = line.indexOf(',');
                 if (comma > 0 && comma < line.length() - 1 && !line.equals(HEADER)) {

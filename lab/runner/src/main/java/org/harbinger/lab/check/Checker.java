@@ -46,14 +46,26 @@ public final class Checker {
     }
 
     public void exchange(Exchange exchange) {
-        List<int[]> sensors = new ArrayList<>();
+        againstContacts(exchange);
+        byItself(exchange);
+    }
+
+    /** The checks that join an answer's readings to the contact log. They look at no other row. */
+    public void againstContacts(Exchange exchange) {
         for (Page page : exchange.pages()) {
             int[] indexes = roster.resolve(page.answer().rows());
-            sensors.add(indexes);
             freshness.check(exchange.request().query().range(), page, indexes);
             monotonic.checkReadings(page, indexes);
+        }
+    }
+
+    /** The checks that need only the writes, and the client's other answers. */
+    public void byItself(Exchange exchange) {
+        List<int[]> sensors = new ArrayList<>();
+        for (Page page : exchange.pages()) {
+            sensors.add(roster.resolve(page.answer().rows()));
             if (exchange.request().sampled()) {
-                monotonic.checkOrder(exchange.request().client(), page, indexes);
+                monotonic.checkOrder(exchange.request().client(), page, sensors.getLast());
             }
         }
         completeness.check(exchange, sensors);

@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /** Counts one promise's cases and violations, and keeps the first few for the report. */
 final class Findings {
-    private static final int MOST_EXAMPLES = 10;
+    static final int MOST_EXAMPLES = 10;
 
     private final List<String> examples = new ArrayList<>();
     private long checked;

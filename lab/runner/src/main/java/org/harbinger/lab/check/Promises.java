@@ -19,6 +19,19 @@ public record Promises(
         int mostInAnyHour,
         int pressedSensors) {
 
+    /** Pools this with the verdicts on other answers. */
+    public Promises plus(Promises other) {
+        return new Promises(
+                freshness.plus(other.freshness),
+                completeness.plus(other.completeness),
+                budget.plus(other.budget),
+                durability.plus(other.durability),
+                monotonic.plus(other.monotonic),
+                lateArrivals + other.lateArrivals,
+                Math.max(mostInAnyHour, other.mostInAnyHour),
+                Math.max(pressedSensors, other.pressedSensors));
+    }
+
     public Map<String, Verdict> byName() {
         Map<String, Verdict> verdicts = new LinkedHashMap<>();
         verdicts.put("freshness", freshness);

@@ -60,7 +60,9 @@ public final class BaselineReport {
                         .put("missed", score.errors().missedShare())
                         .put("false", score.errors().falseShare())
                         .put("unchecked", score.unchecked().fraction())
-                        .put("calibration_error", score.calibration().get(Score.Period.WHOLE_RUN)));
+                        .put(
+                                "calibration_error",
+                                ReportFiles.measured(score.calibrationError(Score.Period.WHOLE_RUN))));
         json.putObject("gates").put("quality", standing.passes());
         json.set("tuning", standing.toJson());
         String summary = ComparisonTable.of(standing(Baseline.POLL, tuned), standing);

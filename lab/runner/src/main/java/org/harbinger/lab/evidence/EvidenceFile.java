@@ -42,6 +42,10 @@ public final class EvidenceFile implements Closeable {
         return scenario.name() + " with seed " + scenario.seed() + " for " + scenario.durationMillis() + " ms";
     }
 
+    public Path path() {
+        return file;
+    }
+
     public Timeline timeline() {
         return timeline;
     }

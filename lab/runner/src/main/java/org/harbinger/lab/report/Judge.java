@@ -1,5 +1,6 @@
 package org.harbinger.lab.report;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.harbinger.field.scenario.Event;
@@ -18,6 +19,7 @@ import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.evidence.Witness;
 import org.harbinger.lab.evidence.Write;
 import org.harbinger.lab.score.FieldTruth;
+import org.harbinger.lab.score.Score;
 import org.harbinger.lab.score.Scorer;
 
 /**
@@ -39,6 +41,7 @@ public final class Judge implements Witness {
 
     private final List<SurgeBook> surges;
     private final List<ChoreBook> chores;
+    private final List<Reduction.Digest> digests = new ArrayList<>();
 
     public Judge(World world, Timeline timeline) {
         this.world = world;
@@ -94,6 +97,27 @@ public final class Judge implements Witness {
         }
     }
 
+    /** The part of {@link #exchange} that needs no contacts, which a load's own machine can do. */
+    void exchangeByItself(Exchange exchange) {
+        conveyor.add(() -> checker.byItself(exchange));
+        if (isMeasured(exchange.plannedMillis())) {
+            conveyor.add(() -> scorer.addAnswer(exchange));
+        }
+    }
+
+    /** The other part. */
+    void exchangeAgainstContacts(Exchange exchange) {
+        conveyor.add(() -> checker.againstContacts(exchange));
+        if (isMeasured(exchange.plannedMillis())) {
+            conveyor.add(() -> scorer.addVerification(exchange));
+        }
+    }
+
+    /** Takes in what another judge found. */
+    void add(Reduction.Digest digest) {
+        digests.add(digest);
+    }
+
     @Override
     public void write(Write write) {
         conveyor.add(() -> roster.record(write));
@@ -117,13 +141,13 @@ public final class Judge implements Witness {
     /** The report on the evidence so far. */
     public Report report() {
         conveyor.finish();
-        Promises promises = checker.promises();
+        Promises promises = digests.stream().map(Reduction.Digest::promises).reduce(checker.promises(), Promises::plus);
         return new Report(
                 world.scenario(),
                 world.traces().recorded(),
                 promises,
                 contacts.totals(promises.mostInAnyHour()),
-                scorer.score(),
+                digests.stream().map(Reduction.Digest::score).reduce(scorer.score(), Score::plus),
                 queries.totals(),
                 queries.latencies(),
                 surges.stream().map(SurgeBook::effect).toList(),

@@ -103,8 +103,8 @@ public final class ReportFiles {
         score.kinds()
                 .forEach((kind, own) -> putErrors(quality.putObject(kind), own.errors())
                         .put("unchecked", own.unchecked().fraction())
-                        .put("calibration_error", own.calibration().get(Score.Period.WHOLE_RUN))
-                        .put("storm_calibration_error", own.calibration().get(Score.Period.STORM))
+                        .put("calibration_error", measured(own.calibrationError(Score.Period.WHOLE_RUN)))
+                        .put("storm_calibration_error", measured(own.calibrationError(Score.Period.STORM)))
                         .put("tail_wrong", own.tail().part())
                         .put("tail_stated", own.tail().whole()));
         root.putObject("verification")
@@ -123,6 +123,11 @@ public final class ReportFiles {
                 .put("false", errors.falseShare())
                 .put("count_error", mean(errors.totals()))
                 .put("listing_error", mean(errors.listings()));
+    }
+
+    /** JSON has no NaN. */
+    public static @Nullable Double measured(double figure) {
+        return Double.isNaN(figure) ? null : figure;
     }
 
     private static @Nullable Double mean(Share errors) {

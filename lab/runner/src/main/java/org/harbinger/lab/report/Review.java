@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
+import org.harbinger.field.gateway.ContactLog;
 import org.harbinger.field.gateway.ContactLogReader;
 import org.harbinger.field.gateway.OfferLog;
 import org.harbinger.field.gateway.Transmission;
@@ -23,7 +24,7 @@ import org.harbinger.lab.evidence.Outcome;
 import org.harbinger.lab.evidence.Witness;
 
 /**
- * Judges a finished run from the files that its loads and fields left. Faults and writes are few and are read first.
+ * Judges a finished run from the files that its loads and fields left, or from their {@link Reduction}. Faults and writes are few and are read first.
  * Answers and contacts are streamed, merged by time over all their files.
  */
 public final class Review {
@@ -55,7 +56,20 @@ public final class Review {
         }
     }
 
-    private static List<Path> filesUnder(List<Path> folders) throws IOException {
+    static boolean isIn(Path file, String folder) {
+        return file.resolveSibling("").endsWith(folder)
+                && (file.toString().endsWith(".csv") || file.toString().endsWith(".csv.gz"));
+    }
+
+    static void playFaults(List<Path> files, Judge judge) throws IOException {
+        for (Path file : files) {
+            if (file.endsWith(FaultFile.NAME)) {
+                FaultFile.read(file).forEach(judge::fault);
+            }
+        }
+    }
+
+    static List<Path> filesUnder(List<Path> folders) throws IOException {
         List<Path> files = new ArrayList<>();
         for (Path folder : folders) {
             try (Stream<Path> tree = Files.walk(folder.toRealPath())) {
@@ -76,15 +90,15 @@ public final class Review {
                             : "the files come from loads with different origins, so from different runs");
         }
         Judge judge = new Judge(world, timelines.getFirst());
+        playFaults(files, judge);
         for (Path file : files) {
-            if (file.endsWith(FaultFile.NAME)) {
-                FaultFile.read(file).forEach(judge::fault);
-            } else if (file.toString().endsWith(".csv")
-                    && file.resolveSibling("").endsWith("contacts")) {
+            if (file.toString().endsWith(Reduction.DIGEST)) {
+                judge.add(ReportFiles.JSON.readValue(file, Reduction.Digest.class));
+            } else if (isIn(file, ContactLog.FOLDER)) {
                 ContactLogReader reader = new ContactLogReader(file, world.city());
                 opened.add(reader);
                 advance(reader);
-            } else if (file.resolveSibling("").endsWith(OfferLog.FOLDER)) {
+            } else if (isIn(file, OfferLog.FOLDER)) {
                 OfferLog.play(file, judge::offered);
             }
         }
@@ -136,11 +150,14 @@ public final class Review {
     private final class Load implements Witness {
         private final EvidenceFile file;
         private final Judge judge;
+        private final boolean reduced;
         private long reachedMillis;
 
         Load(EvidenceFile file, Judge judge) {
             this.file = file;
             this.judge = judge;
+            this.reduced =
+                    files.contains(Path.of(file.path().toString().replace(EvidenceFile.ANSWERS, Reduction.DIGEST)));
         }
 
         @Override
@@ -156,7 +173,11 @@ public final class Review {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            judge.exchange(exchange);
+            if (reduced) {
+                judge.exchangeAgainstContacts(exchange);
+            } else {
+                judge.exchange(exchange);
+            }
         }
     }
 }

@@ -28,7 +28,16 @@ public final class JumpBook {
      * @param seen whether any answer was asked about an edge that it crossed
      * @param firstWrongS the longest of the spells that began with the jump
      */
-    public record Verdict(String kind, int sensor, boolean seen, double firstWrongS, double longestWrongS) {}
+    public record Verdict(String kind, int sensor, boolean seen, double firstWrongS, double longestWrongS) {
+        Verdict worse(Verdict same) {
+            return new Verdict(
+                    kind,
+                    sensor,
+                    seen || same.seen,
+                    Math.max(firstWrongS, same.firstWrongS),
+                    Math.max(longestWrongS, same.longestWrongS));
+        }
+    }
 
     private record Question(Range range, boolean top) {}
 

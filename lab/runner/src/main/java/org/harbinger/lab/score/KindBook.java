@@ -17,9 +17,9 @@ final class KindBook {
     private final int sensorCount;
     private final Map<Integer, Errors> hours = new TreeMap<>();
     private final Map<Slice.Part, Errors> parts = new EnumMap<>(Slice.Part.class);
-    private final Calibration[] calibrations = Stream.generate(Calibration::new)
+    private final Calibration.Builder[] calibrations = Stream.generate(Calibration.Builder::new)
             .limit(Score.Period.values().length)
-            .toArray(Calibration[]::new);
+            .toArray(Calibration.Builder[]::new);
     /** For each range and sensor, when it may next be a calibration case, in milliseconds from the start. */
     private final Map<Range, int[]> nextCases = new HashMap<>();
 
@@ -76,11 +76,11 @@ final class KindBook {
     }
 
     Score.OfKind score() {
-        Map<Score.Period, Double> errors = new EnumMap<>(Score.Period.class);
+        Map<Score.Period, Calibration> errors = new EnumMap<>(Score.Period.class);
         for (Score.Period period : Score.Period.values()) {
-            errors.put(period, calibrations[period.ordinal()].error());
+            errors.put(period, calibrations[period.ordinal()].build());
         }
-        errors.values().removeIf(error -> error.isNaN());
+
         Errors all = hours.values().stream().reduce(Errors.NONE, Errors::plus);
         return new Score.OfKind(all, unchecked, errors, new Share((double) tailErrors, statedTailErrors));
     }

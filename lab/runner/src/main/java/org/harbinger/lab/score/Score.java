@@ -1,5 +1,7 @@
 package org.harbinger.lab.score;
 
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,13 +28,20 @@ public record Score(
      * The quality for one kind.
      *
      * @param unchecked of live sensors in answers, outside faults and storms
-     * @param calibration the error in each period that had enough cases
+     *
      * @param tail among forecasts that state under a 1% chance of being wrong, the wrong ones over the stated number
      */
-    public record OfKind(Errors errors, Share unchecked, Map<Period, Double> calibration, Share tail) {
+    public record OfKind(Errors errors, Share unchecked, Map<Period, Calibration> calibration, Share tail) {
         /** NaN if there were too few cases. */
         public double calibrationError(Period period) {
-            return calibration.getOrDefault(period, Double.NaN);
+            Calibration own = calibration.get(period);
+            return own == null ? Double.NaN : own.error();
+        }
+
+        private OfKind plus(OfKind other) {
+            Map<Period, Calibration> both = new TreeMap<>(calibration);
+            other.calibration.forEach((period, bins) -> both.merge(period, bins, Calibration::plus));
+            return new OfKind(errors.plus(other.errors), unchecked.plus(other.unchecked), both, tail.plus(other.tail));
         }
     }
 
@@ -55,15 +64,24 @@ public record Score(
                 .reduce(Errors.NONE, Errors::plus);
     }
 
-    /** Pools this with the score of other kinds. Of a kind that both have, only the slices are pooled. */
+    /** Pools this with the score of other answers. */
     public Score plus(Score other) {
         Map<String, OfKind> both = new TreeMap<>(kinds);
-        both.putAll(other.kinds);
+        other.kinds.forEach((kind, score) -> both.merge(kind, score, OfKind::plus));
+        Map<String, Slice> pooled = new LinkedHashMap<>();
+        Stream.concat(slices.stream(), other.slices.stream())
+                .sorted(Comparator.comparing(Slice::kind)
+                        .thenComparing(Slice::part)
+                        .thenComparingInt(Slice::hour))
+                .forEach(slice -> pooled.merge(slice.title(), slice, Slice::plus));
+        Map<Integer, JumpBook.Verdict> worst = new LinkedHashMap<>();
+        Stream.concat(jumps.stream(), other.jumps.stream())
+                .forEach(jump -> worst.merge(jump.sensor(), jump, JumpBook.Verdict::worse));
         return new Score(
                 both,
-                Stream.concat(slices.stream(), other.slices.stream()).toList(),
+                List.copyOf(pooled.values()),
                 answered.plus(other.answered),
                 verified.plus(other.verified),
-                Stream.concat(jumps.stream(), other.jumps.stream()).toList());
+                List.copyOf(worst.values()));
     }
 }

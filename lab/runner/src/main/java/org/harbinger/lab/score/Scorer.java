@@ -57,6 +57,21 @@ public final class Scorer {
 
     /** Scores an exchange, unless it belongs to the warm-up or is outside the sample. */
     public void add(Exchange exchange) {
+        addAnswer(exchange);
+        addVerification(exchange);
+    }
+
+    /** The part of {@link #add} that feeds the {@code verification} gate, for which the contacts must be known. */
+    public void addVerification(Exchange exchange) {
+        if (exchange.request().origin() == Origin.VERIFICATION
+                && exchange.plannedMillis() >= startMillis
+                && !faults.overlaps(exchange.plannedMillis(), exchange.endedMillis())) {
+            new Marking(exchange, new Statement(exchange, roster)).markVerification();
+        }
+    }
+
+    /** The rest of {@link #add}. Without the contacts, it excuses no sensor that is back from a gap. */
+    public void addAnswer(Exchange exchange) {
         Request request = exchange.request();
         if (!request.isJudged() || exchange.plannedMillis() < startMillis) {
             return;
@@ -107,9 +122,7 @@ public final class Scorer {
         }
 
         void run() {
-            if (request.origin() == Origin.VERIFICATION && faultless) {
-                markVerification();
-            }
+
             if (query.mode() == Mode.COUNT
                     || (query.mode() == Mode.RELIABLE && query.area() instanceof Area.Everywhere)) {
                 markCount();

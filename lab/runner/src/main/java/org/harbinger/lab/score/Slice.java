@@ -13,6 +13,10 @@ public record Slice(String kind, Part part, int hour, Errors errors) {
         return kind + " " + WireNames.of(part) + (part == Part.HOUR ? " " + hour : "");
     }
 
+    Slice plus(Slice same) {
+        return new Slice(kind, part, hour, errors.plus(same.errors));
+    }
+
     /** How a slice is chosen. */
     public enum Part {
         HOUR,

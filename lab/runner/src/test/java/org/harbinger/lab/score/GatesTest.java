@@ -3,6 +3,7 @@ package org.harbinger.lab.score;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -13,6 +14,10 @@ class GatesTest {
     private static final Share ALL = new Share(1000, 1000);
     private static final Score POLL = byHour(1000, 0.02, 0.02);
 
+    private static Map<Score.Period, Calibration> offBy(double error) {
+        return Map.of(Score.Period.WHOLE_RUN, new Calibration(Collections.nCopies(10, new Share(1000 * error, 1000))));
+    }
+
     /** A score whose hours each have {@code weight} queries, and these shares of their matches missed. */
     private static Score byHour(double weight, double... missed) {
         List<Slice> hours = IntStream.range(0, missed.length)
@@ -21,10 +26,7 @@ class GatesTest {
                 .toList();
         Errors all = hours.stream().map(Slice::errors).reduce(Errors.NONE, Errors::plus);
         return new Score(
-                Map.of(
-                        "bay",
-                        new Score.OfKind(
-                                all, new Share(0, 1000), Map.of(Score.Period.WHOLE_RUN, 0.0), new Share(100, 100))),
+                Map.of("bay", new Score.OfKind(all, new Share(0, 1000), offBy(0), new Share(100, 100))),
                 hours,
                 ALL,
                 ALL,
@@ -56,8 +58,8 @@ class GatesTest {
 
     @Test
     void failsAbstainingMiscalibrationThinTailsAndUnverifiedMatches() {
-        Score.OfKind poor = new Score.OfKind(
-                POLL.errorsOf("bay"), new Share(40, 1000), Map.of(Score.Period.WHOLE_RUN, 0.031), new Share(151, 100));
+        Score.OfKind poor =
+                new Score.OfKind(POLL.errorsOf("bay"), new Share(40, 1000), offBy(0.031), new Share(151, 100));
         Score score = new Score(Map.of("bay", poor), List.of(), ALL, new Share(89, 100), List.of());
         assertThat(Gates.withoutPoll(score).failures())
                 .hasSize(4)

@@ -156,12 +156,12 @@ class ScorerTest implements GroundTruth {
 
     @Test
     void poolsTheAbsoluteErrorsOfSmallBins() {
-        Calibration calibration = new Calibration();
+        Calibration.Builder calibration = new Calibration.Builder();
         for (int i = 0; i < 500; i++) {
             calibration.add(0.25, false);
             calibration.add(0.75, true);
         }
-        assertThat(calibration.error()).isEqualTo(0.25);
+        assertThat(calibration.build().error()).isEqualTo(0.25);
     }
 
     @Test

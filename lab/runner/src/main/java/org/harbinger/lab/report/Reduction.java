@@ -1,0 +1,137 @@
+package org.harbinger.lab.report;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPOutputStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Label;
+import org.harbinger.api.Rows;
+import org.harbinger.field.gateway.ContactLog;
+import org.harbinger.field.gateway.OfferLog;
+import org.harbinger.field.world.World;
+import org.harbinger.lab.check.Promises;
+import org.harbinger.lab.evidence.EvidenceFile;
+import org.harbinger.lab.evidence.Exchange;
+import org.harbinger.lab.evidence.FaultFile;
+import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.Page;
+import org.harbinger.lab.evidence.Recorder;
+import org.harbinger.lab.evidence.Witness;
+import org.harbinger.lab.score.Score;
+import org.harbinger.lab.traffic.Request;
+
+/**
+ * Shrinks one machine's logs to what {@link Review} still needs, so that many machines share the work and little travels.
+ *
+ * <p>A load checks completeness and order and scores its answers itself. It passes on the verdicts, and the rows that must
+ * be joined to the contact log: each verified one, and the first to show each reading. A field's logs are only compressed,
+ * since a sensor that moves has contacts in several.
+ */
+public final class Reduction implements Witness {
+    static final String DIGEST = ".digest.json";
+
+    private static final String FIRST_LOAD = "load-0";
+
+    /** What a load found by itself. */
+    record Digest(Promises promises, Score score) {}
+
+    private final Judge judge;
+    private final Recorder recorder;
+    private final Map<String, Reading> shown = new HashMap<>();
+
+    private record Reading(long seq, double value) {}
+
+    private Reduction(Judge judge, Recorder recorder) {
+        this.judge = judge;
+        this.recorder = recorder;
+    }
+
+    /** A load's folder must also have the first load's writes, and the faults if there were any. */
+    public static void write(World world, List<Path> folders, Path out) throws IOException {
+        List<Path> files = Review.filesUnder(folders);
+        boolean hasFirstLoad = files.stream().anyMatch(file -> file.endsWith(FIRST_LOAD + EvidenceFile.ANSWERS));
+        Files.createDirectories(out);
+        for (Path file : files) {
+            String name = file.getFileName().toString();
+            if (name.endsWith(EvidenceFile.ANSWERS)) {
+                reduce(world, file, files, out);
+            } else if (Review.isIn(file, ContactLog.FOLDER) || Review.isIn(file, OfferLog.FOLDER)) {
+                Path folder = Files.createDirectories(
+                        out.resolve(file.resolveSibling("").getFileName()));
+                try (OutputStream packed = new GZIPOutputStream(Files.newOutputStream(folder.resolve(name + ".gz")))) {
+                    Files.copy(file, packed);
+                }
+            } else if (hasFirstLoad && (name.endsWith(EvidenceFile.REGISTRY) || name.equals(FaultFile.NAME))) {
+                Files.copy(file, out.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+    }
+
+    private static void reduce(World world, Path answers, List<Path> files, Path out) throws IOException {
+        Path writes = files.stream()
+                .filter(file -> file.endsWith(FIRST_LOAD + EvidenceFile.REGISTRY))
+                .findFirst()
+                .orElseThrow(() -> new IOException(
+                        "copy " + FIRST_LOAD + EvidenceFile.REGISTRY + " beside " + answers + " first"));
+        String name = answers.getFileName().toString().replace(EvidenceFile.ANSWERS, "-reduced");
+        try (var in = new EvidenceFile(answers, world.scenario());
+                var registry = new EvidenceFile(writes, world.scenario());
+                var recorder = new Recorder(out, name, world.scenario(), in.timeline())) {
+            Judge judge = new Judge(world, in.timeline());
+            Review.playFaults(files, judge);
+            registry.playAll(judge);
+            in.playAll(new Reduction(judge, recorder));
+            Report report = judge.report();
+            ReportFiles.JSON.writeValue(out.resolve(name + DIGEST), new Digest(report.promises(), report.score()));
+        }
+    }
+
+    @Override
+    public void outcome(Outcome outcome) {
+        recorder.outcome(outcome);
+    }
+
+    @Override
+    public void exchange(Exchange exchange) {
+        judge.exchangeByItself(exchange);
+        boolean whole = exchange.request().origin() == Request.Origin.VERIFICATION;
+        List<Page> pages = whole
+                ? exchange.pages()
+                : exchange.pages().stream().map(this::sifted).toList();
+        if (whole || pages.stream().anyMatch(page -> page.answer().rows().size() > 0)) {
+            recorder.exchange(new Exchange(
+                    exchange.request(), exchange.plannedMillis(), exchange.endedMillis(), pages, exchange.failed()));
+        }
+    }
+
+    private Page sifted(Page page) {
+        Answer all = page.answer();
+        Rows rows = all.rows();
+        Rows kept = new Rows(0);
+        for (int row = 0; row < rows.size(); row++) {
+            Reading reading = new Reading(rows.seq(row), rows.value(row));
+            if (rows.label(row) == Label.VERIFIED_MATCH
+                    || (rows.hasReading(row) && !reading.equals(shown.put(rows.id(row), reading)))) {
+                kept.add(rows, row);
+            }
+        }
+        return new Page(
+                new Answer(
+                        all.counts(),
+                        all.expectedMatches(),
+                        kept,
+                        all.complete(),
+                        all.missing(),
+                        all.nextCursor(),
+                        all.sentAtMillis()),
+                page.askedMillis(),
+                page.receivedMillis(),
+                page.receivedNanos());
+    }
+}
