@@ -523,6 +523,14 @@ components:
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, description: "It can be armed to report a crossing"}
+        attributes: {$ref: "#/components/schemas/Attributes", description: "Replace all that it has"}
+        attribute_changes: {$ref: "#/components/schemas/Attributes", description: "Laid over those that it has; an empty value removes its key"}
+        same_sensor: {type: boolean, description: "Refuse it if the id belongs to a sensor over 1 km away or of another kind"}
+    Attributes:
+      type: object
+      description: At most 1,024 bytes in all, with 64 for a key and 255 for a value
+      maxProperties: 32
+      additionalProperties: {type: string}
     SensorChange:
       type: object
       properties:
@@ -530,9 +538,11 @@ components:
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, description: "It can be armed to report a crossing"}
+        name: {type: string}
+        attributes: {$ref: "#/components/schemas/Attributes", description: "Laid over those that it has; an empty value removes its key"}
     SensorState:
       type: object
-      required: [id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, out_of_service, reports, version, reading, reads_left, misses, stuck, model_version]
+      required: [id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, out_of_service, reports, attributes, version, reading, reads_left, misses, stuck, model_version]
       properties:
         id: {type: string}
         kind: {type: string}
@@ -545,6 +555,7 @@ components:
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, description: "It can be armed to report a crossing"}
+        attributes: {$ref: "#/components/schemas/Attributes"}
         version: {type: integer}
         reading: {anyOf: [{$ref: "#/components/schemas/Reading"}, {type: "null"}]}
         reads_left: {type: integer, description: "Contacts that its budget allows right now"}

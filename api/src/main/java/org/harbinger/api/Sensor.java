@@ -1,5 +1,6 @@
 package org.harbinger.api;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param paused whether it is left alone; it stays in answers, by forecast
  * @param outOfService whether it is left alone and matches nothing
  * @param reports whether it can be armed, to report when its value crosses an edge
+ * @param attributes short texts that searches can return and filter by, within the limits of {@link Attributes}
  */
 public record Sensor(
         String id,
@@ -23,7 +25,8 @@ public record Sensor(
         int readsPerHour,
         boolean paused,
         boolean outOfService,
-        boolean reports)
+        boolean reports,
+        Map<String, String> attributes)
         implements SensorWrite {
     public static final int MAX_READS_PER_HOUR = 30;
 
@@ -36,6 +39,7 @@ public record Sensor(
         Refusal.require(capacity >= 0, "capacity", "must not be negative");
         Refusal.require(
                 readsPerHour >= 1 && readsPerHour <= MAX_READS_PER_HOUR, "reads_per_hour", "must be from 1 to 30");
+        attributes = attributes == null ? Attributes.NONE : Attributes.of(attributes); // Older backups have none.
     }
 
     /** A sensor that is in service and cannot be armed. */
@@ -49,7 +53,7 @@ public record Sensor(
             int capacity,
             int readsPerHour,
             boolean paused) {
-        this(id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, false, false);
+        this(id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, false, false, Attributes.NONE);
     }
 
     public static Sensor of(String id, String kind, String gateway, double lat, double lon) {
@@ -57,7 +61,13 @@ public record Sensor(
     }
 
     public Sensor withReports(boolean canReport) {
-        return new Sensor(id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, outOfService, canReport);
+        return new Sensor(
+                id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, outOfService, canReport, attributes);
+    }
+
+    public Sensor withAttributes(Map<String, String> texts) {
+        return new Sensor(
+                id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, outOfService, reports, texts);
     }
 
     @Override

@@ -2,11 +2,17 @@ package org.harbinger.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A sensor whose null fields keep their registered values, or take those of {@link Sensor#of} if it is new. The cluster
  * fills them in as it writes, so a draft cannot undo a pause or a lowered budget that it does not mention.
+ *
+ * @param attributes replace all that it has
+ * @param attributeChanges are laid over those; an empty value removes its key
+ * @param sameSensor if true, the draft is refused where its id belongs to what seems to be another sensor
  */
 public record SensorDraft(
         String id,
@@ -19,10 +25,15 @@ public record SensorDraft(
         @Nullable Integer readsPerHour,
         @Nullable Boolean paused,
         @Nullable Boolean outOfService,
-        @Nullable Boolean reports)
+        @Nullable Boolean reports,
+        @Nullable Map<String, String> attributes,
+        @Nullable Map<String, String> attributeChanges,
+        @Nullable Boolean sameSensor)
         implements SensorWrite {
+    /** A sensor that is relocated usually stays in its neighbourhood. */
+    private static final double FURTHEST_MOVE_METERS = 1_000;
 
-    /** A draft that says nothing of service or reports. */
+    /** A draft that says nothing of service, reports or attributes. */
     public SensorDraft(
             String id,
             String kind,
@@ -33,17 +44,51 @@ public record SensorDraft(
             @Nullable Integer capacity,
             @Nullable Integer readsPerHour,
             @Nullable Boolean paused) {
-        this(id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, null, null);
+        this(id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, null, null, null, null, null);
+    }
+
+    /** A draft that says nothing of attributes. */
+    public SensorDraft(
+            String id,
+            String kind,
+            String gateway,
+            double lat,
+            double lon,
+            @Nullable String name,
+            @Nullable Integer capacity,
+            @Nullable Integer readsPerHour,
+            @Nullable Boolean paused,
+            @Nullable Boolean outOfService,
+            @Nullable Boolean reports) {
+        this(
+                id,
+                kind,
+                gateway,
+                lat,
+                lon,
+                name,
+                capacity,
+                readsPerHour,
+                paused,
+                outOfService,
+                reports,
+                null,
+                null,
+                null);
     }
 
     /** Returns this draft, or throws a {@link Refusal} that names a field which no sensor may have. */
     public SensorDraft checked() {
-        var _ = over(null); // A sensor checks its own fields.
+        Objects.requireNonNull(over(null)); // A sensor checks its own fields.
         return this;
     }
 
     @Override
     public Sensor over(@Nullable Sensor registered) {
+        if (registered != null && Boolean.TRUE.equals(sameSensor) && !couldBe(registered)) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT, "same_sensor", "id belongs to a sensor over 1 km away or of another kind");
+        }
         Sensor base = registered != null ? registered : Sensor.of(id, kind, gateway, lat, lon);
         return new Sensor(
                 id,
@@ -56,6 +101,18 @@ public record SensorDraft(
                 requireNonNullElse(readsPerHour, base.readsPerHour()),
                 requireNonNullElse(paused, base.paused()),
                 requireNonNullElse(outOfService, base.outOfService()),
-                requireNonNullElse(reports, base.reports()));
+                requireNonNullElse(reports, base.reports()),
+                Attributes.of(requireNonNullElse(attributes, base.attributes()))
+                        .with(requireNonNullElse(attributeChanges, Attributes.NONE)));
+    }
+
+    /** Whether a registered sensor is of this kind and within a kilometre. Ids from two files may well coincide. */
+    public boolean couldBe(Sensor registered) {
+        double northing = Math.sin(Math.toRadians(lat - registered.lat()) / 2);
+        double easting = Math.sin(Math.toRadians(lon - registered.lon()) / 2);
+        double haversine = northing * northing
+                + Math.cos(Math.toRadians(lat)) * Math.cos(Math.toRadians(registered.lat())) * easting * easting;
+        return kind.equals(registered.kind())
+                && 2 * Area.EARTH_RADIUS_METERS * Math.sqrt(haversine) <= FURTHEST_MOVE_METERS;
     }
 }

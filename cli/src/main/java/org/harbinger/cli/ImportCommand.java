@@ -64,6 +64,15 @@ final class ImportCommand implements Callable<Integer> {
     @Mixin
     FileOptions reading = new FileOptions();
 
+    @Option(
+            names = "--attributes",
+            arity = "0..1",
+            split = ",",
+            paramLabel = "NAME",
+            description = "The other columns to keep as attributes; by default, all. Give no name to keep none.")
+    @Nullable
+    List<String> attributes;
+
     @Option(names = "--allow-origin", description = "Take 0,0 as a real place.")
     boolean allowOrigin;
 
@@ -177,7 +186,8 @@ final class ImportCommand implements Callable<Integer> {
             } else {
                 new SensorImport(
                                 registry,
-                                new SensorImport.Options(kind, gateway, allowOrigin, allowReplace, swapped(), dryRun),
+                                new SensorImport.Options(
+                                        kind, gateway, allowOrigin, allowReplace, swapped(), dryRun, attributes),
                                 report,
                                 bar)
                         .run(source);

@@ -44,10 +44,26 @@ final class SensorsCommand {
                             negatable = true,
                             description = "Whether it can be armed to report a crossing.")
                     @Nullable
-                    Boolean reports) {
-        SensorDraft sensor =
-                new SensorDraft(id, kind, gateway, lat, lon, name, capacity, null, null, null, reports).checked();
+                    Boolean reports,
+            @Option(
+                            names = "--attribute",
+                            paramLabel = "KEY=VALUE",
+                            description = "Sets one; an empty value removes it.")
+                    @Nullable
+                    Map<String, String> attributes) {
+        SensorDraft sensor = new SensorDraft(
+                        id, kind, gateway, lat, lon, name, capacity, null, null, null, reports, null, attributes, null)
+                .checked();
         report(cluster.call("PUT", pathOf(id), sensor));
+    }
+
+    @Command(
+            description = "Sets some of a sensor's attributes. An empty value removes one.",
+            footer = "  harbinger sensors attributes d17 accessible=yes zone=")
+    void attributes(
+            @Parameters(index = "0", paramLabel = "ID") String id,
+            @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY=VALUE") Map<String, String> changes) {
+        report(cluster.call("PATCH", pathOf(id), Map.of("attributes", changes)));
     }
 
     @Command(

@@ -6,9 +6,13 @@ import static org.harbinger.index.TestCluster.KIND;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -43,6 +47,43 @@ class RegistryTest {
         assertThat(cluster.await(registry.delete("dock"))).isFalse();
         assertThat(cluster.refusal(registry.get("dock")).code()).isEqualTo(Code.NOT_FOUND);
         assertThat(cluster.await(registry.put(DOCK))).isEqualTo(new Saved(Change.CREATED, 4));
+    }
+
+    @Test
+    void shouldKeepAttributesThroughAMoveAndARestartAndRefuseOnlyTheRowsThatCannotBeSaved() {
+        Map<String, String> full =
+                IntStream.range(0, Attributes.MAX_KEYS).boxed().collect(Collectors.toMap(n -> "key" + n, n -> "é" + n));
+        cluster.await(registry.putAll(List.of(
+                DOCK.withAttributes(Map.of("zone", "A", "lit", "yes")),
+                Sensor.of("full", KIND, "north", 51.5, -0.12).withAttributes(full),
+                Sensor.of("far", KIND, "north", 48.8, 2.3))));
+
+        Registry.BulkResult result = cluster.await(registry.putAll(Stream.of("dock", "full", "far")
+                .map(id -> new SensorDraft(
+                        id,
+                        KIND,
+                        "north",
+                        51.501,
+                        -0.12,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        Map.of("zone", "", "fee", "2"),
+                        true))
+                .toList()));
+        assertThat(result.refused()).map(row -> row.refusal().parameter()).containsExactly("attributes", "same_sensor");
+
+        List<String> servers = cluster.running();
+        servers.forEach(server -> cluster.machine(server).losePower());
+        servers.forEach(cluster::start);
+        cluster.settle();
+        assertThat(cluster.await(cluster.registry().getAll(List.of("dock", "full"), false)))
+                .map(found -> found.sensor().attributes())
+                .containsExactly(Map.of("lit", "yes", "fee", "2"), full);
     }
 
     @Test

@@ -35,7 +35,7 @@ record ColumnName(String text, List<String> words, String remark) {
                 .filter(word -> !word.isEmpty())
                 .map(word -> word.toLowerCase(Locale.ROOT))
                 .toList();
-        return new ColumnName(text.replace("\uFEFF", "").strip(), words, inBrackets);
+        return new ColumnName(text, words, inBrackets);
     }
 
     String plain() {

@@ -94,7 +94,12 @@ final class CsvRows {
     private void use(List<String> header, String where) {
         if (!header.equals(names)) {
             names = header;
-            layout = wanted.locate(header, Map.of());
+            layout = wanted.locate(
+                    header.stream()
+                            .map(name -> name.replace("\uFEFF", "").strip())
+                            .toList(),
+                    Map.of(),
+                    Set.of());
             wanted.requireAll(layout, where);
         }
         underHeader = true;

@@ -1,6 +1,7 @@
 package org.harbinger.transfer;
 
 import java.util.List;
+import java.util.Map;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SensorDraft;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ final class Drafts {
     private Drafts() {}
 
     /** Throws a {@link Refusal} unless the row makes a valid sensor. */
-    static SensorDraft of(Row row, SensorImport.Options options) {
+    static SensorDraft of(Row row, @Nullable Map<String, String> attributes, SensorImport.Options options) {
         row.requireSound();
         Place place = Place.of(row);
         double lat = place.lat();
@@ -45,7 +46,10 @@ final class Drafts {
                         Numbers.count(Column.READS_PER_HOUR, row.text(Column.READS_PER_HOUR)),
                         Numbers.flag(Column.PAUSED, row.text(Column.PAUSED)),
                         Numbers.flag(Column.OUT_OF_SERVICE, row.text(Column.OUT_OF_SERVICE)),
-                        Numbers.flag(Column.REPORTS, row.text(Column.REPORTS)))
+                        Numbers.flag(Column.REPORTS, row.text(Column.REPORTS)),
+                        null,
+                        attributes,
+                        options.allowReplace() ? null : true)
                 .checked();
     }
 
@@ -68,7 +72,10 @@ final class Drafts {
                 draft.readsPerHour(),
                 draft.paused(),
                 draft.outOfService(),
-                draft.reports());
+                draft.reports(),
+                draft.attributes(),
+                draft.attributeChanges(),
+                draft.sameSensor());
     }
 
     private static String textOr(Row row, Column column, @Nullable String fallback) {

@@ -57,7 +57,8 @@ public final class Export {
     private String opening() {
         return switch (format) {
             // Without the byte-order mark, Excel takes UTF-8 for a Windows code page.
-            case CSV -> "\uFEFFid,kind,gateway,lat,lon,name,capacity,reads_per_hour,paused,out_of_service,reports\r\n";
+            case CSV ->
+                "\uFEFFid,kind,gateway,lat,lon,name,capacity,reads_per_hour,paused,out_of_service,reports,attributes\r\n";
             case JSONL -> "";
             case GEOJSON -> "{\"type\":\"FeatureCollection\",\"features\":[";
             case GBFS ->
@@ -88,7 +89,10 @@ public final class Export {
                 Integer.toString(sensor.readsPerHour()),
                 Boolean.toString(sensor.paused()),
                 Boolean.toString(sensor.outOfService()),
-                Boolean.toString(sensor.reports()));
+                Boolean.toString(sensor.reports()),
+                sensor.attributes().isEmpty()
+                        ? ""
+                        : CellText.guard(Json.MAPPER.writeValueAsString(sensor.attributes())));
     }
 
     private static ObjectNode feature(Sensor sensor) {

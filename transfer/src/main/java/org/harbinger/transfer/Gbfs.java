@@ -36,6 +36,7 @@ final class Gbfs {
                 .put("_paused", sensor.paused())
                 .put("_out_of_service", sensor.outOfService())
                 .put("_reports", sensor.reports());
+        station.putPOJO("_attributes", sensor.attributes());
         if (!stationId.equals(sensor.id())) {
             station.put(OWN_ID, sensor.id());
         }

@@ -39,9 +39,12 @@ final class JsonRows {
     private static final int MAX_SHAPES = 1000;
     private static final double MAX_EXACT_WHOLE = 0x1p53;
 
+    /** The names of a record's properties, and whether it has a geometry beside them. */
+    private record Shape(List<String> names, boolean placed) {}
+
     private final WantedColumns wanted;
     private final Row.Sink rows;
-    private final Map<List<String>, Layout> shapes = new HashMap<>();
+    private final Map<Shape, Layout> shapes = new HashMap<>();
     private boolean inStations;
 
     JsonRows(WantedColumns wanted, Row.Sink rows) {
@@ -174,7 +177,7 @@ final class JsonRows {
         List<String> names = new ArrayList<>();
         List<JsonNode> values = new ArrayList<>();
         flatten("", feature ? record.path("properties") : record, names, values);
-        Layout layout = layoutOf(names);
+        Layout layout = layoutOf(names, feature && record.get("geometry").isObject());
         Layout.Cells properties = (position, meaning) -> text(meaning, values.get(position));
         if (!layout.selects(properties)) {
             rows.skip();
@@ -195,11 +198,13 @@ final class JsonRows {
         rows.accept(new Row(line, cells, layout, layout.readOthers(properties), false, flaw));
     }
 
-    private Layout layoutOf(List<String> names) {
+    private Layout layoutOf(List<String> names, boolean placed) {
         if (shapes.size() == MAX_SHAPES) {
             shapes.clear();
         }
-        return shapes.computeIfAbsent(names, _ -> wanted.locate(names, inStations ? Gbfs.FIELDS : Map.of()));
+        return shapes.computeIfAbsent(
+                new Shape(names, placed),
+                _ -> wanted.locate(names, inStations ? Gbfs.FIELDS : Map.of(), placed ? PLACE : Set.of()));
     }
 
     /** Names each value inside an object by its path. */
@@ -228,7 +233,6 @@ final class JsonRows {
         if (geometry.isObject() && wanted.required().contains(Column.LAT)) {
             wanted.supplied(Column.POINT, "the feature's geometry");
             Refusal.require(isPoint(geometry), "geometry", "is not a Point");
-            cells.keySet().removeAll(PLACE);
             put(Column.LON, geometry.path("coordinates").path(0), cells);
             put(Column.LAT, geometry.path("coordinates").path(1), cells);
         }

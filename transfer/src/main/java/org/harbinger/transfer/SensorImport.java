@@ -8,12 +8,9 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.client.Operator;
-import org.harbinger.wire.BulkReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +27,7 @@ public final class SensorImport {
      * @param kind for rows that have none, as is {@code gateway}
      * @param allowOrigin whether 0,0 is a real place
      * @param allowReplace whether the file may take over the ids of sensors that seem to be others
+     * @param attributes the other columns to keep; null for all
      */
     public record Options(
             @Nullable String kind,
@@ -37,7 +35,18 @@ public final class SensorImport {
             boolean allowOrigin,
             boolean allowReplace,
             Swapped swapped,
-            boolean dryRun) {}
+            boolean dryRun,
+            @Nullable List<String> attributes) {
+        public Options(
+                @Nullable String kind,
+                @Nullable String gateway,
+                boolean allowOrigin,
+                boolean allowReplace,
+                Swapped swapped,
+                boolean dryRun) {
+            this(kind, gateway, allowOrigin, allowReplace, swapped, dryRun, null);
+        }
+    }
 
     /** What to do with a row that lies far from the others, but among them once lat and lon are exchanged. */
     public enum Swapped {
@@ -50,8 +59,6 @@ public final class SensorImport {
 
     private record Placed(long line, SensorDraft draft) {}
 
-    private record Written(BulkReport verdict, long[] lines, List<Placed> namesakes) {}
-
     private final Registry registry;
     private final Options options;
     private final ImportReport report;
@@ -61,6 +68,7 @@ public final class SensorImport {
     private final List<Placed> batch = new ArrayList<>();
     private final DoubleSummaryStatistics lats = new DoubleSummaryStatistics();
     private final DoubleSummaryStatistics lons = new DoubleSummaryStatistics();
+    private final ExtraColumns extras;
     private final Crowd crowd = new Crowd();
     private final List<String> firstSwapped = new ArrayList<>();
     private long swapped;
@@ -72,6 +80,7 @@ public final class SensorImport {
         this.options = options;
         this.report = report;
         this.progress = progress;
+        this.extras = new ExtraColumns(options.attributes());
     }
 
     public void run(Source source) throws IOException {
@@ -89,6 +98,7 @@ public final class SensorImport {
             pipeline.finish();
         }
         report.note("%,d rows: %s", rows, report.totals());
+        extras.describe(report);
         if (copies > 0) {
             report.note("%,d rows repeat an earlier one and were skipped.", copies);
         }
@@ -111,7 +121,7 @@ public final class SensorImport {
         Source.Contents contents = source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
             progress.at("Checking", ++rows, 0);
             try {
-                SensorDraft draft = Drafts.of(row, options);
+                SensorDraft draft = Drafts.of(row, null, options);
                 crowd.add(draft.lat(), draft.lon());
                 if (sample.size() < Operator.BATCH_ROWS) {
                     sample.add(draft);
@@ -126,6 +136,7 @@ public final class SensorImport {
         if (!options.allowReplace()) {
             Namesakes.requireFew(sample.stream().map(this::asItWillBeSent).toList(), registry);
         }
+        extras.requireChosen(contents);
         return contents;
     }
 
@@ -137,7 +148,7 @@ public final class SensorImport {
     private void take(Row row) {
         Placed placed;
         try {
-            placed = new Placed(row.line(), oriented(row, Drafts.of(row, options)));
+            placed = new Placed(row.line(), oriented(row, Drafts.of(row, extras.of(row), options)));
         } catch (Refusal why) {
             report.refuse(row, why);
             return;
@@ -176,26 +187,12 @@ public final class SensorImport {
     }
 
     private void send(Pipeline pipeline) {
-        List<Placed> rowsSent = List.copyOf(batch);
+        List<SensorDraft> drafts = batch.stream().map(Placed::draft).toList();
+        long[] lines = batch.stream().mapToLong(Placed::line).toArray();
         batch.clear();
-        pipeline.submit(() -> write(rowsSent), written -> {
-            written.namesakes.forEach(row -> report.refuse(row.line, row.draft.id(), "id " + Namesakes.CAUSE, ""));
-            report.add(written.verdict, written.lines);
+        pipeline.submit(() -> registry.putSensors(drafts, options.dryRun()), verdict -> {
+            report.add(Namesakes.advised(verdict), lines);
             progress.at("Loading", report.accepted() + report.refused() + copies, rows);
         });
-    }
-
-    private Written write(List<Placed> all) {
-        Set<String> taken = options.allowReplace()
-                ? Set.of()
-                : Namesakes.among(all.stream().map(Placed::draft).toList(), registry)
-                        .ids();
-        Map<Boolean, List<Placed>> byTaken =
-                all.stream().collect(Collectors.partitioningBy(row -> taken.contains(row.draft.id())));
-        List<Placed> own = byTaken.getOrDefault(false, List.of());
-        return new Written(
-                registry.putSensors(own.stream().map(Placed::draft).toList(), options.dryRun()),
-                own.stream().mapToLong(Placed::line).toArray(),
-                byTaken.getOrDefault(true, List.of()));
     }
 }

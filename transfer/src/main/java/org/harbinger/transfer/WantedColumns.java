@@ -56,8 +56,8 @@ final class WantedColumns {
         return named;
     }
 
-    /** {@code standard} has the names that the file's format prescribes, best first; only the operator's beat them. */
-    Layout locate(List<String> texts, Map<Column, List<String>> standard) {
+    /** {@code standard} has the names that the file's format prescribes, best first; only the operator's beat them. It has the {@code elsewhere} columns outside these names. */
+    Layout locate(List<String> texts, Map<Column, List<String>> standard, Set<Column> elsewhere) {
         List<ColumnName> names = texts.stream().map(ColumnName::of).toList();
         Set<Integer> ignored = new HashSet<>();
         choices.ignored().forEach(name -> ignored.addAll(placesOf(name, names)));
@@ -68,7 +68,7 @@ final class WantedColumns {
                     .findFirst()
                     .map(name -> List.of(texts.indexOf(name)))
                     .orElseGet(() -> best(names, ignored, name -> fit(column, name)));
-            if (!places.isEmpty()) {
+            if (!places.isEmpty() && !elsewhere.contains(column)) {
                 positions.put(column, places);
             }
         }
@@ -77,7 +77,9 @@ final class WantedColumns {
         } else if (positions.containsKey(Column.LAT) && positions.containsKey(Column.LON)) {
             positions.remove(Column.POINT);
         }
-        Set<Integer> taken = positions.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+        Set<Integer> taken =
+                positions.values().stream().flatMap(List::stream).collect(Collectors.toCollection(HashSet::new));
+        standard.values().forEach(prescribed -> prescribed.forEach(name -> taken.add(texts.indexOf(name))));
         List<Integer> others = IntStream.range(0, names.size())
                 .filter(place -> !taken.contains(place) && !ignored.contains(place))
                 .boxed()

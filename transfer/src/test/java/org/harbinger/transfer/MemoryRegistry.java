@@ -37,7 +37,14 @@ final class MemoryRegistry implements Registry {
         int created = 0;
         int unchanged = 0;
         for (int row = 0; row < batch.size(); row++) {
-            Sensor sensor = batch.get(row).over(sensors.get(batch.get(row).id()));
+            Sensor sensor;
+            try {
+                sensor = batch.get(row).over(sensors.get(batch.get(row).id()));
+            } catch (Refusal why) {
+                refused.add(
+                        new BulkReport.RefusedLine(row + 1, batch.get(row).id(), why.parameter(), why.getMessage()));
+                continue;
+            }
             if (sensor.gateway().equals("unknown")) {
                 refused.add(new BulkReport.RefusedLine(row + 1, sensor.id(), "gateway", "gateway is not known"));
                 continue;

@@ -6,7 +6,9 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -22,6 +24,8 @@ class RoundTripTest {
     private static final List<String> PIECES = List.of(
             "'", "'", "=", "+", "-", "@", "\"", ",", ";", " ", "\u00a0", "0", "7", "E+", ".", "a", "é", "😀", "\uFFFD",
             "\\", "{", "]", "null", "id", "|", "\t", "\n", "\r", "\0");
+    private static final List<String> FIELDS =
+            List.of("id", "station_id", "lat", "location", "name", "capacity", "type", "data", "attributes");
     private static final int PRINTABLE_PIECES = PIECES.size() - 4;
     private static final Pattern RUNS_AS_FORMULA = Pattern.compile("(^|[;\\t\\r\\n]) *[=+\\-@]");
 
@@ -120,9 +124,20 @@ class RoundTripTest {
                     random.nextInt(1, 31),
                     random.nextBoolean(),
                     random.nextBoolean(),
-                    random.nextBoolean()));
+                    random.nextBoolean(),
+                    attributes(random)));
         }
         return desk;
+    }
+
+    private static Map<String, String> attributes(SplittableRandom random) {
+        Map<String, String> texts = new HashMap<>();
+        for (int keys = random.nextInt(4); keys > 0; keys--) {
+            String key =
+                    random.nextBoolean() ? text(random, PRINTABLE_PIECES) : FIELDS.get(random.nextInt(FIELDS.size()));
+            texts.put(key, text(random, PIECES.size()));
+        }
+        return texts;
     }
 
     private static String text(SplittableRandom random, int pieces) {

@@ -54,7 +54,9 @@ class SensorImportTest {
             })
     void everySpellingGivesTheSameSensor(String file) throws IOException {
         assertThat(desk.load(file).refused()).isZero();
-        assertThat(desk.registry.sensors.values()).containsExactly(CAFE);
+        assertThat(desk.registry.sensors.values())
+                .map(sensor -> sensor.withAttributes(Map.of()))
+                .containsExactly(CAFE);
     }
 
     @Test
@@ -117,7 +119,9 @@ class SensorImportTest {
         desk.load("""
                 {"data":{"stations":[{"station_id":"7","_site_id":"x","name":"Quay","_name":"QUAY",
                 "lat":1,"lon":2,"capacity":20,"_capacity":{"bikes":15}}]}}""");
-        assertThat(desk.sensor("7")).isEqualTo(new Sensor("7", "bike-dock", "g", 1, 2, "Quay", 20, 30, false));
+        assertThat(desk.sensor("7"))
+                .isEqualTo(new Sensor("7", "bike-dock", "g", 1, 2, "Quay", 20, 30, false)
+                        .withAttributes(Map.of("_site_id", "x", "_name", "QUAY", "_capacity.bikes", "15")));
     }
 
     @Test
@@ -176,10 +180,37 @@ class SensorImportTest {
     }
 
     @Test
+    void otherColumnsAreKeptOrNamedInTheSummary() throws IOException {
+        assertThat(desk.load("id,lat,lon,Step free,zone,story,\na,1,2,yes,A," + "x".repeat(300) + ",9")
+                        .summary())
+                .contains("Kept as attributes: ", "Step free", "story in 1 rows, an unnamed column in 1 rows");
+        assertThat(desk.sensor("a").attributes()).isEqualTo(Map.of("Step free", "yes", "zone", "A"));
+
+        desk.options = new SensorImport.Options(
+                "bike-dock", "g", false, false, SensorImport.Swapped.REFUSE, false, List.of("zone", "fee"));
+        assertThat(desk.load("id,lat,lon,zone,fee,colour\na,1,2,,2.50,red").summary())
+                .contains("Not kept: colour.");
+        assertThat(desk.sensor("a").attributes()).isEqualTo(Map.of("Step free", "yes", "fee", "2.50"));
+        assertThatThrownBy(() -> desk.load("id,lat,lon,zone\na,1,2,B")).hasMessageContaining("'fee'");
+    }
+
+    @Test
+    void aRowWithTooManyColumnsKeepsItsShortest() throws IOException {
+        String names = IntStream.range(0, 40).mapToObj(n -> ",c" + n).collect(Collectors.joining());
+        String cells =
+                IntStream.range(0, 40).mapToObj(n -> "," + "x".repeat(n + 1)).collect(Collectors.joining());
+        assertThat(desk.load("id,lat,lon" + names + "\na,1,2" + cells).summary())
+                .contains("c39 in 1 rows", "c32 in 1 rows");
+        assertThat(desk.sensor("a").attributes()).hasSize(32).containsKey("c31");
+    }
+
+    @Test
     void columnsCanBeMapped() throws IOException {
         desk.columns.putAll(Map.of(Column.ID, "code", Column.LAT, "Y", Column.LON, "X"));
         desk.load("id,X,Y,code\n1,144.963,-37.814,m");
-        assertThat(desk.registry.sensors.values()).containsExactly(Sensor.of("m", "bike-dock", "g", -37.814, 144.963));
+        assertThat(desk.registry.sensors.values())
+                .containsExactly(
+                        Sensor.of("m", "bike-dock", "g", -37.814, 144.963).withAttributes(Map.of("id", "1")));
     }
 
     @Test

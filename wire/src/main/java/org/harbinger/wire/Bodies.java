@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * export can be sent back unchanged. A null {@code pathId} means that the body holds the id, as in a bulk load.
  */
 public final class Bodies {
-    private static final List<String> SENSOR_FIELDS =
-            List.of(("id kind gateway lat lon name capacity reads_per_hour paused out_of_service reports"
+    private static final List<String> SENSOR_FIELDS = List.of(
+            ("id kind gateway lat lon name capacity reads_per_hour paused out_of_service reports attributes attribute_changes same_sensor"
                             + " version reading reads_left misses stuck model_version model")
                     .split(" "));
 
@@ -33,7 +33,10 @@ public final class Bodies {
                         fields.has("reads_per_hour") ? fields.integer("reads_per_hour", 0) : null,
                         fields.optionalFlag("paused"),
                         fields.optionalFlag("out_of_service"),
-                        fields.optionalFlag("reports"))
+                        fields.optionalFlag("reports"),
+                        fields.optionalTexts("attributes"),
+                        fields.optionalTexts("attribute_changes"),
+                        fields.optionalFlag("same_sensor"))
                 .checked();
     }
 

@@ -3,7 +3,9 @@ package org.harbinger.wire;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -125,6 +127,19 @@ public final class Fields {
     public Fields object(String name) {
         Refusal.require(required(name).isObject(), name, "must be a JSON object");
         return new Fields(required(name));
+    }
+
+    /** An object of texts. A number or flag is taken as it is spelt, and null as empty. */
+    public @Nullable Map<String, String> optionalTexts(String name) {
+        if (!has(name)) {
+            return null;
+        }
+        Map<String, String> texts = new HashMap<>();
+        object(name).object.forEachEntry((key, value) -> {
+            Refusal.require(!value.isContainer(), name, "must not hold a list or an object");
+            texts.put(key, value.isNull() ? "" : value.asString());
+        });
+        return texts;
     }
 
     public List<String> texts(String name) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
@@ -76,7 +77,8 @@ public final class SensorTable {
     private final IdColumn ids;
     private final IdIndex slotById;
     private final Map<Integer, Integer> removedChange = new ConcurrentHashMap<>();
-    private final Map<Integer, String> names = new HashMap<>();
+    private final TextColumn names;
+    private final TextColumn attributes;
     private final Map<String, Integer> gatewayNumbers = new HashMap<>();
     private final List<String> gatewayIds = new ArrayList<>();
     private volatile Columns columns;
@@ -86,10 +88,12 @@ public final class SensorTable {
     private int slots;
 
     public SensorTable(int expectedSensors) {
-        this(new IdColumn(), new Columns(expectedSensors));
+        this(new IdColumn(), new Columns(expectedSensors), new TextColumn(), new TextColumn());
     }
 
-    private SensorTable(IdColumn ids, Columns columns) {
+    private SensorTable(IdColumn ids, Columns columns, TextColumn names, TextColumn attributes) {
+        this.names = names;
+        this.attributes = attributes;
         this.ids = ids;
         this.slotById = new IdIndex(ids);
         this.columns = columns;
@@ -97,11 +101,10 @@ public final class SensorTable {
 
     /** A copy to read from, which later writes to this table do not change, and which cannot find a slot by id. */
     public SensorTable frozenCopy() {
-        SensorTable copy = new SensorTable(ids, columns.resized(slots));
+        SensorTable copy = new SensorTable(ids, columns.resized(slots), names.copy(), attributes.copy());
         copy.view = view;
         copy.slots = slots;
         copy.removedChange.putAll(removedChange);
-        copy.names.putAll(names);
         copy.gatewayIds.addAll(gatewayIds);
         return copy;
     }
@@ -138,9 +141,8 @@ public final class SensorTable {
             gatewayIds.add(id);
             return gatewayIds.size() - 1;
         }));
-        if (!sensor.name().isEmpty() || !names.isEmpty()) {
-            names.compute(slot, (_, _) -> sensor.name().isEmpty() ? null : sensor.name());
-        }
+        names.set(slot, sensor.name().getBytes(StandardCharsets.UTF_8));
+        attributes.set(slot, Attributes.of(sensor.attributes()).packed());
         setFlag(slot, MARKED_PAUSED, sensor.paused());
         setFlag(slot, MARKED_OUT, sensor.outOfService());
         setFlag(slot, REPORTS, sensor.reports());
@@ -242,9 +244,22 @@ public final class SensorTable {
         return slotById.get(id.getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Writer thread only. */
     public String name(int slot) {
-        return names.isEmpty() ? "" : names.getOrDefault(slot, "");
+        return new String(nameUtf8(slot), StandardCharsets.UTF_8);
+    }
+
+    /** The table's own array, which nobody may change. */
+    public byte[] nameUtf8(int slot) {
+        return names.get(slot);
+    }
+
+    public Attributes attributes(int slot) {
+        return Attributes.ofPacked(attributes.get(slot));
+    }
+
+    /** Whether a slot has each of {@code wanted}'s attributes. */
+    public boolean hasAll(int slot, Attributes wanted) {
+        return Attributes.hasAll(attributes.get(slot), wanted.packed());
     }
 
     /** Writer thread only. */

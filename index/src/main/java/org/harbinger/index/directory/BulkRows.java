@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.harbinger.api.Refusal;
@@ -29,6 +30,13 @@ final class BulkRows<T> {
 
         static Outcome of(Refusal refusal) {
             return new Outcome(null, refusal);
+        }
+
+        Saved savedOrThrow() {
+            if (saved == null) {
+                throw Objects.requireNonNull(refusal);
+            }
+            return saved;
         }
     }
 

@@ -74,13 +74,15 @@ public final class Directory implements Registry {
             UnaryOperator<Sensor> checked = old -> {
                 Sensor changed = change.apply(old);
                 Refusal.require(changed.id().equals(id), "id", "cannot be changed");
-                // This server's map may not have the sensor's present gateway yet.
-                if (!changed.kind().equals(old.kind()) || !changed.gateway().equals(old.gateway())) {
-                    check(changed, map.topology());
-                }
+                check(changed, map.topology());
                 return changed;
             };
-            return sensors.change(id, checked, patience);
+            // This server's map may not have the gateway or the kind yet.
+            return sensors.change(id, checked, patience)
+                    .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Refusal refusal
+                                    && refusal.code() == Refusal.Code.INVALID
+                            ? patience.retry(map::refresh).thenCompose(_ -> sensors.change(id, checked, patience))
+                            : CompletableFuture.failedFuture(failure));
         });
     }
 
@@ -179,18 +181,17 @@ public final class Directory implements Registry {
                                     new BulkRows<>(rows, row -> row.sensor().id(), row -> check(row, topology));
                             return Futures.inSlices(
                                             bulk.accepted(), sliceRows(), slice -> restore(slice, seqFloor, patience))
-                                    .thenApply(saved -> bulk.result(
-                                            saved.stream().map(Outcome::of).toList()));
+                                    .thenApply(saved -> bulk.result(saved));
                         },
                         host.background()));
     }
 
     /** A sensor that was registered again since the backup, and has learnt nothing yet, gets its model back. */
-    private CompletableFuture<List<Saved>> restore(List<BackedUp> rows, long seqFloor, Patience patience) {
+    private CompletableFuture<List<Outcome>> restore(List<BackedUp> rows, long seqFloor, Patience patience) {
         return sensors.restore(rows, seqFloor, patience).thenCompose(saved -> {
             Map<Sensor, ByteString> present = new LinkedHashMap<>();
             for (int i = 0; i < rows.size(); i++) {
-                if (saved.get(i).change() == Change.UNCHANGED
+                if (saved.get(i).savedOrThrow().change() == Change.UNCHANGED
                         && !rows.get(i).model().isEmpty()) {
                     present.put(rows.get(i).sensor(), rows.get(i).model());
                 }
@@ -215,7 +216,7 @@ public final class Directory implements Registry {
 
     private <R> CompletableFuture<R> withSensors(
             List<? extends SensorWrite> rows,
-            BiFunction<List<SensorWrite>, Patience, CompletableFuture<List<Saved>>> write,
+            BiFunction<List<SensorWrite>, Patience, CompletableFuture<List<Outcome>>> write,
             BiFunction<BulkRows<SensorWrite>, List<Outcome>, R> report) {
         return map.serve(patience -> topologyFor(rows, patience)
                 .thenComposeAsync(
@@ -223,9 +224,7 @@ public final class Directory implements Registry {
                             BulkRows<SensorWrite> bulk =
                                     new BulkRows<>(rows, SensorWrite::id, sensor -> check(sensor, topology));
                             return Futures.inSlices(bulk.accepted(), sliceRows(), slice -> write.apply(slice, patience))
-                                    .thenApply(saved -> report.apply(
-                                            bulk,
-                                            saved.stream().map(Outcome::of).toList()));
+                                    .thenApply(saved -> report.apply(bulk, saved));
                         },
                         host.background()));
     }

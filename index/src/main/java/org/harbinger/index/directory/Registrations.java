@@ -1,5 +1,7 @@
 package org.harbinger.index.directory;
 
+import com.google.protobuf.UnsafeByteOperations;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
@@ -32,7 +34,9 @@ final class Registrations {
                         .setReadsPerHour(sensor.readsPerHour())
                         .setPaused(sensor.paused())
                         .setOutOfService(sensor.outOfService())
-                        .setReports(sensor.reports()))
+                        .setReports(sensor.reports())
+                        .setAttributes(UnsafeByteOperations.unsafeWrap(
+                                Attributes.of(sensor.attributes()).packed())))
                 .build();
     }
 
@@ -56,7 +60,8 @@ final class Registrations {
                         held.getReadsPerHour(),
                         held.getPaused(),
                         held.getOutOfService(),
-                        held.getReports()),
+                        held.getReports(),
+                        Attributes.ofPacked(held.getAttributes().toByteArray())),
                 held.getVersion(),
                 state.hasReading() ? new Reading(last.getValue(), last.getSeq(), last.getTakenAtMs()) : null,
                 detail.getReadsAvailable(),

@@ -7,12 +7,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.index.calls.Patience;
+import org.harbinger.index.directory.BulkRows.Outcome;
 import org.harbinger.index.directory.Registry.Change;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.Registry.Saved;
@@ -20,6 +21,7 @@ import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.DirectoryCommand.Step;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Registers, changes and removes sensors: reads each row, records an intent on the condition that the row has not
@@ -33,18 +35,27 @@ final class SensorWriter {
     private final Resolver resolver;
     private final Handover handover;
 
+    /** What will have become of a row once its intent, if it needs one, is carried out. */
+    private record Plan(Outcome outcome, @Nullable Intent intent) {
+        static Plan of(Found found, @Nullable Intent intent) {
+            Change change =
+                    intent == null ? Change.UNCHANGED : found.sensor() == null ? Change.CREATED : Change.UPDATED;
+            return new Plan(Outcome.of(new Saved(change, found.row().getEpoch() + (intent == null ? 0L : 1L))), intent);
+        }
+    }
+
     SensorWriter(DirectoryCalls directory, Resolver resolver, Handover handover) {
         this.directory = directory;
         this.resolver = resolver;
         this.handover = handover;
     }
 
-    /** Saves valid sensors with distinct ids. */
-    CompletableFuture<List<Saved>> put(List<SensorWrite> sensors, Patience patience) {
+    /** Saves sensors with distinct ids, but those that cannot be laid over what is registered. */
+    CompletableFuture<List<Outcome>> put(List<SensorWrite> sensors, Patience patience) {
         return patience.untilAll(
                 sensors,
                 CONTENDED,
-                open -> resolve(open, patience).thenCompose(found -> tryPut(over(open, found), found, patience)));
+                open -> resolve(open, patience).thenCompose(found -> tryAll(found, plans(open, found), patience)));
     }
 
     CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change, Patience patience) {
@@ -54,31 +65,32 @@ final class SensorWriter {
                     if (old == null) {
                         throw Resolver.noSuchSensor(id);
                     }
-                    return tryPut(List.of(change.apply(old.sensor())), found, patience)
-                            .thenApply(saved -> saved.getFirst().orElseThrow(() -> Patience.notYet(CONTENDED)));
+                    return tryAll(found, plans(List.of(change.apply(old.sensor())), found), patience)
+                            .thenApply(done -> done.getFirst()
+                                    .orElseThrow(() -> Patience.notYet(CONTENDED))
+                                    .savedOrThrow());
                 }));
     }
 
     /** Saves those of a backup's sensors that are not registered. */
-    CompletableFuture<List<Saved>> restore(List<BackedUp> sensors, long seqFloor, Patience patience) {
+    CompletableFuture<List<Outcome>> restore(List<BackedUp> sensors, long seqFloor, Patience patience) {
         return patience.untilAll(
                 sensors,
                 CONTENDED,
                 open -> resolve(open.stream().<SensorWrite>map(BackedUp::sensor).toList(), patience)
                         .thenCompose(found -> tryAll(
                                 found,
-                                i -> found.get(i).sensor() == null ? Change.CREATED : Change.UNCHANGED,
-                                i -> open.get(i).intent(found.get(i).row().getTombstone(), seqFloor),
+                                IntStream.range(0, open.size())
+                                        .mapToObj(i -> plan(open.get(i), found.get(i), seqFloor))
+                                        .toList(),
                                 patience)));
     }
 
     /** What {@link #put} would do. */
-    CompletableFuture<List<Saved>> check(List<SensorWrite> sensors, Patience patience) {
+    CompletableFuture<List<Outcome>> check(List<SensorWrite> sensors, Patience patience) {
         return resolve(sensors, patience)
-                .thenApply(found -> IntStream.range(0, sensors.size())
-                        .mapToObj(i ->
-                                outcomeOf(changeOf(over(sensors.get(i), found.get(i)), found.get(i)), found.get(i)))
-                        .toList());
+                .thenApply(found ->
+                        plans(sensors, found).stream().map(Plan::outcome).toList());
     }
 
     /** Removes a sensor, and says whether it was registered at some time during the call. */
@@ -99,29 +111,18 @@ final class SensorWriter {
                 }));
     }
 
-    /** Saves each sensor over what was found for it; gives no result where that has changed since. */
-    private CompletableFuture<List<Optional<Saved>>> tryPut(
-            List<Sensor> sensors, List<Found> found, Patience patience) {
-        return tryAll(
-                found,
-                i -> changeOf(sensors.get(i), found.get(i)),
-                i -> Registrations.intentFor(sensors.get(i)),
-                patience);
-    }
-
-    private CompletableFuture<List<Optional<Saved>>> tryAll(
-            List<Found> found, IntFunction<Change> changeAt, IntFunction<Intent> intentAt, Patience patience) {
+    /** Carries out the plan for each row that was found; gives no result where that has changed since. */
+    private CompletableFuture<List<Optional<Outcome>>> tryAll(List<Found> found, List<Plan> plans, Patience patience) {
         List<Row> intents = new ArrayList<>();
-        List<Saved> outcomes = new ArrayList<>();
         for (int i = 0; i < found.size(); i++) {
-            outcomes.add(outcomeOf(changeAt.apply(i), found.get(i)));
-            if (outcomes.getLast().change() != Change.UNCHANGED) {
-                intents.add(withIntent(found.get(i), intentAt.apply(i)));
+            Intent intent = plans.get(i).intent;
+            if (intent != null) {
+                intents.add(withIntent(found.get(i), intent));
             }
         }
         return carryOut(intents, patience)
                 .thenApply(overtaken -> IntStream.range(0, found.size())
-                        .mapToObj(i -> Optional.of(outcomes.get(i))
+                        .mapToObj(i -> Optional.of(plans.get(i).outcome)
                                 .filter(_ ->
                                         !overtaken.contains(found.get(i).row().getId())))
                         .toList());
@@ -148,30 +149,32 @@ final class SensorWriter {
         return resolver.resolve(sensors.stream().map(SensorWrite::id).toList(), false, patience);
     }
 
-    private static List<Sensor> over(List<SensorWrite> writes, List<Found> found) {
+    private static List<Plan> plans(List<SensorWrite> writes, List<Found> found) {
         return IntStream.range(0, writes.size())
-                .mapToObj(i -> over(writes.get(i), found.get(i)))
+                .mapToObj(i -> plan(writes.get(i), found.get(i)))
                 .toList();
     }
 
-    private static Sensor over(SensorWrite write, Found found) {
-        return write.over(found.sensor() == null ? null : found.sensor().sensor());
+    private static Plan plan(SensorWrite write, Found found) {
+        Registered old = found.sensor();
+        Sensor sensor;
+        try {
+            sensor = write.over(old == null ? null : old.sensor());
+        } catch (Refusal refusal) {
+            return new Plan(Outcome.of(refusal), null);
+        }
+        boolean same = old != null
+                && old.sensor().equals(sensor)
+                && old.version() == found.row().getEpoch();
+        return Plan.of(found, same ? null : Registrations.intentFor(sensor));
+    }
+
+    private static Plan plan(BackedUp saved, Found found, long seqFloor) {
+        return Plan.of(
+                found, found.sensor() != null ? null : saved.intent(found.row().getTombstone(), seqFloor));
     }
 
     private static Row withIntent(Found found, Intent intent) {
         return found.row().toBuilder().setIntent(intent).build();
-    }
-
-    private static Saved outcomeOf(Change change, Found found) {
-        return new Saved(change, found.row().getEpoch() + (change == Change.UNCHANGED ? 0L : 1L));
-    }
-
-    private static Change changeOf(Sensor sensor, Found found) {
-        if (found.sensor() == null) {
-            return Change.CREATED;
-        }
-        boolean same = found.sensor().sensor().equals(sensor)
-                && found.sensor().version() == found.row().getEpoch();
-        return same ? Change.UNCHANGED : Change.UPDATED;
     }
 }

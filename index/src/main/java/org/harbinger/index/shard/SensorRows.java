@@ -40,7 +40,9 @@ record SensorRows(
                 .setReadsPerHour(table.readsPerHour(slot))
                 .setPaused(table.has(slot, SensorTable.MARKED_PAUSED))
                 .setOutOfService(table.has(slot, SensorTable.MARKED_OUT))
-                .setReports(table.has(slot, SensorTable.REPORTS));
+                .setReports(table.has(slot, SensorTable.REPORTS))
+                .setAttributes(
+                        UnsafeByteOperations.unsafeWrap(table.attributes(slot).packed()));
         if (!table.isLive(slot)) {
             return row;
         }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.arm.ArmedOdds;
@@ -259,7 +260,8 @@ public final class ShardState {
                 row.getReadsPerHour(),
                 row.getPaused(),
                 row.getOutOfService(),
-                row.getReports());
+                row.getReports(),
+                Attributes.ofPacked(row.getAttributes().toByteArray()));
     }
 
     /** The sensors as they are, for use before the next change. */

@@ -6,8 +6,11 @@ import static org.harbinger.server.http.Route.Access.OPERATOR;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Names;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Reading;
@@ -83,19 +86,22 @@ public final class SensorRoutes {
     }
 
     private Written change(Request request) {
-        Fields fields = request.fields().allowOnly(List.of("paused", "reads_per_hour", "out_of_service", "reports"));
+        Fields fields = request.fields()
+                .allowOnly(List.of("paused", "reads_per_hour", "out_of_service", "reports", "name", "attributes"));
+        Map<String, String> changes = Objects.requireNonNullElse(fields.optionalTexts("attributes"), Map.of());
         UnaryOperator<Sensor> change = old -> new Sensor(
                 old.id(),
                 old.kind(),
                 old.gateway(),
                 old.lat(),
                 old.lon(),
-                old.name(),
+                fields.text("name", old.name()),
                 old.capacity(),
                 fields.integer("reads_per_hour", old.readsPerHour()),
                 fields.flag("paused", old.paused()),
                 fields.flag("out_of_service", old.outOfService()),
-                fields.flag("reports", old.reports()));
+                fields.flag("reports", old.reports()),
+                Attributes.of(old.attributes()).with(changes));
         return written(idIn(request), request.write(() -> registry.change(idIn(request), change)));
     }
 
