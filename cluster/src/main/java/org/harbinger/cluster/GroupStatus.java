@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagging on the leader, the members that are silent or still catching up
  * @param tailBytes the heap that the log since the last snapshot takes
  * @param waiting why this replica cannot serve, in words for the operator; null when it can
+ * @param lostData whether it waits because most voters have lost their data, which only the operator can get over
  */
 public record GroupStatus(
         long groupId,
@@ -23,4 +24,5 @@ public record GroupStatus(
         List<String> lagging,
         long tailBytes,
         long snapshotBytes,
-        @Nullable String waiting) {}
+        @Nullable String waiting,
+        boolean lostData) {}

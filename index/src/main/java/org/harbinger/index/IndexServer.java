@@ -75,7 +75,7 @@ final class IndexServer implements IndexNode {
         ShardCalls shardCalls = new ShardCalls(rpc, replicas, map, host.background());
         Membership membership = new Membership(rpc, replicas, map, self, config.seeds());
         MapWatch watch = new MapWatch(host, map, rpc, replicas, self);
-        Reporter reporter = new Reporter(host.clock(), rpc, replicas, map, watch);
+        Reporter reporter = new Reporter(host, rpc, replicas, map, watch);
         Controller controller = new Controller(host.clock(), rpc, replicas, map, shardCalls);
         this.directory = new Directory(host, rpc, replicas, map, shardCalls);
         this.admin = new MapAdmin(host, cluster, map, watch, reporter, shardCalls, directory);

@@ -3,13 +3,17 @@ package org.harbinger.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.admin.ClusterStatus.Health;
+import org.harbinger.index.admin.ClusterStatus.Problem;
 import org.harbinger.index.map.Topology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +80,107 @@ class OutageTest {
 
         assertThat(cluster.sim.runUntil(() -> !cutOff(cluster).isEmpty(), Duration.ofSeconds(40)))
                 .isFalse();
+    }
+
+    @Test
+    void shouldAskForSpaceAndNotForRecoveryWhenDisksAreFull() {
+        TestCluster cluster = new TestCluster(5, 3);
+        List<Sensor> sensors = cluster.register(20);
+        cluster.settle();
+        cluster.running().forEach(server -> cluster.machine(server).disk().setFull(true));
+        for (String server : List.of("s0", "s1")) {
+            cluster.machine(server).crash();
+            cluster.start(server);
+        }
+        cluster.runSeconds(10);
+
+        assertThat(cluster.status().health()).isEqualTo(Health.IMPAIRED);
+        assertThat(advice(cluster)).contains("Free some space on s0 and s1").doesNotContain("recover");
+        assertThat(cluster.refusal(cluster.admin().forceRecovery(List.of())).getMessage())
+                .contains("free some space");
+
+        cluster.running().forEach(server -> cluster.machine(server).disk().setFull(false));
+        cluster.settle();
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldAdviseRecoveryWhenMostDisksAreLost() {
+        TestCluster cluster = new TestCluster(6, 3);
+        cluster.settle();
+        List.of("s1", "s2").forEach(server -> cluster.machine(server).crash());
+        for (String server : List.of("s1", "s2")) {
+            cluster.machine(server).disk().wipe();
+            cluster.start(server);
+        }
+        cluster.runSeconds(10);
+
+        assertThat(advice(cluster)).contains("harbinger servers recover");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"three servers", "the map is stuck", "a full disk"})
+    void shouldPromiseNoRepairThatWillNotCome(String cause) {
+        TestCluster cluster =
+                new TestCluster(7, cause.equals("three servers") ? 3 : cause.equals("a full disk") ? 4 : 6);
+        cluster.register(200);
+        cluster.settle();
+        List<String> map = cluster.node().topology().membersOf(Topology.MAP_GROUP);
+        cluster.machine(map.getFirst()).crash();
+        if (cause.equals("the map is stuck")) {
+            cluster.machine(map.getLast()).crash();
+        } else if (cause.equals("a full disk")) {
+            cluster.machine(map.getLast()).disk().setFull(true);
+        }
+        cluster.runSeconds(10);
+
+        assertThat(advice(cluster))
+                .contains("Start it again.")
+                .doesNotContain("are rebuilt", "does so by itself", "finishes by itself");
+    }
+
+    @Test
+    void shouldWarnAndThenRefuseSensorsBeforeTheHeapRunsOut() {
+        TestCluster cluster = new TestCluster(8, 3);
+        cluster.machine("s1").crash();
+        cluster.machine("s1").setHeapBytes(3_000_000);
+        cluster.start("s1");
+        cluster.settle();
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(25_000)));
+        Random random = new Random(8);
+        List<Sensor> saved = new ArrayList<>();
+        boolean warned = false;
+        while (cluster.node().topology().cluster().getFullServersCount() == 0) {
+            assertThat(saved).hasSizeLessThan(3_000);
+            warned |= cluster.status().health() == Health.DEGRADED
+                    && advice(cluster).contains("larger heap");
+            List<Sensor> more = IntStream.range(0, 100)
+                    .mapToObj(n -> TestCluster.sensor("d" + (saved.size() + n), random))
+                    .toList();
+            cluster.await(cluster.registry().putAll(more));
+            saved.addAll(more);
+            cluster.runSeconds(3);
+        }
+
+        assertThat(warned).isTrue();
+        assertThat(cluster.status().health()).isEqualTo(Health.IMPAIRED);
+        assertThat(cluster.refusal(cluster.registry().put(NEW)).getMessage()).contains("heap of s1");
+        saved.set(0, TestCluster.sensor("d0", random));
+        cluster.await(cluster.registry().put(saved.getFirst()));
+        cluster.assertHolds(saved);
+
+        cluster.machine("s1").crash();
+        cluster.machine("s1").setHeapBytes(1 << 30);
+        cluster.start("s1");
+        cluster.settle();
+        cluster.await(cluster.registry().put(NEW));
+    }
+
+    private static String advice(TestCluster cluster) {
+        return cluster.status().problems().stream()
+                .map(Problem::action)
+                .toList()
+                .toString();
     }
 
     private static List<String> cutOff(TestCluster cluster) {

@@ -91,6 +91,10 @@ final class Gate {
         return bar == null || leaderlessTicks >= PATIENCE_TICKS ? survey.obstacle() : null;
     }
 
+    boolean findsDataLost() {
+        return obstacle() != null && survey.hasEveryMember() && survey.hasLostMajority();
+    }
+
     /** Whether the lack of a leader has outlasted an ordinary election. */
     boolean hasLongLackedLeader() {
         return leaderlessTicks >= STUCK_TICKS;

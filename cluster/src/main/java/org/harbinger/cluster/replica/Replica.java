@@ -69,7 +69,7 @@ final class Replica implements Group, Transport {
         this.reads = new ReadConfirmer(this);
         this.driver = new MachineDriver(this, server.machines().create(this));
         this.core = new RaftCore(this, checkpoint, store, driver, this);
-        this.status = new GroupStatus(id(), null, false, 0, 0, List.of(), List.of(), List.of(), 0, 0, "loading");
+        this.status = new GroupStatus(id(), null, false, 0, 0, List.of(), List.of(), List.of(), 0, 0, "loading", false);
     }
 
     void start(boolean trusted) {

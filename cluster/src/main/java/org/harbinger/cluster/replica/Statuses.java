@@ -39,7 +39,8 @@ final class Statuses {
                 Collections.unmodifiableList(lagging),
                 replica.store.tailBytes(),
                 replica.store.snapshot().getSizeBytes(),
-                waiting(replica));
+                waiting(replica),
+                replica.gate.findsDataLost());
     }
 
     private static @Nullable String waiting(Replica replica) {

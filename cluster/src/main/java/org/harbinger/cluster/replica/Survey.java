@@ -74,10 +74,8 @@ final class Survey {
             return "no answer from " + String.join(", ", silent) + ", which may hold the latest writes";
         }
         List<Member> voters = latest().getEffective().getVotersList();
-        List<String> lost =
-                Models.servers(voters.stream().filter(this::hasLostData).toList());
-        if (lost.size() > voters.size() / 2) {
-            return "the data on " + String.join(", ", lost) + " is missing or damaged, which is a majority";
+        if (hasLostMajority()) {
+            return "the data on " + String.join(", ", withLostData()) + " is missing or damaged, which is a majority";
         }
         if (answers.entrySet().stream().anyMatch(Survey::knowsLatestMembership)) {
             return null;
@@ -91,6 +89,17 @@ final class Survey {
         return silent.size() <= spare
                 ? null
                 : "no answer from " + String.join(", ", silent) + ", which may know of a later membership";
+    }
+
+    /** Call only once every member has answered. */
+    boolean hasLostMajority() {
+        return withLostData().size() > latest().getEffective().getVotersCount() / 2;
+    }
+
+    private List<String> withLostData() {
+        return Models.servers(latest().getEffective().getVotersList().stream()
+                .filter(this::hasLostData)
+                .toList());
     }
 
     Bar bar() {

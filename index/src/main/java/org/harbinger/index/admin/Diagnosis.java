@@ -5,11 +5,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.harbinger.index.admin.ClusterStatus.GroupStatus;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.admin.ClusterStatus.Problem;
@@ -19,6 +21,7 @@ import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.placement.GroupLoad;
 import org.harbinger.index.placement.GroupRole;
+import org.harbinger.index.placement.HeapBudget;
 import org.harbinger.index.placement.Layout;
 import org.harbinger.index.placement.Reporter;
 import org.harbinger.index.placement.wire.Heartbeat;
@@ -65,6 +68,15 @@ final class Diagnosis {
                 .toList();
     }
 
+    /** The servers of {@code groups} whose disks take no writes. */
+    List<String> fullDisksOf(List<GroupEntry> groups) {
+        return reports.values().stream()
+                .filter(Heartbeat::getDiskFull)
+                .map(Heartbeat::getServer)
+                .filter(name -> groups.stream().anyMatch(group -> isOn(group, name)))
+                .toList();
+    }
+
     boolean answers(String server) {
         return reports.containsKey(server);
     }
@@ -101,10 +113,7 @@ final class Diagnosis {
         if (leaderless.isEmpty()) {
             return;
         }
-        List<String> silent = silentServersOf(leaderless);
-        String reason = reports.values().stream()
-                .flatMap(report -> report.getReplicasList().stream())
-                .filter(replica -> replica.getGroup() == leaderless.getFirst().getId())
+        String reason = reportsOn(leaderless.getFirst())
                 .map(ReplicaReport::getWaiting)
                 .filter(waiting -> !waiting.isEmpty())
                 .findFirst()
@@ -113,35 +122,54 @@ final class Diagnosis {
         note(
                 Health.IMPAIRED,
                 name(leaderless) + " no leader, and so no writes or verified readings." + reason,
-                silent.isEmpty()
-                        ? "Wait a few seconds for an election. If it lasts, run: harbinger servers recover"
-                        : "Start " + String.join(" and ", silent)
-                                + " again. Only if that cannot be done, make sure that"
-                                + " they stay stopped, and accept losing what only they held with: harbinger servers recover --lost "
-                                + String.join(",", silent));
+                wayToLeaders(leaderless));
+    }
+
+    /** Recovery can lose writes, so it is named only where data may really be gone. */
+    private String wayToLeaders(List<GroupEntry> leaderless) {
+        List<String> full = fullDisksOf(leaderless);
+        List<String> silent = silentServersOf(leaderless);
+        if (!full.isEmpty()) {
+            return "Free some space on " + String.join(" and ", full) + "."
+                    + (silent.isEmpty() ? "" : " Start " + String.join(" and ", silent) + " again.");
+        } else if (!silent.isEmpty()) {
+            return "Start " + String.join(" and ", silent) + " again, or mend the network to them. Only if that cannot"
+                    + " be done, make sure that they stay stopped, and accept losing what only they held with:"
+                    + " harbinger servers recover --lost " + String.join(",", silent);
+        } else if (leaderless.stream().anyMatch(this::hasLostData)) {
+            return "Put the lost data folders back, or restore a backup, or accept losing what only they held with:"
+                    + " harbinger servers recover";
+        }
+        return "Wait a few seconds for an election. If it lasts, check that the servers can reach each other.";
+    }
+
+    private boolean hasLostData(GroupEntry group) {
+        return reportsOn(group).findAny().isEmpty() || reportsOn(group).anyMatch(ReplicaReport::getLostData);
+    }
+
+    private Stream<ReplicaReport> reportsOn(GroupEntry group) {
+        return reports.values().stream()
+                .flatMap(report -> report.getReplicasList().stream())
+                .filter(replica -> replica.getGroup() == group.getId());
     }
 
     private void checkServer(Server server) {
         String name = server.name();
         Heartbeat report = reports.get(name);
-        int replicas = groups(group -> isOn(group, name)).size();
-        if (report != null && report.getDiskFull()) {
+        if (report != null) {
+            checkRoom(report);
+            return;
+        }
+        List<GroupEntry> held = groups(group -> isOn(group, name));
+        if (!held.isEmpty()) {
             note(
                     Health.DEGRADED,
-                    "The disk of " + name + " is full.",
-                    "Free some space there; it carries on by itself.");
-        } else if (report == null && replicas > 0) {
-            long others = topology.servers().stream()
-                    .filter(other -> other.isAvailable() && answers(other.name()))
-                    .count();
-            note(
-                    Health.DEGRADED,
-                    "Server " + name + " does not answer, and has " + replicas + " replicas.",
-                    others < Layout.COPIES
-                            ? "Start it again, or start another server to take its replicas."
-                            : "Start it again. After " + topology.settings().deadAfterSeconds()
-                                    + " s of silence its replicas are rebuilt on the others.");
-        } else if (report == null && !server.draining()) {
+                    "Server " + name + " does not answer, and has " + held.size() + " replicas.",
+                    "Start it again. "
+                            + obstacleToRepair(held)
+                                    .orElse("After " + topology.settings().deadAfterSeconds()
+                                            + " s of silence its replicas are rebuilt on the others."));
+        } else if (!server.draining()) {
             note(
                     Health.DEGRADED,
                     "Server " + name + " does not answer. Its replicas are all elsewhere.",
@@ -149,8 +177,26 @@ final class Diagnosis {
         }
     }
 
+    private void checkRoom(Heartbeat report) {
+        String name = report.getServer();
+        if (report.getDiskFull()) {
+            note(
+                    Health.DEGRADED,
+                    "The disk of " + name + " is full or failing.",
+                    "Free some space there, and it carries on by itself. Its log says if the cause is another.");
+        }
+        if (HeapBudget.isLow(report)) {
+            boolean full = HeapBudget.isFull(report);
+            note(
+                    full ? Health.IMPAIRED : Health.DEGRADED,
+                    "The replicas on " + name + " take " + HeapBudget.percentOfLimit(report)
+                            + "% of the heap that they may." + (full ? " New sensors are refused." : ""),
+                    "Add servers, or restart it with a larger heap (JAVA_OPTS=-Xmx...).");
+        }
+    }
+
     private void checkCopies() {
-        int expected = Math.min(Layout.COPIES, topology.servers().size());
+        int expected = expectedCopies();
         List<GroupEntry> thin =
                 groups(group -> load(group).hasLeader() && load(group).copies().size() < expected);
         List<GroupEntry> changing = groups(group -> !group.getCreated()
@@ -160,10 +206,47 @@ final class Diagnosis {
             note(
                     Health.DEGRADED,
                     name(thin) + " fewer than " + expected + " up-to-date copies.",
-                    "Stop no other server until this clears, as it does by itself while " + expected + " servers run.");
+                    "Stop no other server until this clears. "
+                            + obstacleToRepair(thin).orElse("It does so by itself."));
         } else if (!changing.isEmpty()) {
-            note(Health.DEGRADED, name(changing) + " a split or move under way.", "Nothing; it finishes by itself.");
+            note(
+                    Health.DEGRADED,
+                    name(changing) + " a split or move under way.",
+                    obstacleToRepair(changing).orElse("Nothing; it finishes by itself."));
         }
+    }
+
+    /** Why the cluster cannot give these groups all their copies by itself, if it cannot. */
+    private Optional<String> obstacleToRepair(List<GroupEntry> groups) {
+        List<String> full = fullDisksOf(groups);
+        List<String> withRoom = topology.servers().stream()
+                .filter(server -> !server.draining())
+                .map(server -> reports.get(server.name()))
+                .filter(report -> report != null && !report.getDiskFull() && !HeapBudget.isFull(report))
+                .map(Heartbeat::getServer)
+                .toList();
+        if (!loads.getOrDefault(Topology.MAP_GROUP, GroupLoad.UNKNOWN).hasLeader()) {
+            return Optional.of("Nothing is copied or moved until the map has a leader.");
+        } else if (groups.stream()
+                .anyMatch(group -> group.getCreated() && !load(group).hasLeader())) {
+            return Optional.of("Groups without a leader are not copied or moved.");
+        } else if (!full.isEmpty()) {
+            return Optional.of("Free some space on " + String.join(" and ", full) + " first.");
+        } else if (groups.stream().anyMatch(group -> placesFor(group, withRoom) < expectedCopies())) {
+            return Optional.of("Too few running servers have room for " + expectedCopies() + " copies; start another.");
+        }
+        return Optional.empty();
+    }
+
+    private long placesFor(GroupEntry group, List<String> withRoom) {
+        return Stream.concat(withRoom.stream(), load(group).soundOn().stream())
+                .distinct()
+                .limit(Layout.COPIES)
+                .count();
+    }
+
+    private int expectedCopies() {
+        return Math.min(Layout.COPIES, topology.servers().size());
     }
 
     private GroupStatus describe(GroupEntry group) {

@@ -148,6 +148,12 @@ final class ForcedRecovery {
                     if (!running.isEmpty()) {
                         throw new Refusal(Refusal.Code.CONFLICT, "lost", "these servers still answer: " + running);
                     }
+                    List<String> full = found.last().fullDisksOf(found.stuck());
+                    if (!full.isEmpty()) {
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT,
+                                "free some space on these servers first, which may be all that is needed: " + full);
+                    }
                     List<String> silent = found.last().silentServersOf(found.stuck());
                     if (!lost.containsAll(silent)) {
                         throw new Refusal(

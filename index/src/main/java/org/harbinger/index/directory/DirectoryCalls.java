@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
@@ -67,6 +68,9 @@ final class DirectoryCalls {
 
     /** Commits {@code step} for each row, and says for which it took effect. */
     CompletableFuture<List<Boolean>> commit(DirectoryCommand.Step step, List<Row> rows, Patience patience) {
+        if (step == DirectoryCommand.Step.STEP_INTEND && !rows.stream().allMatch(Row::hasHome)) {
+            requireRoom();
+        }
         return scatter(rows, Row::getId, patience, (partition, batch) -> {
             GroupEntry group = groupOf(partition);
             ByteString command = DirectoryCommand.newBuilder()
@@ -80,6 +84,16 @@ final class DirectoryCalls {
                                     .getAppliedList(),
                             background);
         });
+    }
+
+    private void requireRoom() {
+        List<String> full = map.topology().cluster().getFullServersList();
+        if (!full.isEmpty()) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    "no more sensors fit in the heap of " + String.join(", ", full)
+                            + "; add servers, or restart with a larger heap");
+        }
     }
 
     private CompletableFuture<List<Row>> read(int partition, DirectoryRead read) {

@@ -141,6 +141,10 @@ public final class Controller {
         if (!servers.isEmpty()) {
             return servers;
         }
+        List<Entry> full = heard.fullServers(topology);
+        if (!full.isEmpty()) {
+            return full;
+        }
         Layout layout = heard.layout(topology);
         Balancer balancer = new Balancer(layout);
         balancer.repair(uncuttable.keySet());

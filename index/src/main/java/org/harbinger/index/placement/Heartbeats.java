@@ -51,6 +51,19 @@ final class Heartbeats {
         return new Layout(topology, loads(), this::canTakeReplicas);
     }
 
+    /** The entry that lists the servers whose heap is full, if that has changed. */
+    List<Entry> fullServers(Topology topology) {
+        List<String> full = heard.values().stream()
+                .map(Heard::heartbeat)
+                .filter(heartbeat -> !topology.isDown(heartbeat.getServer()) && HeapBudget.isFull(heartbeat))
+                .map(Heartbeat::getServer)
+                .toList();
+        return full.equals(topology.cluster().getFullServersList())
+                ? List.of()
+                : List.of(Entries.of(
+                        topology.cluster().toBuilder().clearFullServers().addAllFullServers(full)));
+    }
+
     /** The entries of the servers that have fallen silent for too long, or have come back. */
     List<Entry> deathsAndReturns(Topology topology) {
         long limitNanos = topology.settings().deadAfterSeconds() * 1_000_000_000L;
@@ -71,7 +84,10 @@ final class Heartbeats {
 
     private boolean canTakeReplicas(String server) {
         Heard last = heard.get(server);
-        return last != null && isAlive(server) && !last.heartbeat().getDiskFull();
+        return last != null
+                && isAlive(server)
+                && !last.heartbeat().getDiskFull()
+                && !HeapBudget.isFull(last.heartbeat());
     }
 
     boolean isAlive(String server) {

@@ -19,6 +19,7 @@ import org.harbinger.index.placement.wire.ReplicaReport;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 
 /**
@@ -45,6 +46,7 @@ public final class Reporter {
     private final MapCache map;
     private final MapWatch watch;
     private final long startedNanos;
+    private final long heapBytes;
     /** By group; owned by the loop. */
     private Map<Long, Rate> rates = new HashMap<>();
 
@@ -61,8 +63,9 @@ public final class Reporter {
         }
     }
 
-    public Reporter(Clock clock, Rpc rpc, Replicas replicas, MapCache map, MapWatch watch) {
-        this.clock = clock;
+    public Reporter(Host host, Rpc rpc, Replicas replicas, MapCache map, MapWatch watch) {
+        this.clock = host.clock();
+        this.heapBytes = host.heapBytes();
         this.loop = map.loop();
         this.rpc = rpc;
         this.replicas = replicas;
@@ -113,6 +116,8 @@ public final class Reporter {
         Map<Long, Rate> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();
         heartbeat.setWarmingUp(nowNanos - startedNanos < WARM_UP_NANOS);
+        long sensors = 0;
+        long snapshotBytes = 0;
         for (Group group : replicas.groups()) {
             ReplicaReport.Builder report = describe(group);
             if (group.machine() instanceof ShardMachine shard) {
@@ -125,7 +130,10 @@ public final class Reporter {
                         rate.perSecond());
             }
             heartbeat.addReplicas(report);
+            sensors += report.getSensors();
+            snapshotBytes += group.status().snapshotBytes();
         }
+        heartbeat.setHeapShare(HeapBudget.share(sensors, snapshotBytes, heapBytes));
         rates = newRates;
         return heartbeat.build();
     }
@@ -135,6 +143,7 @@ public final class Reporter {
         ReplicaReport.Builder report = ReplicaReport.newBuilder()
                 .setGroup(group.id())
                 .setSound(group.isSound())
+                .setLostData(status.lostData())
                 .setWaiting(Objects.requireNonNullElse(status.waiting(), ""));
         if (group.isLeading()) {
             report.setLeading(true).addAllVoters(status.voters()).addAllLagging(status.lagging());

@@ -63,6 +63,9 @@ public final class ClusterRoutes {
         if (!isReady(node)) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has not heard from its cluster yet");
         }
+        if (node.isCutOff()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this server cannot reach most of the others");
+        }
         if (request.parameters().flag("caught_up") && !node.isCaughtUp()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "some of this server's replicas are still catching up");
         }
