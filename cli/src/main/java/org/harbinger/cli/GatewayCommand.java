@@ -11,6 +11,7 @@ import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
 import org.harbinger.transfer.DeviceList;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,14 +48,28 @@ final class GatewayCommand implements Callable<Integer> {
     @Option(names = "--timeout-ms", paramLabel = "N", description = "How long a device may take to answer, up to 9000.")
     int timeoutMillis = 4000;
 
+    @Option(
+            names = "--coap-port",
+            paramLabel = "PORT",
+            description = "The UDP port that armed devices report to. By default, the number in --address.")
+    @Nullable
+    Integer coapPort;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Refusal.require(timeoutMillis >= 1 && timeoutMillis <= 9000, "--timeout-ms", "must be from 1 to 9000");
+        Refusal.require(address.matches(".+:\\d{1,5}"), "--address", "must be host:port");
+        int udpPort = coapPort != null ? coapPort : Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+        Refusal.require(
+                udpPort >= 0 && udpPort <= 65_535,
+                coapPort != null ? "--coap-port" : "--address",
+                "needs a port up to 65535");
         try (RealHost host = RealHost.startWithoutDisk(
                         1, Credentials.load(credentials, Role.GATEWAY, id).watched());
                 DeviceRadio radio = new DeviceRadio(
                         DeviceList.read(reading.source(devices)),
                         Duration.ofMillis(timeoutMillis),
+                        udpPort,
                         host.eventLoops(),
                         host.clock())) {
             Relay relay = new Relay(

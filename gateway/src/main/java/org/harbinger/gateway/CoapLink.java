@@ -1,47 +1,187 @@
 package org.harbinger.gateway;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.MediaTypeRegistry;
+import org.eclipse.californium.core.coap.Message;
 import org.eclipse.californium.core.coap.OptionSet;
 import org.eclipse.californium.core.coap.Request;
 import org.eclipse.californium.core.coap.Response;
-import org.eclipse.californium.core.config.CoapConfig;
-import org.eclipse.californium.core.network.CoapEndpoint;
-import org.eclipse.californium.elements.config.Configuration;
-import org.eclipse.californium.elements.config.UdpConfig;
+import org.eclipse.californium.core.coap.Token;
+import org.eclipse.californium.elements.util.Bytes;
+import org.harbinger.protocol.Radio.Hold;
+import org.harbinger.protocol.wire.Arm;
+import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a device with one datagram. By default CoAP sends a request up to five times and fetches a long answer in
- * further requests, each of which would be a contact that no ledger saw. So the request is non-confirmable, and
- * block-wise transfer is off.
+ * Reads a device with one datagram, and arms it in the same one with Observe (RFC 7641).
+ *
+ * <p>A device files an observation under the gateway's port and a token. Both outlast a restart of the gateway, so a new
+ * arm always replaces the old one (section 4.1) and never adds to it. The token cannot then tell an answer from an older
+ * notification. So a registration is confirmable, though never repeated, and only an answer that comes in its
+ * acknowledgement counts as measured on request.
  */
 final class CoapLink implements DeviceLink, AutoCloseable {
-    private final CoapEndpoint endpoint;
+    private static final int TOKEN_BYTES = 8;
+    private static final int REGISTER = 0;
+    private static final int DEREGISTER = 1;
 
-    CoapLink() throws IOException {
-        CoapConfig.register();
-        UdpConfig.register();
-        Configuration settings = Configuration.createStandardWithoutFile().set(CoapConfig.MAX_RESOURCE_BODY_SIZE, 0);
-        endpoint = CoapEndpoint.builder().setConfiguration(settings).build();
-        endpoint.start();
+    /** Takes a device's report, and says whether to accept it. */
+    interface Reports {
+        void heard(String sensor, long seq, Optional<Answer> report, Consumer<Boolean> accept);
+    }
+
+    /** What came of a request with an arm or a cancel. */
+    record Armed(Optional<Answer> answer, Hold hold) {}
+
+    private record Key(SocketAddress device, Token token) {}
+
+    /** A request that is out, and the observation that is to follow it. */
+    private static final class Exchange {
+        final int messageId;
+        final @Nullable Observation next;
+        final CompletableFuture<Optional<Response>> response = new CompletableFuture<>();
+        volatile boolean acknowledged;
+
+        Exchange(int messageId, @Nullable Observation next) {
+            this.messageId = messageId;
+            this.next = next;
+        }
+    }
+
+    private final CoapSocket socket;
+    private final Clock clock;
+    private final Reports reports;
+    private final SecureRandom random = new SecureRandom();
+    private final Map<Key, Exchange> exchanges = new ConcurrentHashMap<>();
+    private final Map<Key, Observation> observations = new ConcurrentHashMap<>();
+
+    CoapLink(int port, Clock clock, Reports reports) throws IOException {
+        this.socket = new CoapSocket(port);
+        this.clock = clock;
+        this.reports = reports;
+        socket.start(this::receive);
     }
 
     @Override
-    public Optional<Answer> ask(URI device, Duration patience) throws InterruptedException {
+    public Optional<Answer> ask(URI device, Duration patience) throws IOException {
         Request request = Request.newGet().setURI(device);
-        request.setConfirmable(false);
-        try {
-            Response response = request.send(endpoint).waitForResponse(patience.toMillis());
-            return response != null && response.isSuccess() && isWholeText(response.getOptions())
-                    ? Optional.of(new Answer(response.getPayload(), OptionalLong.empty()))
-                    : Optional.empty();
-        } finally {
-            request.cancel();
+        request.setConfirmable(false).setToken(Bytes.createBytes(random, TOKEN_BYTES));
+        return exchange(request, null, patience).flatMap(response -> answerIn(response, OptionalLong.empty()));
+    }
+
+    /** Sends an arm, or a cancel, which repeats the conditions of what it cancels (section 3.6). */
+    Armed arm(String sensor, URI device, long seq, Arm arm, Duration patience) throws IOException {
+        boolean cancel = arm.getEdgesCount() == 0;
+        Request request = Request.newGet().setURI(device);
+        request.setConfirmable(true).setToken(tokenOf(sensor, device));
+        Observation old = observations.get(keyOf(request));
+        List<String> conditions = !cancel ? Conditions.of(arm) : old == null ? List.of() : old.conditions;
+        conditions.forEach(request.getOptions().setObserve(cancel ? DEREGISTER : REGISTER)::addUriQuery);
+        Observation next = cancel ? null : new Observation(sensor, conditions, seq, arm.getMostReports());
+        Response response = exchange(request, next, patience).orElse(null);
+        if (response == null) {
+            return new Armed(Optional.empty(), Hold.UNKNOWN);
         }
+        OptionalLong ageMillis = response.getType() == CoAP.Type.ACK ? OptionalLong.empty() : OptionalLong.of(0);
+        Hold hold;
+        if (response.getOptions().hasObserve()) {
+            hold = cancel ? Hold.UNKNOWN : Conditions.HOLD;
+        } else if (response.isSuccess() || isAgainstConditions(response.getCode())) {
+            hold = cancel ? Hold.CANCELLED : Hold.REFUSED;
+            observations.remove(keyOf(request));
+        } else {
+            hold = Hold.UNKNOWN;
+        }
+        return new Armed(answerIn(response, ageMillis), hold);
+    }
+
+    private static boolean isAgainstConditions(CoAP.ResponseCode code) {
+        return code == CoAP.ResponseCode.BAD_REQUEST || code == CoAP.ResponseCode.BAD_OPTION;
+    }
+
+    private Optional<Response> exchange(Request request, @Nullable Observation next, Duration patience)
+            throws IOException {
+        Key key = keyOf(request);
+        Exchange exchange = new Exchange(socket.nextId(), next);
+        exchange.acknowledged = !request.isConfirmable();
+        exchanges.put(key, exchange);
+        try {
+            socket.send(request.setMID(exchange.messageId), key.device());
+            return exchange.response
+                    .completeOnTimeout(Optional.empty(), patience.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        } finally {
+            if (exchanges.remove(key, exchange) && next != null) {
+                observations.put(key, next); // Only the answer may have been lost.
+            }
+        }
+    }
+
+    private void receive(SocketAddress from, Message message) {
+        if (!(message instanceof Response response)) {
+            if (message.getType() == CoAP.Type.ACK) {
+                exchanges.forEach((key, open) -> open.acknowledged |=
+                        open.messageId == message.getMID() && key.device().equals(from));
+            }
+            socket.answer(message, from, false);
+            return;
+        }
+        Key key = new Key(from, response.getToken());
+        Exchange open = exchanges.get(key);
+        Observation observation = observations.get(key);
+        boolean inAcknowledgement = response.getType() == CoAP.Type.ACK;
+        boolean answers = open != null
+                && (inAcknowledgement ? response.getMID() == open.messageId : open.acknowledged || observation == null);
+        if (open != null && answers && exchanges.remove(key, open)) {
+            if (open.next != null && response.getOptions().hasObserve()) {
+                open.next.begin(response.getOptions().getObserve(), nowMillis());
+                observations.put(key, open.next);
+            }
+            socket.answer(response, from, true);
+            open.response.complete(Optional.of(response));
+        } else if (observation != null && !inAcknowledgement) {
+            notified(observation, response, from);
+        } else {
+            socket.answer(response, from, false);
+        }
+    }
+
+    /** A response without Observe, such as an error, means that the device has ended the observation (section 3.2). */
+    private void notified(Observation observation, Response response, SocketAddress from) {
+        boolean goesOn = response.getOptions().hasObserve();
+        reports.heard(
+                observation.sensor,
+                goesOn
+                        ? observation.seqOf(response.getOptions().getObserve(), response.getMID(), nowMillis())
+                        : observation.end(),
+                goesOn ? answerIn(response, OptionalLong.empty()) : Optional.empty(),
+                accepted -> socket.answer(response, from, accepted));
+    }
+
+    private static Optional<Answer> answerIn(Response response, OptionalLong ageMillis) {
+        return response.isSuccess()
+                        && response.getPayloadSize() <= Payloads.MAX_BYTES
+                        && isWholeText(response.getOptions())
+                ? Optional.of(new Answer(response.getPayload(), ageMillis))
+                : Optional.empty();
     }
 
     /** A binary format must not be read as text, or the byte for 53 would pass for the digit 5. */
@@ -50,8 +190,24 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         return !more && (!options.hasContentFormat() || MediaTypeRegistry.isPrintable(options.getContentFormat()));
     }
 
+    private static byte[] tokenOf(String sensor, URI device) {
+        UUID name = UUID.nameUUIDFromBytes((sensor + " " + device).getBytes(StandardCharsets.UTF_8));
+        return ByteBuffer.allocate(TOKEN_BYTES)
+                .putLong(name.getMostSignificantBits() ^ name.getLeastSignificantBits())
+                .array();
+    }
+
+    private static Key keyOf(Request request) {
+        InetSocketAddress device = request.getDestinationContext().getPeerAddress();
+        return new Key(device, request.getToken());
+    }
+
+    private long nowMillis() {
+        return clock.monotonicNanos() / 1_000_000;
+    }
+
     @Override
-    public void close() {
-        endpoint.destroy();
+    public void close() throws IOException {
+        socket.close();
     }
 }

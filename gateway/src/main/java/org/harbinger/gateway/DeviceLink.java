@@ -12,5 +12,5 @@ interface DeviceLink {
     record Answer(byte[] body, OptionalLong cachedMillis) {}
 
     /** Sends one request, never twice, and blocks. Once this returns or throws, the request can no longer leave. */
-    Optional<Answer> ask(URI device, Duration patience) throws IOException, InterruptedException;
+    Optional<Answer> ask(URI device, Duration patience) throws IOException;
 }

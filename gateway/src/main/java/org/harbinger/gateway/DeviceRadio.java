@@ -6,10 +6,14 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.harbinger.gateway.DeviceLink.Answer;
 import org.harbinger.protocol.Radio;
+import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Result;
 import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,14 +26,17 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     private final Duration patience;
     private final Clock clock;
     private final HttpLink http;
-    private final CoapLink coap = new CoapLink();
+    private final CoapLink coap;
+    private volatile @Nullable Listener listener;
 
-    public DeviceRadio(Map<String, URI> devices, Duration patience, EventLoopGroup loops, Clock clock)
+    /** Armed devices report to {@code coapPort}, so it must be the same at every start. */
+    public DeviceRadio(Map<String, URI> devices, Duration patience, int coapPort, EventLoopGroup loops, Clock clock)
             throws IOException {
         this.devices = Map.copyOf(devices);
         this.patience = patience;
         this.clock = clock;
         this.http = new HttpLink(loops);
+        this.coap = new CoapLink(coapPort, clock, this::heard);
     }
 
     @Override
@@ -40,31 +47,63 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     @Override
     public void transmit(String sensor, long seq, Consumer<Reply> done) {
         URI device = Objects.requireNonNull(devices.get(sensor));
-        Thread.startVirtualThread(() -> done.accept(read(sensor, device)));
+        Thread.startVirtualThread(() -> done.accept(read(
+                sensor, sentMillis -> replyIn((isCoap(device) ? coap : http).ask(device, patience), sentMillis))));
     }
 
-    private Reply read(String sensor, URI device) {
-        long sentMillis = clock.wallMillis();
+    @Override
+    public void transmit(String sensor, long seq, Arm arm, Consumer<Reply> done) {
+        URI device = Objects.requireNonNull(devices.get(sensor));
+        if (!isCoap(device)) {
+            Radio.super.transmit(sensor, seq, arm, done);
+            return;
+        }
+        Thread.startVirtualThread(() -> done.accept(read(sensor, sentMillis -> {
+            CoapLink.Armed armed = coap.arm(sensor, device, seq, arm, patience);
+            return replyIn(armed.answer(), sentMillis).with(armed.hold());
+        })));
+    }
+
+    @Override
+    public void listen(Listener next) {
+        listener = next;
+    }
+
+    private void heard(String sensor, long seq, Optional<Answer> report, Consumer<Boolean> accept) {
+        Objects.requireNonNull(listener).heard(sensor, seq, replyIn(report, clock.wallMillis()), accept);
+    }
+
+    private static boolean isCoap(URI device) {
+        return device.getScheme().equals("coap");
+    }
+
+    private Reply replyIn(Optional<Answer> answer, long sentMillis) {
+        return answer.map(given -> Payloads.read(given.body(), given.cachedMillis(), sentMillis, clock.wallMillis()))
+                .orElse(Reply.NONE);
+    }
+
+    private interface Asking {
+        Reply ask(long sentMillis) throws IOException;
+    }
+
+    private Reply read(String sensor, Asking asking) {
         try {
-            Reply reply = (device.getScheme().equals("coap") ? coap : http)
-                    .ask(device, patience)
-                    .map(answer -> Payloads.read(answer.body(), answer.cachedMillis(), sentMillis, clock.wallMillis()))
-                    .orElse(Reply.NONE);
-            if (reply.equals(Reply.NONE)) {
+            Reply reply = asking.ask(clock.wallMillis());
+            if (reply.result() == Result.RESULT_NO_REPLY) {
                 LOG.info("No usable reply from {}", sensor);
             } else if (reply.result() == Result.RESULT_STALE_READING
                     && reply.ageMillis().orElse(Long.MAX_VALUE) > OLD_MILLIS) {
                 LOG.info("The reply from {} holds a time that is over an hour old, or that cannot be read", sensor);
             }
             return reply;
-        } catch (IOException | InterruptedException | IllegalArgumentException e) {
+        } catch (IOException | IllegalArgumentException e) {
             LOG.warn("Cannot ask {}: {}", sensor, e.toString());
             return Reply.NONE;
         }
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         coap.close();
     }
 }

@@ -18,7 +18,6 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -54,38 +53,20 @@ class DeviceRadioTest {
 
     @Test
     void aCoapDeviceHearsOneRequestWhetherItAnswersOrNot() throws Exception {
-        int port;
-        try (DatagramSocket free = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-            port = free.getLocalPort();
-        }
-        Path log = folder.resolve("coap.log");
-        String base = "coap://127.0.0.1:" + port;
         // It fails to send its fifth datagram.
-        Process device = new ProcessBuilder(
-                        "coap-server-notls", "-A", "127.0.0.1", "-p", "" + port, "-d", "5", "-v", "7", "-l", "5")
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
-        try {
-            while (device.isAlive() && !Files.readString(log).contains("endpoint")) {
-                Thread.sleep(20);
-            }
-            put(base + "/bikes", "7");
-            put(base + "/long", "7" + " ".repeat(900));
+        try (Libcoap device = new Libcoap(folder, "-l", "5")) {
+            device.put("/bikes", "7");
+            device.put("/long", "7" + " ".repeat(900));
 
-            assertThat(read(base + "/bikes")).isEqualTo(Reply.fresh(7));
-            assertThat(read(base + "/missing")).isEqualTo(Reply.NONE);
+            assertThat(read(device.url("/bikes"))).isEqualTo(Reply.fresh(7));
+            assertThat(read(device.url("/missing"))).isEqualTo(Reply.NONE);
             // Waited for past CoAP's first retransmission, which would come after 2 to 3 s.
-            assertThat(read(base + "/bikes")).isEqualTo(Reply.NONE);
-            assertThat(read(base + "/example_data"))
+            assertThat(read(device.url("/bikes"))).isEqualTo(Reply.NONE);
+            assertThat(read(device.url("/example_data")))
                     .as("an answer in several blocks")
                     .isEqualTo(Reply.NONE);
-        } finally {
-            device.destroy();
-            device.waitFor();
+            assertThat(device.stop("c:GET")).hasSize(4);
         }
-        assertThat(Files.readAllLines(log, StandardCharsets.ISO_8859_1).stream().filter(line -> line.contains("c:GET")))
-                .hasSize(4);
     }
 
     @Test
@@ -193,19 +174,12 @@ class DeviceRadioTest {
         }
     }
 
-    private static void put(String url, String value) throws Exception {
-        assertThat(new ProcessBuilder("coap-client-notls", "-m", "put", "-e", value, url)
-                        .start()
-                        .waitFor())
-                .isZero();
-    }
-
     private Reply read(String url) throws IOException {
         return read(url, Duration.ofSeconds(4));
     }
 
     private Reply read(String url, Duration patience) throws IOException {
-        try (DeviceRadio radio = new DeviceRadio(Map.of("s", URI.create(url)), patience, loops, RealHost.CLOCK)) {
+        try (DeviceRadio radio = new DeviceRadio(Map.of("s", URI.create(url)), patience, 0, loops, RealHost.CLOCK)) {
             CompletableFuture<Reply> reply = new CompletableFuture<>();
             radio.transmit("s", 1, reply::complete);
             return reply.join();

@@ -1,0 +1,88 @@
+package org.harbinger.gateway;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import org.eclipse.californium.core.coap.CoAP;
+import org.eclipse.californium.core.coap.EmptyMessage;
+import org.eclipse.californium.core.coap.Message;
+import org.eclipse.californium.core.coap.MessageFormatException;
+import org.eclipse.californium.core.coap.Token;
+import org.eclipse.californium.core.network.serialization.UdpDataParser;
+import org.eclipse.californium.core.network.serialization.UdpDataSerializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * CoAP messages on one UDP port, each sent exactly once. A whole CoAP stack would retransmit, fetch further blocks,
+ * register again and acknowledge by itself, and each of those is a contact that no ledger saw.
+ */
+final class CoapSocket implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CoapSocket.class);
+    private static final int MOST_DATAGRAM_BYTES = 2_048;
+
+    private final DatagramChannel channel = DatagramChannel.open();
+    private final AtomicInteger lastId =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+    /** {@code port} may be 0 for any. */
+    CoapSocket(int port) throws IOException {
+        try {
+            channel.bind(new InetSocketAddress(port));
+        } catch (BindException e) {
+            channel.close();
+            throw new IOException(
+                    "UDP port " + port + " cannot be opened for CoAP; choose another with --coap-port", e);
+        }
+    }
+
+    /** Passes on each well-formed message, on a thread of its own. */
+    void start(BiConsumer<SocketAddress, Message> receiver) {
+        Thread.ofPlatform().daemon().name("coap").start(() -> {
+            ByteBuffer datagram = ByteBuffer.allocate(MOST_DATAGRAM_BYTES);
+            while (channel.isOpen()) {
+                try {
+                    SocketAddress from = channel.receive(datagram.clear());
+                    receiver.accept(
+                            from,
+                            new UdpDataParser().parseMessage(Arrays.copyOf(datagram.array(), datagram.position())));
+                } catch (IOException | MessageFormatException | IllegalArgumentException | IllegalStateException e) {
+                    LOG.debug("Ignored a datagram", e);
+                }
+            }
+        });
+    }
+
+    int nextId() {
+        return lastId.incrementAndGet() & Message.MAX_MID;
+    }
+
+    /** When this returns, the datagram has left. */
+    void send(Message message, SocketAddress to) throws IOException {
+        channel.send(ByteBuffer.wrap(new UdpDataSerializer().getByteArray(message)), to);
+    }
+
+    /** Acknowledges a message if it asks for that, or rejects it (RFC 7252, 4.2 and 4.3). */
+    void answer(Message message, SocketAddress from, boolean accepted) {
+        if (message.getType() == CoAP.Type.CON || (!accepted && message.getType() == CoAP.Type.NON)) {
+            EmptyMessage answer = new EmptyMessage(accepted ? CoAP.Type.ACK : CoAP.Type.RST);
+            try {
+                send(answer.setMID(message.getMID()).setToken(Token.EMPTY), from);
+            } catch (IOException e) {
+                LOG.warn("Cannot answer {}: {}", from, e.toString());
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

@@ -1,0 +1,50 @@
+package org.harbinger.gateway;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import org.harbinger.protocol.Radio.Hold;
+import org.harbinger.protocol.wire.Arm;
+import org.harbinger.protocol.wire.Arming;
+
+/** An arm in the query parameters of draft-ietf-core-conditional-attributes. */
+final class Conditions {
+    /** They name two edges, and {@code c.pmin} is a bucket that holds one report and starts empty. */
+    static final Hold HOLD = new Hold(Arming.ARMING_ARMED, 2, 1);
+
+    /** CoAP repeats a notification without waiting for {@code c.pmin}, so that leaves a tenth of the rate for repeats. */
+    private static final int GAP_PERCENT = 110;
+    /** What a device's float can tell apart. */
+    private static final int DIGITS = 7;
+
+    private Conditions() {}
+
+    /**
+     * Either limit is crossed in both directions. Notifications are confirmable, so a lost one is repeated, and a device
+     * whose gateway has gone drops its arm (RFC 7641, 4.5).
+     */
+    static List<String> of(Arm arm) {
+        List<String> query = new ArrayList<>();
+        // A boolean resource takes no limits, and reports each change anyway.
+        if (!arm.getTwoState()) {
+            query.add("c.lt=" + decimal(arm.getEdges(0), RoundingMode.CEILING));
+            if (arm.getEdgesCount() > 1) {
+                query.add("c.gt=" + decimal(Math.nextDown(arm.getEdges(1)), RoundingMode.FLOOR));
+            }
+        }
+        query.add("c.pmin=" + Math.ceilDiv((long) arm.getGapMs() * GAP_PERCENT, 100_000));
+        query.add("c.con=1");
+        return query;
+    }
+
+    /** An edge next to zero is tiny, and is rounded to a number of decimals that a device can read. */
+    private static String decimal(double limit, RoundingMode rounding) {
+        return BigDecimal.valueOf(limit)
+                .round(new MathContext(DIGITS, rounding))
+                .setScale(2 * DIGITS, rounding)
+                .stripTrailingZeros()
+                .toPlainString();
+    }
+}

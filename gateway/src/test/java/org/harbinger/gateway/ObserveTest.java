@@ -1,0 +1,206 @@
+package org.harbinger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.eclipse.californium.core.coap.CoAP;
+import org.eclipse.californium.core.coap.Message;
+import org.eclipse.californium.core.coap.Response;
+import org.eclipse.californium.core.network.serialization.UdpDataParser;
+import org.eclipse.californium.core.network.serialization.UdpDataSerializer;
+import org.harbinger.protocol.Radio;
+import org.harbinger.protocol.Radio.Hold;
+import org.harbinger.protocol.Radio.Reply;
+import org.harbinger.protocol.wire.Arm;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.Transport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Arms as CoAP observations: against libcoap's server, and against a script for what that never does. */
+class ObserveTest implements Radio.Listener {
+    private static final Arm ARM = Arm.newBuilder()
+            .addEdges(4.5)
+            .setMostReports(63)
+            .setGapMs(300_000)
+            .setBurst(3)
+            .build();
+    private static final Arm CANCEL = Arm.getDefaultInstance();
+
+    private record Heard(long seq, Reply reply) {}
+
+    private final EventLoopGroup loops = Transport.newEventLoops("test", 1);
+    private final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
+    private volatile boolean accepting = true;
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void stop() {
+        loops.shutdownGracefully();
+    }
+
+    @Test
+    void aDeviceReportsUnderItsLatestArmAloneEvenAfterTheGatewayRestarts() throws Exception {
+        int port = Libcoap.freePort();
+        try (Libcoap device = new Libcoap(folder)) {
+            device.put("/bikes", "7");
+            try (DeviceRadio radio = radio(device.url("/bikes"), port)) {
+                assertThat(send(radio, 1, ARM).join()).isEqualTo(Reply.fresh(7).with(Conditions.HOLD));
+                device.put("/bikes", "2");
+                assertThat(heard.take()).isEqualTo(new Heard(2, Reply.fresh(2)));
+            }
+            try (DeviceRadio radio = radio(device.url("/bikes"), port)) {
+                send(radio, 65, ARM.toBuilder().addEdges(0.5).build()).join();
+                device.put("/bikes", "9");
+                assertThat(heard.take()).isEqualTo(new Heard(66, Reply.fresh(9)));
+
+                assertThat(send(radio, 129, CANCEL).join())
+                        .isEqualTo(Reply.fresh(9).with(Hold.CANCELLED));
+                device.put("/bikes", "3");
+                assertThat(heard.poll(300, TimeUnit.MILLISECONDS)).isNull();
+            }
+            assertThat(device.stop("c:2.05"))
+                    .as("three answers and two notifications")
+                    .hasSize(5);
+            assertThat(device.stop("c:GET").getFirst()).contains("c.lt=4.5", "c.pmin=330", "c.con=1");
+        }
+    }
+
+    @Test
+    void aRejectedReportEndsTheArm() throws Exception {
+        try (Libcoap device = new Libcoap(folder);
+                DeviceRadio radio = radio(device.url("/bikes"), 0)) {
+            device.put("/bikes", "7");
+            send(radio, 1, ARM).join();
+            accepting = false;
+            device.put("/bikes", "8");
+            heard.take();
+            device.put("/bikes", "9");
+
+            assertThat(heard.poll(300, TimeUnit.MILLISECONDS)).isNull();
+        }
+    }
+
+    @Test
+    void aResourceThatCannotBeObservedIsStillRead() throws Exception {
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            CompletableFuture<Reply> reply = send(radio, 1, ARM);
+            device.send(CoAP.Type.ACK, device.receive().getMID(), null, "7");
+
+            assertThat(reply.join()).isEqualTo(Reply.fresh(7).with(Hold.REFUSED));
+        }
+    }
+
+    @Test
+    void aRepeatedOrOvertakenNotificationIsNoNewsAndNoneIsTakenForAnAnswer() throws Exception {
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            CompletableFuture<Reply> reply = send(radio, 1, ARM);
+            device.send(CoAP.Type.ACK, device.receive().getMID(), (1 << 24) - 2, "7");
+            reply.join();
+            for (int[] idAndNumber : new int[][] {{10, 3}, {10, 3}, {9, (1 << 24) - 1}}) {
+                device.send(CoAP.Type.CON, idAndNumber[0], idAndNumber[1], "2");
+                assertThat(heard.take().seq()).isEqualTo(2);
+                assertThat(device.receive().getType()).isEqualTo(CoAP.Type.ACK);
+            }
+
+            reply = send(radio, 65, ARM);
+            int id = device.receive().getMID();
+            device.send(CoAP.Type.NON, 11, 4, "8");
+            device.send(CoAP.Type.ACK, id, 5, "1");
+            assertThat(heard.take()).isEqualTo(new Heard(3, Reply.fresh(8)));
+            assertThat(reply.join().value()).isEqualTo(1);
+
+            device.send(CoAP.Type.NON, 12, null, "1");
+            assertThat(heard.take()).as("the device ended it").isEqualTo(new Heard(66, Reply.NONE));
+        }
+    }
+
+    @Test
+    void edgesKeepTheirSidesInADevicesFloats() {
+        Arm.Builder arm = ARM.toBuilder().clearEdges();
+        assertThat(Conditions.of(
+                        arm.clone().addAllEdges(List.of(0.5, Math.nextUp(12.0))).build()))
+                .startsWith("c.lt=0.5", "c.gt=12");
+        assertThat(Conditions.of(
+                        arm.clone().addAllEdges(List.of(Math.nextUp(0.0), 0.1)).build()))
+                .startsWith("c.lt=0.00000000000001", "c.gt=0.09999999");
+        assertThat(Conditions.of(arm.addEdges(0.5).setTwoState(true).build())).containsExactly("c.pmin=330", "c.con=1");
+    }
+
+    private static final class Script implements AutoCloseable {
+        private final DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+        private final DatagramPacket packet = new DatagramPacket(new byte[0], 0);
+        private Message request;
+
+        Script() throws IOException {}
+
+        String url() {
+            return "coap://127.0.0.1:" + socket.getLocalPort() + "/bikes";
+        }
+
+        Message receive() throws IOException {
+            packet.setData(new byte[256]);
+            socket.receive(packet);
+            Message message = new UdpDataParser().parseMessage(Arrays.copyOf(packet.getData(), packet.getLength()));
+            request = message.getType() == CoAP.Type.CON ? message : request;
+            return message;
+        }
+
+        void send(CoAP.Type type, int id, Integer observe, String value) throws IOException {
+            Response response = new Response(CoAP.ResponseCode.CONTENT);
+            response.setType(type).setMID(id).setToken(request.getToken()).setPayload(value);
+            if (observe != null) {
+                response.getOptions().setObserve(observe);
+            }
+            packet.setData(new UdpDataSerializer().getByteArray(response));
+            socket.send(packet);
+        }
+
+        @Override
+        public void close() {
+            socket.close();
+        }
+    }
+
+    private DeviceRadio radio(String url, int port) throws IOException {
+        DeviceRadio radio =
+                new DeviceRadio(Map.of("s", URI.create(url)), Duration.ofSeconds(4), port, loops, RealHost.CLOCK);
+        radio.listen(this);
+        return radio;
+    }
+
+    private static CompletableFuture<Reply> send(DeviceRadio radio, long seq, Arm arm) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        radio.transmit("s", seq, arm, reply::complete);
+        return reply;
+    }
+
+    @Override
+    public void heard(String sensor, long seq, Reply reply, Consumer<Boolean> answer) {
+        answer.accept(accepting);
+        heard.add(new Heard(seq, reply));
+    }
+
+    @Override
+    public void missed() {}
+}
