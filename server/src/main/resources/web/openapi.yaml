@@ -53,6 +53,8 @@ paths:
         - {name: models, in: query, schema: {type: boolean}, description: "Include each sensor's model"}
         - {name: min_misses, in: query, schema: {type: integer}, description: "Only sensors with this many unanswered contacts in a row"}
         - {name: stuck, in: query, schema: {type: boolean}, description: "Only stuck sensors"}
+        - {name: part, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "Which of the parts; repeat it for each page"}
+        - {name: parts, in: query, schema: {type: integer, minimum: 1, maximum: 1024, default: 1}, description: "Divides the listing, to be read in parallel"}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SensorPage"}}}}
         default: {$ref: "#/components/responses/Problem"}

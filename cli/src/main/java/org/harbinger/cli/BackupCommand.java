@@ -42,7 +42,10 @@ final class BackupCommand implements Runnable {
     /** Gives the number of sensors saved: all that stayed registered, each as it was at some moment of the call. */
     static long save(Operator operator, Path file) {
         BackupFile.Catalog catalog = catalogOf(operator);
-        Pages pages = new Pages(cursor -> page(operator, catalog, cursor));
+        Pages<BackupFile.Lines> pages = new Pages<>(Pages.Fetch.from(operator, "&models=true"), sensors -> {
+            requireCovered(catalog, sensors);
+            return BackupFile.Lines.of(sensors);
+        });
         try {
             return BackupFile.write(file, catalog, pages);
         } catch (IOException e) {
@@ -68,13 +71,6 @@ final class BackupCommand implements Runnable {
                                 .join()
                                 .path("keys"),
                         new TypeReference<List<BackupFile.Key>>() {}));
-    }
-
-    private static SensorState.Page page(Operator operator, BackupFile.Catalog catalog, @Nullable String cursor) {
-        SensorState.Page page =
-                operator.listSensors(cursor, Operator.BATCH_ROWS, true).join();
-        requireCovered(catalog, page.sensors());
-        return page;
     }
 
     /** Refuses to write a backup that could not be restored. */

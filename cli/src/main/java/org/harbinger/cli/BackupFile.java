@@ -10,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +26,7 @@ import org.harbinger.wire.Model;
 import org.harbinger.wire.SensorState;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.MappingIterator;
 
 /**
  * A backup: gzipped JSON Lines, with the {@link Catalog} first and then one sensor a line. Gzip's own checksum and
@@ -49,6 +49,26 @@ final class BackupFile {
     /** An app's key, without its secret. */
     record Key(String name, double queriesPerSecond, String secretHash) {}
 
+    /** Some sensors, as JSON Lines. */
+    record Lines(byte[] json, int count) {
+        static Lines of(List<SensorState> sensors) {
+            return new Lines(Json.lines(sensors), sensors.size());
+        }
+
+        /** The highest number of a reading. It reads every line, and so finds one that is no sensor. */
+        long highestSeq() {
+            try (MappingIterator<SensorState> sensors =
+                    Json.MAPPER.readerFor(SensorState.class).readValues(json)) {
+                long highest = 0;
+                while (sensors.hasNextValue()) {
+                    SensorState.LastReading reading = sensors.nextValue().reading();
+                    highest = reading == null ? highest : Math.max(highest, reading.seq());
+                }
+                return highest;
+            }
+        }
+    }
+
     /** Models hardly compress, so the usual level takes far longer for little. */
     private static final class QuickGzip extends GZIPOutputStream {
         QuickGzip(OutputStream out) throws IOException {
@@ -60,7 +80,7 @@ final class BackupFile {
     private BackupFile() {}
 
     /** Creates {@code file}, for its owner only, and counts its sensors. It appears only once it is whole and on disk. */
-    static long write(Path file, Catalog catalog, Iterator<List<SensorState>> pages) throws IOException {
+    static long write(Path file, Catalog catalog, Iterator<Lines> pages) throws IOException {
         if (Files.exists(file)) {
             throw new IOException(file + " exists, and a backup never replaces a file");
         }
@@ -74,9 +94,9 @@ final class BackupFile {
             try (OutputStream out = new QuickGzip(Files.newOutputStream(draft))) {
                 out.write(Json.lines(List.of(catalog)));
                 while (pages.hasNext()) {
-                    List<SensorState> page = pages.next();
-                    sensors += page.size();
-                    out.write(Json.lines(page));
+                    Lines page = pages.next();
+                    sensors += page.count;
+                    out.write(page.json);
                 }
             }
             try (FileChannel written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
@@ -90,7 +110,7 @@ final class BackupFile {
     }
 
     /** Hands {@code file}'s sensors to {@code batches}, and gives its catalog. Damage may show only at the end. */
-    static Catalog read(Path file, Consumer<List<SensorState>> batches) throws IOException {
+    static Catalog read(Path file, Consumer<Lines> batches) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new IOException("there is no file " + file);
         }
@@ -101,15 +121,19 @@ final class BackupFile {
             if (head.path("format").asInt(0) != FORMAT) {
                 throw new IOException(file + " is not a backup, or is from a later version of Harbinger");
             }
-            List<SensorState> batch = new ArrayList<>();
-            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-                batch.add(Json.MAPPER.readValue(line, SensorState.class));
-                if (batch.size() == Operator.BATCH_ROWS) {
-                    batches.accept(batch);
-                    batch = new ArrayList<>();
+            StringBuilder batch = new StringBuilder();
+            int count = 0;
+            for (String line = lines.readLine(); line != null || count > 0; line = lines.readLine()) {
+                if (line != null) {
+                    batch.append(line).append('\n');
+                    count++;
+                }
+                if (line == null || count == Operator.BATCH_ROWS) {
+                    batches.accept(new Lines(batch.toString().getBytes(StandardCharsets.UTF_8), count));
+                    batch.setLength(0);
+                    count = 0;
                 }
             }
-            batches.accept(batch);
             return Json.MAPPER.treeToValue(head, Catalog.class);
         } catch (ZipException | EOFException | JacksonException damaged) {
             throw new IOException(file + " is damaged, cut short or not a backup", damaged);

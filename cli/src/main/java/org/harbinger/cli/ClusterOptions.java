@@ -14,6 +14,7 @@ import java.util.function.Function;
 import org.harbinger.api.Refusal;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
+import org.harbinger.transfer.Pages;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -46,6 +47,7 @@ final class ClusterOptions {
     /** A client that sends {@code HARBINGER_API_KEY}, if that is set. */
     HarbingerClient connect() {
         return HarbingerClient.to(urls)
+                .threads(Pages.PARTS)
                 .trust(trusted)
                 .apiKey(System.getenv("HARBINGER_API_KEY"))
                 .build();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -18,7 +19,6 @@ import org.harbinger.client.Operator;
 import org.harbinger.transfer.Pipeline;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Model;
-import org.harbinger.wire.SensorState;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,18 +65,17 @@ final class RestoreCommand implements Runnable {
         boolean resumed = mark(operator, "PUT");
         AtomicLong highestSeq = new AtomicLong();
         Catalog saved;
-        try {
+        try (Pipeline pipeline = new Pipeline()) {
             saved = BackupFile.read(
                     file,
-                    batch -> batch.stream()
-                            .map(SensorState::reading)
-                            .filter(Objects::nonNull)
-                            .forEach(reading -> highestSeq.accumulateAndGet(reading.seq(), Math::max)));
-        } catch (IOException e) {
+                    batch -> pipeline.submit(batch::highestSeq, seq -> highestSeq.accumulateAndGet(seq, Math::max)));
+            pipeline.finish();
+        } catch (IOException | CompletionException e) {
             if (!resumed) {
                 mark(operator, "DELETE");
             }
-            throw new UncheckedIOException(e.getMessage(), e);
+            throw new IllegalArgumentException(
+                    e instanceof IOException ? e.getMessage() : file + " is not a backup", e);
         }
         restoreCatalog(operator, saved);
         operator.call("POST", "/v1/restores", Map.of("highest_seq", highestSeq.get()))
@@ -130,8 +129,8 @@ final class RestoreCommand implements Runnable {
         try (Pipeline pipeline = new Pipeline()) {
             BackupFile.read(
                     file,
-                    batch ->
-                            pipeline.submit(() -> operator.restoreSensors(batch).join(), report -> {
+                    batch -> pipeline.submit(
+                            () -> operator.restoreSensors(batch.json()).join(), report -> {
                                 requireAllSaved(report);
                                 added.addAndGet(report.created());
                             }));

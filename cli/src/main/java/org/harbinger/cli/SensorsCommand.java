@@ -4,7 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.api.SensorDraft;
-import org.harbinger.client.Operator;
+import org.harbinger.transfer.Pages;
+import org.harbinger.wire.Json;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -136,13 +137,12 @@ final class SensorsCommand {
     private List<JsonNode> listed(String filter) {
         return cluster.asOperator(operator -> {
             List<JsonNode> found = new ArrayList<>();
-            String first = "/v1/sensors?limit=" + Operator.BATCH_ROWS + "&" + filter;
-            for (String target = first; target != null; ) {
-                JsonNode page = operator.call("GET", target, null).join();
-                page.path("sensors").forEach(found::add);
-                JsonNode cursor = page.path("next_cursor");
-                target = cursor.isString() ? first + "&cursor=" + Url.encode(cursor.asString()) : null;
-            }
+            new Pages<List<JsonNode>>(
+                            Pages.Fetch.from(operator, "&" + filter),
+                            page -> page.stream()
+                                    .<JsonNode>map(Json.MAPPER::valueToTree)
+                                    .toList())
+                    .forEachRemaining(found::addAll);
             return found;
         });
     }

@@ -61,7 +61,8 @@ class BackupTest {
             BackupFile.write(
                     halting,
                     catalog,
-                    List.of(List.of(withHistory(stray, new byte[] {1}))).iterator());
+                    List.of(BackupFile.Lines.of(List.of(withHistory(stray, new byte[] {1}))))
+                            .iterator());
             assertThatThrownBy(() -> RestoreCommand.restore(fresh.operator, halting))
                     .hasMessageContaining("stopped at sensor");
             assertThatThrownBy(() -> RestoreCommand.restore(fresh.operator, cut))
@@ -86,7 +87,10 @@ class BackupTest {
 
             Path read = folder.resolve("read");
             BackupFile.write(
-                    read, catalog, List.of(List.of(withHistory(stray, null))).iterator());
+                    read,
+                    catalog,
+                    List.of(BackupFile.Lines.of(List.of(withHistory(stray, null))))
+                            .iterator());
             fresh.operator.deleteSensor("é/1").join();
             RestoreCommand.restore(fresh.operator, read);
             SensorState back = fresh.operator.sensor("é/1").join();

@@ -56,9 +56,9 @@ public final class Operator {
         return send("POST", "/v1/sensors?dry_run=" + dryRun, Json.lines(sensors), BulkReport.class);
     }
 
-    /** Adds those of a backup's sensors that are not registered, during a restore. */
-    public CompletableFuture<BulkReport> restoreSensors(List<SensorState> saved) {
-        return send("POST", "/v1/restores/current/sensors", Json.lines(saved), BulkReport.class);
+    /** Adds those of a backup's lines of {@link SensorState} that are not registered, during a restore. */
+    public CompletableFuture<BulkReport> restoreSensors(byte[] jsonLines) {
+        return send("POST", "/v1/restores/current/sensors", jsonLines, BulkReport.class);
     }
 
     public CompletableFuture<SensorState> sensor(String id) {
@@ -73,8 +73,13 @@ public final class Operator {
 
     /** One page of all sensors, from the start if {@code cursor} is null. */
     public CompletableFuture<SensorState.Page> listSensors(@Nullable String cursor, int limit, boolean withModels) {
+        return listSensors("limit=" + limit + "&models=" + withModels, cursor);
+    }
+
+    /** The same, with any of the listing's parameters, as in {@code min_misses=3&limit=100}. */
+    public CompletableFuture<SensorState.Page> listSensors(String parameters, @Nullable String cursor) {
         String from = cursor == null ? "" : "&cursor=" + Url.encode(cursor);
-        return call("GET", "/v1/sensors?limit=" + limit + "&models=" + withModels + from, null, SensorState.Page.class);
+        return call("GET", "/v1/sensors?" + parameters + from, null, SensorState.Page.class);
     }
 
     /** Says whether there was such a sensor. */

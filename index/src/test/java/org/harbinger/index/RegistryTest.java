@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.harbinger.index.TestCluster.KIND;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,6 +85,24 @@ class RegistryTest {
         assertThat(cluster.await(cluster.registry().getAll(List.of("dock", "full"), false)))
                 .map(found -> found.sensor().attributes())
                 .containsExactly(Map.of("lit", "yes", "fee", "2"), full);
+    }
+
+    @Test
+    void shouldListEachSensorInExactlyOneShare() {
+        List<Sensor> sensors = cluster.register(40);
+        for (int parts : new int[] {2, 3, 50}) {
+            List<Sensor> listed = new ArrayList<>();
+            for (int part = 0; part < parts; part++) {
+                String cursor = null;
+                do {
+                    Registry.Page page =
+                            cluster.await(registry.list(new Registry.Share(part, parts), cursor, 3, false));
+                    page.sensors().forEach(found -> listed.add(found.sensor()));
+                    cursor = page.next();
+                } while (cursor != null);
+            }
+            assertThat(listed).containsExactlyInAnyOrderElementsOf(sensors);
+        }
     }
 
     @Test

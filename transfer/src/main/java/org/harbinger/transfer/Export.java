@@ -2,6 +2,7 @@ package org.harbinger.transfer;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.time.Instant;
 import java.util.List;
@@ -23,26 +24,29 @@ public final class Export {
 
     private final Format format;
     private final Writer out;
-    private final CsvWriter csv;
-    private long written;
+
+    /** Some sensors as the file has them, each after a comma if it is a list. */
+    private record Written(String text, int sensors) {}
 
     /** The caller closes {@code out}, which must encode as UTF-8. */
     public Export(Format format, Writer out) {
         this.format = format;
         this.out = out;
-        this.csv = CsvWriter.builder().bufferSize(0).build(out);
     }
 
     /** Writes the {@code wanted} sensors, and says how many there were. */
     public long run(Registry registry, Predicate<Sensor> wanted, Progress progress) throws IOException {
-        Pages pages = new Pages(registry::list);
+        Pages<Written> pages = new Pages<>(
+                registry::list,
+                page -> write(
+                        page.stream().map(SensorState::sensor).filter(wanted).toList()));
+        long written = 0;
         out.write(opening());
         while (pages.hasNext()) {
-            for (SensorState state : pages.next()) {
-                if (wanted.test(state.sensor())) {
-                    write(state.sensor());
-                }
-            }
+            Written page = pages.next();
+            boolean opensList = written == 0 && page.sensors > 0 && (format == Format.GEOJSON || format == Format.GBFS);
+            out.write(opensList ? page.text.substring(1) : page.text);
+            written += page.sensors;
             progress.at("Exporting", written, 0);
         }
         out.write(
@@ -67,14 +71,19 @@ public final class Export {
         };
     }
 
-    private void write(Sensor sensor) throws IOException {
-        String comma = written++ == 0 ? "\n" : ",\n";
-        switch (format) {
-            case CSV -> csv.writeRecord(cells(sensor));
-            case JSONL -> out.write(Json.MAPPER.writeValueAsString(sensor) + "\n");
-            case GEOJSON -> out.write(comma + Json.MAPPER.writeValueAsString(feature(sensor)));
-            case GBFS -> out.write(comma + Json.MAPPER.writeValueAsString(Gbfs.station(sensor)));
+    private Written write(List<Sensor> sensors) {
+        StringWriter text = new StringWriter();
+        CsvWriter csv = CsvWriter.builder().bufferSize(0).build(text);
+        for (Sensor sensor : sensors) {
+            switch (format) {
+                case CSV -> csv.writeRecord(cells(sensor));
+                case JSONL ->
+                    text.append(Json.MAPPER.writeValueAsString(sensor)).append('\n');
+                case GEOJSON -> text.append(",\n").append(Json.MAPPER.writeValueAsString(feature(sensor)));
+                case GBFS -> text.append(",\n").append(Json.MAPPER.writeValueAsString(Gbfs.station(sensor)));
+            }
         }
+        return new Written(text.toString(), sensors.size());
     }
 
     private static List<String> cells(Sensor sensor) {

@@ -1,36 +1,68 @@
 package org.harbinger.transfer;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.harbinger.client.Operator;
 import org.harbinger.wire.SensorState;
 import org.jspecify.annotations.Nullable;
 
-/** The pages of a listing of sensors. Each is fetched while the caller works on the one before. For one thread. */
-public final class Pages implements Iterator<List<SensorState>> {
-    private final Function<@Nullable String, SensorState.Page> fetch;
-    private @Nullable CompletableFuture<SensorState.Page> next;
+/**
+ * What becomes of each page of a listing of all sensors. The listing's parts are fetched and worked on at the same time,
+ * and their pages come in turn, so the order is the same in every run. For one thread.
+ */
+public final class Pages<T> implements Iterator<T> {
+    public static final int PARTS = 4;
 
-    /** {@code fetch} gives the page at a cursor, or the first for null. It is called on other threads. */
-    public Pages(Function<@Nullable String, SensorState.Page> fetch) {
+    /** Gives the page of a part at a cursor, or its first for null. It is called on other threads. */
+    public interface Fetch {
+        SensorState.Page page(int part, @Nullable String cursor);
+
+        /** {@code options} are more parameters of the listing, each after an ampersand. */
+        static Fetch from(Operator operator, String options) {
+            return (part, cursor) -> operator.listSensors(
+                            "part=" + part + "&parts=" + PARTS + "&limit=" + Operator.BATCH_ROWS + options, cursor)
+                    .join();
+        }
+    }
+
+    private record Done<T>(int part, @Nullable String nextCursor, T result) {}
+
+    private final Fetch fetch;
+    private final Function<List<SensorState>, T> work;
+    private final Deque<CompletableFuture<Done<T>>> underWay = new ArrayDeque<>();
+
+    public Pages(Fetch fetch, Function<List<SensorState>, T> work) {
         this.fetch = fetch;
-        this.next = CompletableFuture.completedFuture(fetch.apply(null));
+        this.work = work;
+        for (int part = 0; part < PARTS; part++) {
+            start(part, null);
+        }
     }
 
     @Override
     public boolean hasNext() {
-        return next != null;
+        return !underWay.isEmpty();
     }
 
     @Override
-    public List<SensorState> next() {
-        if (next == null) {
-            throw new NoSuchElementException();
+    public T next() {
+        Done<T> done = underWay.remove().join();
+        if (done.nextCursor != null) {
+            start(done.part, done.nextCursor);
         }
-        SensorState.Page page = next.join();
-        next = page.nextCursor() == null ? null : CompletableFuture.supplyAsync(() -> fetch.apply(page.nextCursor()));
-        return page.sensors();
+        return done.result;
+    }
+
+    private void start(int part, @Nullable String cursor) {
+        underWay.add(CompletableFuture.supplyAsync(
+                () -> {
+                    SensorState.Page page = fetch.page(part, cursor);
+                    return new Done<>(part, page.nextCursor(), work.apply(page.sensors()));
+                },
+                Thread::startVirtualThread));
     }
 }

@@ -17,7 +17,8 @@ public interface Registry {
 
     BulkReport putSensors(List<? extends SensorWrite> sensors, boolean dryRun);
 
-    SensorState.Page list(@Nullable String cursor);
+    /** As {@link Pages.Fetch}. */
+    SensorState.Page list(int part, @Nullable String cursor);
 
     List<Kind> kinds();
 

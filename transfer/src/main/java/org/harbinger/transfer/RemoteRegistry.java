@@ -34,8 +34,8 @@ public record RemoteRegistry(Operator operator) implements Registry {
     }
 
     @Override
-    public SensorState.Page list(@Nullable String cursor) {
-        return operator.listSensors(cursor, Operator.BATCH_ROWS, false).join();
+    public SensorState.Page list(int part, @Nullable String cursor) {
+        return Pages.Fetch.from(operator, "").page(part, cursor);
     }
 
     @Override

@@ -57,8 +57,9 @@ final class MemoryRegistry implements Registry {
     }
 
     @Override
-    public synchronized SensorState.Page list(@Nullable String cursor) {
+    public synchronized SensorState.Page list(int part, @Nullable String cursor) {
         List<SensorState> page = sensors.tailMap(cursor == null ? "" : cursor, false).values().stream()
+                .filter(sensor -> Math.floorMod(sensor.id().hashCode(), Pages.PARTS) == part)
                 .limit(PAGE)
                 .map(sensor -> new SensorState(sensor, 1, null, 0, 0, false, 0, null))
                 .toList();

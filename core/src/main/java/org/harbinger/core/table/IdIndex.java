@@ -3,12 +3,13 @@ package org.harbinger.core.table;
 /**
  * Finds the number of an id in an {@link IdColumn}. For one thread.
  *
- * <p>It is a hash table with linear probing that holds nothing but the numbers. Unlike a library's, its places are as
- * narrow as those numbers and its size need not be a power of two, so a shard's sensor costs three bytes and not eight.
+ * <p>It is a hash table with linear probing that holds the numbers and a byte of each hash. Unlike a library's, its places are as
+ * narrow as those numbers and its size need not be a power of two, so a shard's sensor costs five bytes and not eight.
  */
 public final class IdIndex {
     public static final int NONE = -1;
 
+    private static final byte FREE = 0;
     private static final double MOST_LOAD = 0.75;
     private static final double LOAD_AFTER_GROWING = 0.55;
 
@@ -18,6 +19,9 @@ public final class IdIndex {
     /** A number plus one, or 0 for a free place. */
     private NarrowColumn places = new NarrowColumn(length);
 
+    /** Some bits of the hash at each place, which spare nearly every look at another id's text. */
+    private byte[] tags = new byte[length];
+
     private int size;
 
     public IdIndex(IdColumn ids) {
@@ -26,11 +30,13 @@ public final class IdIndex {
 
     /** The number of {@code id}, or {@link #NONE}. */
     public int get(byte[] id) {
-        int place = homeOf(IdColumn.hash(id, 0, id.length));
-        while (numberAt(place) != NONE && !ids.matches(numberAt(place), id)) {
-            place = after(place);
+        int hash = IdColumn.hash(id, 0, id.length);
+        for (int place = homeOf(hash); tags[place] != FREE; place = after(place)) {
+            if (tags[place] == tagOf(hash) && ids.matches(numberAt(place), id)) {
+                return numberAt(place);
+            }
         }
-        return numberAt(place);
+        return NONE;
     }
 
     /** Takes in a number. While its id has two, either may be found. */
@@ -40,6 +46,7 @@ public final class IdIndex {
             int oldLength = length;
             length = (int) (size / LOAD_AFTER_GROWING);
             places = new NarrowColumn(length);
+            tags = new byte[length];
             for (int place = 0; place < oldLength; place++) {
                 if (old.get(place) != 0) {
                     insert((int) old.get(place) - 1);
@@ -50,10 +57,12 @@ public final class IdIndex {
     }
 
     private void insert(int number) {
-        int place = homeOf(ids.hash(number));
-        while (numberAt(place) != NONE) {
+        int hash = ids.hash(number);
+        int place = homeOf(hash);
+        while (tags[place] != FREE) {
             place = after(place);
         }
+        tags[place] = tagOf(hash);
         places.set(place, number + 1L);
     }
 
@@ -70,10 +79,12 @@ public final class IdIndex {
             int home = homeOf(ids.hash(numberAt(place)));
             if (Math.floorMod(place - home, length) >= Math.floorMod(place - gap, length)) {
                 places.set(gap, places.get(place));
+                tags[gap] = tags[place];
                 gap = place;
             }
         }
         places.set(gap, 0);
+        tags[gap] = FREE;
         size--;
     }
 
@@ -83,6 +94,10 @@ public final class IdIndex {
 
     private int homeOf(int hash) {
         return (int) ((Integer.toUnsignedLong(hash) * length) >>> Integer.SIZE);
+    }
+
+    private static byte tagOf(int hash) {
+        return (byte) (hash | 0x80);
     }
 
     private int after(int place) {

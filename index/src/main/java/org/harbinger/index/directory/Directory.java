@@ -129,14 +129,17 @@ public final class Directory implements Registry {
     }
 
     @Override
-    public CompletableFuture<Page> list(@Nullable String cursor, int limit, boolean withModels) {
+    public CompletableFuture<Page> list(Share share, @Nullable String cursor, int limit, boolean withModels) {
         return map.serve(patience -> {
             Refusal.require(limit >= 1 && limit <= MAX_BATCH, "limit", "must be from 1 to " + MAX_BATCH);
-            ListCursor at = ListCursor.parse(cursor, map.topology());
+            ListCursor at = ListCursor.parse(cursor, share, map.topology());
+            if (at.partition() >= map.topology().directoryGroups().size()) {
+                return CompletableFuture.completedFuture(new Page(List.of(), null));
+            }
             return patience.retry(() -> partitions.page(at.partition(), at.row(), limit))
                     .thenCompose(rows -> registered(
                                     rows.stream().map(Row::getId).toList(), withModels, patience)
-                            .thenApply(found -> new Page(found, at.next(rows.size(), limit, map.topology()))));
+                            .thenApply(found -> new Page(found, at.next(rows.size(), limit, share, map.topology()))));
         });
     }
 

@@ -1,13 +1,12 @@
 package org.harbinger.index.directory;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.harbinger.core.table.IdColumn;
 import org.harbinger.core.table.IdIndex;
 import org.harbinger.core.table.NarrowColumn;
@@ -28,12 +27,15 @@ final class DirectoryTable {
     private final IdColumn ids = new IdColumn();
     private final IdIndex numbers = new IdIndex(ids);
     private final List<String> kindNames = new ArrayList<>();
-    private final Map<Integer, Intent> intents = new TreeMap<>();
+    private final Map<Integer, Intent> intents = new HashMap<>();
     private final Map<Integer, Carried> tombstones = new HashMap<>();
     private final NarrowColumn epochs = new NarrowColumn(0);
     private long[] cells = new long[0];
     /** A position in {@link #kindNames} plus one, or {@link #NO_HOME}. */
     private final NarrowColumn kinds = new NarrowColumn(0);
+
+    private String lastId = "";
+    private int lastNumber = IdIndex.NONE;
 
     /** The columns, either live or copied. */
     record View(
@@ -83,15 +85,24 @@ final class DirectoryTable {
 
     /** The row of {@code id}; one with epoch 0 and no home if the id is new. */
     Row get(String id) {
-        int number = numbers.get(ByteString.copyFromUtf8(id).toByteArray());
+        int number = numberOf(id);
         return number == IdIndex.NONE ? Row.newBuilder().setId(id).build() : view().row(number);
     }
 
+    /** A command gets a row and then puts it, and the look-up is most of its cost. */
+    private int numberOf(String id) {
+        if (!id.equals(lastId)) {
+            lastId = id;
+            lastNumber = numbers.get(id.getBytes(StandardCharsets.UTF_8));
+        }
+        return lastNumber;
+    }
+
     void put(Row row) {
-        byte[] id = row.getIdBytes().toByteArray();
-        int number = numbers.get(id);
+        int number = numberOf(row.getId());
         if (number == IdIndex.NONE) {
-            number = ids.add(id);
+            number = ids.add(row.getId().getBytes(StandardCharsets.UTF_8));
+            lastNumber = number;
             numbers.put(number);
             makeRoom();
         }
@@ -112,7 +123,7 @@ final class DirectoryTable {
 
     /** Up to {@code limit} rows whose change has begun and not finished, the oldest ids first. */
     List<Row> unfinished(int limit) {
-        return intents.keySet().stream().limit(limit).map(view()::row).toList();
+        return intents.keySet().stream().sorted().limit(limit).map(view()::row).toList();
     }
 
     private void makeRoom() {

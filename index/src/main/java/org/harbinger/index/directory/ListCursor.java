@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 record ListCursor(int partition, int row) {
     private static final Pattern TEXT = Pattern.compile("(\\d{1,18})-(\\d{1,9})");
 
-    /** The start, if {@code text} is null. */
-    static ListCursor parse(@Nullable String text, Topology topology) {
+    /** The start of the share, if {@code text} is null. */
+    static ListCursor parse(@Nullable String text, Registry.Share share, Topology topology) {
         if (text == null) {
-            return new ListCursor(0, 0);
+            return new ListCursor(share.part(), 0);
         }
         Matcher parts = TEXT.matcher(text);
         GroupEntry group = parts.matches() ? topology.group(Long.parseLong(parts.group(1))) : null;
@@ -27,11 +27,12 @@ record ListCursor(int partition, int row) {
 
     /** The cursor after a page that found {@code rows} of the {@code limit} that it asked for; null at the end. */
     @Nullable
-    String next(int rows, int limit, Topology topology) {
+    String next(int rows, int limit, Registry.Share share, Topology topology) {
         List<GroupEntry> groups = topology.directoryGroups();
         if (rows == limit) {
             return groups.get(partition).getId() + "-" + (row + rows);
         }
-        return partition + 1 < groups.size() ? groups.get(partition + 1).getId() + "-0" : null;
+        int following = partition + share.parts();
+        return following < groups.size() ? groups.get(following).getId() + "-0" : null;
     }
 }

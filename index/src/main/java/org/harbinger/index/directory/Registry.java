@@ -74,6 +74,14 @@ public interface Registry {
     /** Some sensors, and the cursor of the next page if there is one. A page before the last may be empty. */
     record Page(List<Registered> sensors, @Nullable String next) {}
 
+    /** One of several listings that together have each sensor once, and that can be read at the same time. */
+    record Share(int part, int parts) {
+        public Share {
+            Refusal.require(parts >= 1 && parts <= 1024, "parts", "must be from 1 to 1024");
+            Refusal.require(part >= 0 && part < parts, "part", "must be from 0 to one less than parts");
+        }
+    }
+
     /** Registers, changes or moves a sensor. Its budget and sequence number carry over, even from a removed one. */
     CompletableFuture<Saved> put(SensorWrite sensor);
 
@@ -105,7 +113,12 @@ public interface Registry {
      * Up to {@code limit} sensors, from the start if {@code cursor} is null. A sensor that stays registered is on
      * exactly one page, however it moves. Cursors do not expire.
      */
-    CompletableFuture<Page> list(@Nullable String cursor, int limit, boolean withModels);
+    default CompletableFuture<Page> list(@Nullable String cursor, int limit, boolean withModels) {
+        return list(new Share(0, 1), cursor, limit, withModels);
+    }
+
+    /** The same, for one share of the sensors. */
+    CompletableFuture<Page> list(Share share, @Nullable String cursor, int limit, boolean withModels);
 
     CompletableFuture<Saved> putModel(ModelUpload upload);
 

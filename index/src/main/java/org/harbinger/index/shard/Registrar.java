@@ -144,6 +144,9 @@ final class Registrar {
         }
         if (row.hasCarried()) {
             forgetIfElsewhere(slot, row.getCarried());
+        }
+        // A first version, as from a backup, was nowhere before.
+        if (row.hasCarried() && row.getVersion() > 1) {
             note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, point(row.getLat(), row.getLon()), null);
         }
     }

@@ -60,7 +60,7 @@ public final class SensorRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.of("GET /v1/sensors", OPERATOR, this::list)
-                        .taking("cursor", "limit", "models", "min_misses", "stuck"),
+                        .taking("cursor", "limit", "models", "min_misses", "stuck", "part", "parts"),
                 Route.of("POST /v1/sensors", OPERATOR, this::putAll)
                         .taking("dry_run")
                         .withBodyUpTo(JsonLines.MAX_BYTES),
@@ -118,8 +118,12 @@ public final class SensorRoutes {
         int minMisses = given.integer("min_misses", 0);
         boolean onlyStuck = given.flag("stuck");
         boolean models = given.flag("models");
-        Registry.Page page =
-                registry.list(given.optional("cursor"), limit, models).join();
+        Registry.Page page = registry.list(
+                        new Registry.Share(given.integer("part", 0), given.integer("parts", 1)),
+                        given.optional("cursor"),
+                        limit,
+                        models)
+                .join();
         List<SensorState> sensors = page.sensors().stream()
                 .filter(sensor -> sensor.misses() >= minMisses && (sensor.stuck() || !onlyStuck))
                 .map(sensor -> stateOf(sensor, models))
