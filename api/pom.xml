@@ -11,6 +11,7 @@
 
   <properties>
     <!-- Apps depend on this module. -->
+    <maven.compiler.release>17</maven.compiler.release>
     <maven.source.skip>false</maven.source.skip>
   </properties>
 </project>

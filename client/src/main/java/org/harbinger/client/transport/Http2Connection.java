@@ -41,6 +41,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     private final Http2ConnectionHandler codec;
     private final ChannelFuture connected;
     private final Map<Integer, Stream> streams = new LinkedHashMap<>();
+    private final List<Integer> unwanted = new ArrayList<>();
     /** Null until requests may be written. */
     private @Nullable ChannelHandlerContext context;
 
@@ -197,6 +198,13 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
             flushDue = true;
             dialer.loop().execute(() -> {
                 flushDue = false;
+                // Only now, since Netty logs each frame that it reads between a reset and its flush.
+                for (int id : unwanted) {
+                    if (codec.connection().stream(id) != null) {
+                        codec.resetStream(writer, id, Http2Error.CANCEL.code(), writer.newPromise());
+                    }
+                }
+                unwanted.clear();
                 writer.channel().flush();
             });
         }
@@ -246,7 +254,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
                 moved.cancel();
             } else if (streams.remove(id) != null && context != null) {
                 cancelledSinceHeard++;
-                codec.resetStream(context, id, Http2Error.CANCEL.code(), context.newPromise());
+                unwanted.add(id);
                 flushSoon(context);
             }
         }
