@@ -2,8 +2,9 @@ package org.harbinger.core.plan;
 
 import java.util.BitSet;
 import org.harbinger.api.Range;
-import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.plan.Tally.Figure;
 import org.harbinger.core.search.Scope;
+import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +53,8 @@ final class Counts {
     }
 
     private final SensorTable table;
-    private final Forecaster forecaster;
-    private final Poller poller;
-    private final Prices prices;
+    private final ShardSearch search;
+    private final Errors errors;
     private final Sum ours = new Sum();
     private final Sum pollers = new Sum();
     private @Nullable Count followed;
@@ -62,11 +62,10 @@ final class Counts {
     private double windowSeconds;
     private double followedSeconds;
 
-    Counts(SensorTable table, Forecaster forecaster, Poller poller, Prices prices) {
+    Counts(SensorTable table, ShardSearch search, Errors errors) {
         this.table = table;
-        this.forecaster = forecaster;
-        this.poller = poller;
-        this.prices = prices;
+        this.search = search;
+        this.errors = errors;
     }
 
     /** A count has been asked for. Silent sensors are left out of it, as no price can help them. */
@@ -87,11 +86,11 @@ final class Counts {
             return;
         }
         Range range = followed.range;
-        float stated = forecaster.probability(slot, range, nowMillis);
+        float stated = search.probability(slot, range, nowMillis);
         if (!Float.isNaN(stated)) {
             int matches = range.contains(value) ? 1 : 0;
             ours.add(matches - stated, ageMillis / 2000.0);
-            pollers.add(matches - (range.contains(table.value(slot)) ? 1 : 0), poller.ageMillis() / 1000.0);
+            pollers.add(matches - (range.contains(table.value(slot)) ? 1 : 0), errors.pollerAgeMillis() / 1000.0);
         }
     }
 
@@ -103,7 +102,9 @@ final class Counts {
         }
         if (followed != null) {
             double sensors = Math.max(FEWEST_SENSORS, followed.slots.cardinality());
-            prices.noteCountErrors(ours.take() / sensors, pollers.take() / sensors, windowSeconds);
+            errors.all().add(Figure.COUNTED_SECONDS, windowSeconds);
+            errors.all().add(Figure.COUNT_ERROR, windowSeconds * ours.take() / sensors);
+            errors.all().add(Figure.POLLER_COUNT_ERROR, windowSeconds * pollers.take() / sensors);
         }
         followedSeconds += windowSeconds;
         windowSeconds = 0;

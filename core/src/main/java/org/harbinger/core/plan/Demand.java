@@ -72,7 +72,7 @@ final class Demand implements SensorDemand {
     }
 
     /** {@code luck} is uniform from 0 to 1. */
-    void add(int slot, byte range, float stake, Standing standing, boolean patient, Mode mode, float luck) {
+    void add(int slot, byte range, float stake, Part part, boolean patient, Mode mode, float luck) {
         byte[] ranges = columns.ranges;
         int entry = 0;
         for (int other = 0; other < RANGES; other++) {
@@ -86,9 +86,9 @@ final class Demand implements SensorDemand {
         if (luck * get(slot, entry) <= stake) {
             ranges[slot * RANGES + entry] = range;
         }
-        boolean quiet = standing == Standing.QUIET;
+        boolean quiet = part == Part.QUIET;
         raise(slot, QUIET, quiet ? stake : 0, luck);
-        raise(slot, CROWDED, standing == Standing.CROWDED && !patient ? stake : 0, luck);
+        raise(slot, CROWDED, part == Part.CROWDED && !patient ? stake : 0, luck);
         raise(slot, TOP, mode == Mode.TOP ? stake : 0, luck);
         raise(slot, COUNTED, mode == Mode.COUNT ? stake : 0, luck);
         raise(slot, PATIENT, patient ? stake : 0, luck);
@@ -146,22 +146,31 @@ final class Demand implements SensorDemand {
         return Math.min(1, get(slot, TOP) / (sum(slot) + Float.MIN_NORMAL));
     }
 
+    float quietShare(int slot) {
+        return Math.min(1, get(slot, QUIET) / (sum(slot) + Float.MIN_NORMAL));
+    }
+
     /** All stakes in a sensor, each second. */
     float perSecond(int slot) {
         return sum(slot) / watchedSeconds;
     }
 
-    /** The same, boosted by the standing of the places that they came from, and by the error of counts. */
+    /** The same, but for counts. */
+    float listedPerSecond(int slot) {
+        return Math.max(0, sum(slot) - get(slot, COUNTED)) / watchedSeconds;
+    }
+
+    /** All stakes, boosted by the standing of the places that they came from, and by the error of counts. */
     float perSecond(int slot, Prices prices) {
-        float boosts = extra(slot, QUIET, prices.boost(Standing.QUIET))
-                + extra(slot, CROWDED, prices.boost(Standing.CROWDED))
+        float boosts = extra(slot, QUIET, prices.boost(Part.QUIET))
+                + extra(slot, CROWDED, prices.boost(Part.CROWDED))
                 + extra(slot, COUNTED, prices.countBoost());
-        return (sum(slot) + boosts) / watchedSeconds;
+        return Math.max(0, sum(slot) + boosts) / watchedSeconds;
     }
 
     /** The part of that from queries that will wait for the sensor when it is worth a read. */
     float patientPerSecond(int slot, Prices prices) {
-        float boosts = extra(slot, QUIET_PATIENT, prices.boost(Standing.QUIET));
+        float boosts = extra(slot, QUIET_PATIENT, prices.boost(Part.QUIET));
         return (get(slot, PATIENT) + boosts) / watchedSeconds;
     }
 

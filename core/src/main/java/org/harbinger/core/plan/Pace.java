@@ -18,6 +18,9 @@ final class Pace {
     /** A small shard may lie wholly under one busy place. */
     private static final double LEAST_PER_SECOND = 4;
 
+    /** A sensor that a shared shift has moved may have a third of its legal budget on top. */
+    private static final double PER_DISTURBED_SECOND = 10.0 / 3600;
+
     private static final double DEPTH_SECONDS = 20;
     /** The upper half holds all the reads that one query may ask for. */
     private static final double LEAST_DEPTH = 2 * Wants.MOST;
@@ -29,10 +32,11 @@ final class Pace {
     private double tokens = LEAST_DEPTH;
 
     /** Only for time in which the shard was at work: an outage says nothing of what is usual. */
-    void pass(double seconds, int sensors) {
+    void pass(double seconds, int sensors, double disturbed) {
         usualPerSecond *= StrictMath.exp(-seconds / MEMORY_SECONDS);
         double least = Math.max(LEAST_PER_SECOND, LEAST_PER_SENSOR_SECOND * sensors);
-        double perSecond = Math.max(least, OVER_USUAL * usualPerSecond);
+        double perSecond = Math.max(
+                Math.max(least, OVER_USUAL * usualPerSecond), usualPerSecond + disturbed * PER_DISTURBED_SECOND);
         depth = Math.max(LEAST_DEPTH, perSecond * DEPTH_SECONDS);
         tokens = Math.min(depth, tokens + perSecond * seconds);
     }
@@ -43,9 +47,10 @@ final class Pace {
         return tokens < 1 ? Double.POSITIVE_INFINITY : StrictMath.pow(1 + MOST_SURCHARGE, spent) - 1;
     }
 
-    void take() {
+    /** A disturbed sensor's reads say nothing of what is usual. */
+    void take(double disturbance) {
         tokens--;
-        usualPerSecond += 1 / MEMORY_SECONDS;
+        usualPerSecond += (1 - disturbance) / MEMORY_SECONDS;
     }
 
     double usualPerSecond() {

@@ -20,7 +20,7 @@ final class Places {
 
     private static final long HERD_GAP_MILLIS = 500;
     /** A place is crowded after a rush from idle. One that is always busy pays for its reads without help. */
-    private static final int RUSH_QUERIES = 15;
+    private static final int RUSH_QUERIES = 12;
 
     private static final long IDLE_MILLIS = 1000;
     private static final long RUSH_MILLIS = 2500;
@@ -63,14 +63,14 @@ final class Places {
     }
 
     /** A place is quiet if it is in the less asked half of those that are asked about. */
-    Standing standing(Area area, long nowMillis) {
+    Part part(Area area, long nowMillis) {
         if (area instanceof Area.Everywhere) {
-            return Standing.USUAL;
+            return Part.ALL;
         }
         if (nowMillis < crowdedUntilMillis[herdBucket(area)]) {
-            return Standing.CROWDED;
+            return Part.CROWDED;
         }
-        return queries[bucket(area)] <= quietBelow ? Standing.QUIET : Standing.USUAL;
+        return queries[bucket(area)] <= quietBelow ? Part.QUIET : Part.ALL;
     }
 
     /** Forgets a little, and finds the median place again. */

@@ -9,7 +9,10 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.ledger.Reads;
+import org.harbinger.core.plan.Tally.Figure;
 import org.harbinger.core.plan.wire.Bulletin;
+import org.harbinger.core.plan.wire.ShardQuality;
+import org.harbinger.core.plan.wire.Sums;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.search.Wants;
@@ -29,6 +32,7 @@ public final class Planner {
 
     private static final int STEER_SECONDS = 5;
 
+    private final String kind;
     private final SensorTable table;
     private final Demand demand = new Demand();
 
@@ -38,7 +42,8 @@ public final class Planner {
     private final Rations rations;
     private final Silences silences;
     private final Valuation valuation;
-    private final Poller poller;
+    private final Errors errors;
+    private final QualityLog log = new QualityLog();
     private final Counts counts;
     private final Sampler sampler;
     private final Study study;
@@ -47,20 +52,25 @@ public final class Planner {
     private final Rounds rounds;
     private long steeredMillis;
     private long plannedMillis;
+    private boolean leading;
+    /** The last step's estimate, until the followers have been told. */
+    private @Nullable Sums untold;
+
     private int latestSlot = SensorTable.NO_SLOT;
 
     public Planner(Kind kind, SensorTable table, Forecaster forecaster, ShardSearch search, RandomGenerator random) {
         this.table = table;
+        this.kind = kind.name();
         Places places = new Places();
 
-        renewals = new Renewals(search.evidence());
+        renewals = new Renewals(search.evidence(), demand);
         rations = new Rations(table);
         silences = new Silences(table);
-        valuation = new Valuation(table, forecaster, search.evidence(), demand, silences, renewals, prices);
-        poller = new Poller(forecaster, demand, silences, prices);
-        counts = new Counts(table, forecaster, poller, prices);
+        valuation = new Valuation(table, forecaster, search, demand, silences, prices);
+        errors = new Errors(table, forecaster, demand, silences, valuation, prices);
+        counts = new Counts(table, search, errors);
         sampler = new Sampler(table, valuation, places);
-        study = new Study(kind, table, search, demand, renewals, places, prices, rations, poller, counts, random);
+        study = new Study(kind, table, search, demand, renewals, places, prices, rations, errors, counts, random);
         waiting = new Waiting(table, search, valuation, places, prices);
         admission = new ReadAdmission(table, forecaster, silences, valuation, prices, pace, rations);
         rounds = new Rounds(table, forecaster, valuation, renewals, admission, prices, random);
@@ -108,7 +118,9 @@ public final class Planner {
 
     /** This replica has become the leader. */
     public void lead(long nowMillis) {
+        leading = true;
         rounds.begin(nowMillis);
+        errors.begin();
         steeredMillis = nowMillis;
         plannedMillis = nowMillis;
     }
@@ -120,10 +132,10 @@ public final class Planner {
         study.turn(true, nowMillis);
         if (age(nowMillis)) {
             counts.pass(STEER_SECONDS);
-            prices.steer(STEER_SECONDS);
+            steer();
             rations.repay(STEER_SECONDS);
         }
-        pace.pass(Math.clamp(nowMillis - plannedMillis, 0, 1000) / 1000.0, table.size());
+        pace.pass(Math.clamp(nowMillis - plannedMillis, 0, 1000) / 1000.0, table.size(), rounds.disturbed());
         plannedMillis = nowMillis;
         rounds.turn(nowMillis, reads);
     }
@@ -134,16 +146,19 @@ public final class Planner {
      */
     public void onOutcome(int slot, double value, long timeMillis) {
         grow(timeMillis);
+        long ageMillis = valuation.ageMillis(slot, timeMillis);
         if (!Double.isNaN(value)) {
             latestSlot = slot;
-            valuation.test(slot, value, timeMillis);
             if (!Silences.isLasting(table, slot)) {
-                long ageMillis = valuation.ageMillis(slot, timeMillis);
-                poller.noteReading(slot, ageMillis);
-                counts.noteReading(slot, value, ageMillis, timeMillis);
+                float[] chances = valuation.test(slot, value, ageMillis, timeMillis);
+                if (leading) {
+                    errors.correct(slot, chances, value, ageMillis);
+                    counts.noteReading(slot, value, ageMillis, timeMillis);
+                }
             }
         }
-        silences.noteContact(slot, !Double.isNaN(value), valuation.ageMillis(slot, timeMillis), timeMillis);
+        errors.all().add(Figure.CONTACTS, 1);
+        silences.noteContact(slot, !Double.isNaN(value), ageMillis, timeMillis);
         rounds.hasten(slot);
     }
 
@@ -154,6 +169,11 @@ public final class Planner {
     public void onReport(int slot, double value, long timeMillis) {
         grow(timeMillis);
         silences.rest(slot, timeMillis);
+        if (leading) {
+            errors.all().add(Figure.CONTACTS, 1);
+            errors.noteReport(slot, value);
+            counts.noteReading(slot, value, 0, timeMillis);
+        }
     }
 
     /** On every replica: nobody knows what became of a probe, as when its leader has gone. It may have been answered. */
@@ -173,9 +193,12 @@ public final class Planner {
 
     /** On the leader, about once a second: bytes for every follower's {@link #takeAdvice}. */
     public byte[] advice() {
-        return Bulletin.newBuilder()
-                .addAllSamples(study.takeStudied())
-                .setPrices(prices.list())
+        Bulletin.Builder advice = Bulletin.newBuilder();
+        if (untold != null) {
+            advice.setStep(untold).setPrices(prices.list());
+            untold = null;
+        }
+        return advice.addAllSamples(study.takeStudied())
                 .setDebts(rations.debts())
                 .setUsualReadsPerS(pace.usualPerSecond())
                 .build()
@@ -184,8 +207,12 @@ public final class Planner {
 
     public void takeAdvice(byte[] advice, long nowMillis) {
         Bulletin bulletin = parse(advice);
+        leading = false;
         age(nowMillis);
-        prices.adopt(bulletin.getPrices());
+        if (bulletin.hasStep()) {
+            prices.adopt(bulletin.getPrices());
+            log.add(Tally.of(bulletin.getStep()), STEER_SECONDS);
+        }
         rations.adopt(bulletin.getDebts());
         pace.adopt(bulletin.getUsualReadsPerS());
         grow(nowMillis);
@@ -197,6 +224,7 @@ public final class Planner {
     public byte[] exportState() {
         return Bulletin.newBuilder()
                 .setPrices(prices.list())
+                .setHistory(log.history())
                 .setDebts(rations.debts())
                 .setUsualReadsPerS(pace.usualPerSecond())
                 .build()
@@ -205,9 +233,8 @@ public final class Planner {
 
     public void importState(byte[] state) {
         Bulletin bulletin = parse(state);
-        if (bulletin.hasPrices()) {
-            prices.adopt(bulletin.getPrices());
-        }
+        prices.adopt(bulletin.getPrices());
+        log.adopt(bulletin.getHistory());
         rations.adopt(bulletin.getDebts());
         pace.adopt(bulletin.getUsualReadsPerS());
     }
@@ -221,6 +248,20 @@ public final class Planner {
         return demand;
     }
 
+    /** This shard's part of the operator's report. Any thread. */
+    public ShardQuality quality() {
+        return log.summary(kind, table.size(), prices.pollSeconds());
+    }
+
+    private void steer() {
+        errors.all().add(Figure.SENSOR_SECONDS, (double) STEER_SECONDS * table.size());
+        Tally[] tallies = errors.take();
+        Tally all = tallies[Part.ALL.ordinal()];
+        prices.steer(tallies, STEER_SECONDS);
+        log.add(all, STEER_SECONDS);
+        untold = all.toMessage();
+    }
+
     /** Fades what every replica learns from outcomes, if it is time to, and says whether it was. */
     private boolean age(long nowMillis) {
         if (Math.abs(nowMillis - steeredMillis) < STEER_SECONDS * 1000) {
@@ -230,9 +271,8 @@ public final class Planner {
         if (latestSlot != SensorTable.NO_SLOT) {
             valuation.tieClocks(latestSlot);
         }
-        prices.update(STEER_SECONDS);
+        valuation.pass(STEER_SECONDS);
         silences.update(STEER_SECONDS);
-        poller.fade(STEER_SECONDS);
         return true;
     }
 

@@ -59,11 +59,9 @@ final class ReadAdmission {
         }
         refusal = switch (purpose) {
             case QUERY -> overpricedFor(reads.askingApp(), slot, value, reads);
-            case AHEAD, RENEW -> overpriced(slot, value, reads);
+            case AHEAD, RENEW, SENTINEL -> overpriced(slot, value, reads);
             case VERIFY -> verification.pay(slot, nowMillis, reads);
-            case AUDIT, LEARN, RETRY, REPORT ->
-                reads.gatewayLoad(slot) > 0.7 || pace.surcharge() > 0 ? Reason.GATEWAY_BUSY : null;
-            case SENTINEL -> null;
+            default -> reads.gatewayLoad(slot) > 0.7 || pace.surcharge() > 0 ? Reason.GATEWAY_BUSY : null;
         };
         if (refusal != null) {
             return refusal;
@@ -77,8 +75,8 @@ final class ReadAdmission {
         } else if (purpose == Purpose.AHEAD || purpose == Purpose.RENEW) {
             rations.chargeAhead(slot);
         }
-        if (purpose != Purpose.VERIFY && purpose != Purpose.SENTINEL && !forecaster.inStorm(slot)) {
-            pace.take();
+        if (purpose != Purpose.VERIFY) {
+            pace.take(forecaster.disturbance(slot));
         }
         return null;
     }
@@ -100,8 +98,7 @@ final class ReadAdmission {
         double spent = Math.clamp((Ledger.BURST - reads.available(slot)) / (Ledger.BURST - 1), 0, 1);
         double sensor = Math.max(0, LAST_READ_OVER_USUAL * spent * usual / prices.price() - 1);
         double load = reads.gatewayLoad(slot);
-        double gateway =
-                FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8) + (forecaster.inStorm(slot) ? 0 : pace.surcharge());
+        double gateway = FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8) + pace.surcharge();
         if (value >= prices.price() * (1 + sensor + gateway)) {
             usualValues[slot] = (float) (usual * StrictMath.pow(value / usual, USUAL_VALUE_GAIN));
             return null;

@@ -22,10 +22,12 @@ final class Renewals {
     static final float MOST_PRICES = 12;
 
     private final EvidenceAge evidence;
+    private final Demand demand;
     private byte[] quartersLeft = new byte[0];
     private long uncountedMillis;
 
-    Renewals(EvidenceAge evidence) {
+    Renewals(EvidenceAge evidence, Demand demand) {
+        this.demand = demand;
         this.evidence = evidence;
     }
 
@@ -54,15 +56,24 @@ final class Renewals {
         }
     }
 
-    /** The age at which a listed sensor is read. */
-    long dueMillis() {
-        long maxAgeMillis = evidence.maxAgeMillis();
-        return maxAgeMillis - Math.min(LEAD_MILLIS, maxAgeMillis / 4);
+    /** The age at which a listed sensor is read. An arm that decides every range in demand puts it off. */
+    long dueMillis(int slot) {
+        long limitMillis = Long.MAX_VALUE;
+        for (int entry = 0; entry < Demand.RANGES; entry++) {
+            if (demand.stakesPerSecond(slot, entry) > 0) {
+                limitMillis = Math.min(limitMillis, evidence.limitMillis(slot, demand.range(slot, entry)));
+            }
+        }
+        return dueWithin(limitMillis == Long.MAX_VALUE ? evidence.maxAgeMillis() : limitMillis);
+    }
+
+    static long dueWithin(long limitMillis) {
+        return limitMillis - Math.min(LEAD_MILLIS, limitMillis / 4);
     }
 
     /** What renewing evidence of this age is worth, as a multiple of the price: nothing until it is due. */
-    float prices(long ageMillis) {
-        double overdue = (double) ageMillis / dueMillis();
+    static float prices(long ageMillis, long dueMillis) {
+        double overdue = (double) ageMillis / dueMillis;
         return overdue < 1 ? 0 : (float) Math.min(MOST_PRICES, StrictMath.pow(overdue, URGENCY));
     }
 }

@@ -8,8 +8,8 @@ import org.harbinger.core.ledger.Reads;
 import org.harbinger.core.table.SensorTable;
 
 /**
- * The leader's rounds of its sensors, for the reads that no query is waiting for: ahead of demand, at random as
- * audits, and to learn. A round takes four seconds, and looks closely only at the sensors that are due, which are
+ * The leader's rounds of its sensors, for the reads that no query is waiting for: ahead of demand, to renew
+ * old evidence, and to learn. A round takes four seconds, and looks closely only at the sensors that are due, which are
  * those nearest to being worth a read. Writer thread only.
  */
 final class Rounds {
@@ -22,25 +22,15 @@ final class Rounds {
     private static final long STRIDE = 2_654_435_761L;
 
     private static final int MOST_ROUNDS_SKIPPED = 12;
-    private static final int STORM_ROUNDS_SKIPPED = 4;
     /** Bounds one turn's work when many sensors fall due together. */
     private static final int MOST_LOOKS_PER_TURN = 600;
 
-    private static final double AUDIT_SECONDS = 72 * 3600;
-    /**
-     * Sure sensors that were read together would otherwise all go unread together, and no upset could show. This is the
-     * mean time between their audits where errors are lumpiest.
-     */
-    private static final double SURE_AUDIT_SECONDS = 2 * 3600;
+    private static final double DISTURBANCE_DRAWS = 100;
 
-    private static final long SURE_AUDIT_AGE_MILLIS = 300_000;
-    /** A reading older than this is replaced within the hour or so, whatever the forecast and the demand. */
+    /** A sensor that has been left alone this long is read for its model's sake, though nobody asks about it. */
     private static final long OLDEST_MILLIS = 12 * 3_600_000L;
-
-    private static final double RENEW_SECONDS = 3600;
-    private static final double FIRST_READ_SECONDS = 900;
-    /** Long-silent sensors that nobody asks about are tried this often. */
-    private static final double SILENT_SECONDS = 4 * 3600;
+    /** On average it waits this long, which spreads out the first reads of a new city. */
+    private static final double LEARN_MILLIS = 900_000;
 
     private final SensorTable table;
     private final Forecaster forecaster;
@@ -53,6 +43,7 @@ final class Rounds {
     /** How many rounds each sensor sits out. */
     private byte[] skips = new byte[0];
 
+    private double disturbedShare;
     private int cursor;
     private double owedSlots;
     private long lastTurnMillis;
@@ -80,6 +71,11 @@ final class Rounds {
         lastTurnMillis = nowMillis;
     }
 
+    /** About how many sensors a shared shift has moved, by one drawn at each turn. */
+    double disturbed() {
+        return disturbedShare * table.size();
+    }
+
     /** Has the next round look at a sensor. */
     void hasten(int slot) {
         if (slot < skips.length) {
@@ -89,7 +85,7 @@ final class Rounds {
 
     void turn(long nowMillis, Reads reads) {
         for (int i = forecaster.sentinels(nowMillis, sentinels) - 1; i >= 0; i--) {
-            admission.request(sentinels[i], 0, Purpose.SENTINEL, nowMillis, reads);
+            admission.request(sentinels[i], 200 * prices.price(), Purpose.SENTINEL, nowMillis, reads);
         }
         int slots = table.slots();
         if (skips.length < slots) {
@@ -98,6 +94,9 @@ final class Rounds {
             for (int slot = known; slot < skips.length; slot++) {
                 skips[slot] = (byte) random.nextInt(MOST_ROUNDS_SKIPPED / 2);
             }
+        }
+        if (slots > 0) {
+            disturbedShare += (forecaster.disturbance(random.nextInt(slots)) - disturbedShare) / DISTURBANCE_DRAWS;
         }
         long millis = Math.clamp(nowMillis - lastTurnMillis, 0, ROUND_MILLIS);
         lastTurnMillis = nowMillis;
@@ -116,49 +115,29 @@ final class Rounds {
         if (!table.isLive(slot) || table.has(slot, SensorTable.PAUSED)) {
             return MOST_ROUNDS_SKIPPED;
         }
-        boolean stormy = forecaster.inStorm(slot);
-        if (stormy) {
-            prices.noteStorm();
-        }
         long ageMillis = valuation.ageMillis(slot, nowMillis);
         float value = valuation.ahead(slot, ageMillis, nowMillis);
         double ripeness = value / prices.price();
         boolean listed = renewals.isListed(slot);
-        float renewal = listed || table.misses(slot) > 0 ? valuation.renewal(slot, nowMillis) : 0;
-        if (ripeness >= 1 || renewal > 0) {
-            Purpose purpose = ripeness >= 1 ? Purpose.AHEAD : Purpose.RENEW;
-            return admission.request(slot, value + renewal, purpose, nowMillis, reads) == null ? 5 : 1;
+        long dueMillis = listed ? renewals.dueMillis(slot) : Long.MAX_VALUE;
+        float renewal = listed || table.misses(slot) > 0 ? valuation.renewal(slot, dueMillis, nowMillis) : 0;
+        float shared = table.misses(slot) == 0 ? valuation.shared(slot, nowMillis) : 0;
+        if (value + shared >= prices.price() || renewal > 0) {
+            Purpose purpose =
+                    ripeness < 1 && renewal > 0 ? Purpose.RENEW : value >= shared ? Purpose.AHEAD : Purpose.SENTINEL;
+            return admission.request(slot, value + shared + renewal, purpose, nowMillis, reads) == null ? 5 : 1;
         }
         // Value seldom grows faster than the cube of the age.
         double ripeInMillis = ageMillis * (1 / Math.cbrt(ripeness + 1e-9) - 1);
-        if (listed && ageMillis < renewals.dueMillis()) {
-            ripeInMillis = Math.min(ripeInMillis, (double) (renewals.dueMillis() - ageMillis));
+        if (ageMillis < dueMillis) {
+            ripeInMillis = Math.min(ripeInMillis, (double) (dueMillis - ageMillis));
         }
-        int skipped = (int) Math.min(stormy ? STORM_ROUNDS_SKIPPED : MOST_ROUNDS_SKIPPED, ripeInMillis / ROUND_MILLIS);
-        double luckSeconds = (double) ((skipped + 1) * ROUND_MILLIS) / 1000 / (1 - random.nextDouble());
-        if (table.misses(slot) == 0 && isAudited(slot, luckSeconds, ageMillis, nowMillis)) {
-            admission.request(slot, 0, Purpose.AUDIT, nowMillis, reads);
-        } else if (luckSeconds > FIRST_READ_SECONDS && luckSeconds > learnSeconds(slot, ageMillis)) {
+        double mostSkipped = MOST_ROUNDS_SKIPPED / (1 + 2 * forecaster.disturbance(slot));
+        int skipped = (int) Math.min(mostSkipped, ripeInMillis / ROUND_MILLIS);
+        boolean forgotten = valuation.untriedMillis(slot, nowMillis) > OLDEST_MILLIS;
+        if (forgotten && random.nextDouble() * LEARN_MILLIS < (double) ((skipped + 1) * ROUND_MILLIS)) {
             admission.request(slot, 0, Purpose.LEARN, nowMillis, reads);
         }
         return skipped;
-    }
-
-    private boolean isAudited(int slot, double luckSeconds, long ageMillis, long nowMillis) {
-        return luckSeconds > AUDIT_SECONDS
-                || (luckSeconds * prices.lumpiness() > SURE_AUDIT_SECONDS
-                        && ageMillis > SURE_AUDIT_AGE_MILLIS
-                        && valuation.isTakenOnTrust(slot, nowMillis));
-    }
-
-    /** The mean time until a sensor is read for its model's sake. */
-    private double learnSeconds(int slot, long ageMillis) {
-        if (Silences.isLasting(table, slot)) {
-            return SILENT_SECONDS;
-        }
-        if (forecaster.lastReadMillis(slot) == Long.MIN_VALUE) {
-            return FIRST_READ_SECONDS;
-        }
-        return ageMillis > OLDEST_MILLIS ? RENEW_SECONDS : Double.POSITIVE_INFINITY;
     }
 }

@@ -57,19 +57,15 @@ final class Sampler {
             inSecond = 1;
         }
         // So few of a herd are left that each is worth more study.
-        Standing standing = places.standing(query.area(), nowMillis);
-        float visits = standing == Standing.CROWDED ? 5 * visitsPerQuery : visitsPerQuery;
+        Part part = places.part(query.area(), nowMillis);
+        float visits = part == Part.CROWDED ? 5 * visitsPerQuery : visitsPerQuery;
         // The second term thins a burst that the last second gave no warning of.
         float chance = Math.min(1, Math.min(visits, 2 * VISITS_PER_SECOND / inSecond) / visits(scope));
         if (scope.size() > 0 && (HashCommon.murmurHash3(ticket) >>> 40) < (long) (chance * (1 << 24))) {
-            float[] chances = new float[scope.size()];
-            for (int i = 0; i < chances.length; i++) {
-                chances[i] = valuation.realChance(scope.slots()[i], scope.probabilities()[i], nowMillis);
-            }
-            queue.offer(Samples.of(query, scope, chances, table)
+            queue.offer(Samples.of(query, scope, table, slot -> valuation.isOld(slot, query.range(), nowMillis))
                     .setApp(app)
                     .setWeight(share / chance)
-                    .setStanding(standing.ordinal())
+                    .setPart(part.ordinal())
                     .build());
         }
     }

@@ -1,6 +1,7 @@
 package org.harbinger.core.plan;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.harbinger.api.Area;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Mode;
@@ -15,11 +16,11 @@ final class Samples {
     private Samples() {}
 
     /** Also works out how wrong the answer should be, leaving out silent sensors, which no price can help. */
-    static Sample.Builder of(Query query, Scope scope, float[] chances, SensorTable table) {
+    static Sample.Builder of(Query query, Scope scope, SensorTable table, IntPredicate isOld) {
         int top = query.mode() == Mode.TOP ? query.limit() : 0;
         int room = top > 0 ? top : scope.size();
         float whole = Stakes.whole(query, scope);
-        Stakes stakes = new Stakes(query, scope, chances, table);
+        Stakes stakes = new Stakes(query, scope, table);
         float matches = 0;
         float claims = 0;
         float missed = 0;
@@ -27,7 +28,7 @@ final class Samples {
         float unchecked = 0;
         for (int i = 0; i < scope.size(); i++) {
             float stake = stakes.next();
-            float p = chances[i];
+            float p = Stakes.known(scope.probabilities()[i]);
             boolean claimed = p > 0.5f && room > 0;
             room -= claimed ? 1 : 0;
             if (Silences.isLasting(table, scope.slots()[i])) {
@@ -37,7 +38,8 @@ final class Samples {
             claims += claimed ? whole : 0;
             missed += claimed ? 0 : stake * p;
             wrong += claimed ? whole * (1 - p) : 0;
-            unchecked += (claimed || top == 0) && Stakes.risk(scope.probabilities()[i]) > Query.DEFAULT_REJECT_BELOW
+            unchecked += (claimed || top == 0)
+                            && (Stakes.risk(p) > Query.DEFAULT_REJECT_BELOW || isOld.test(scope.slots()[i]))
                     ? whole
                     : 0;
         }

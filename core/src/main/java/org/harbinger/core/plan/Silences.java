@@ -18,14 +18,13 @@ final class Silences {
     /** A sensor is tried this often whatever its worth, which puts it on the operator's list of silent ones. */
     static final int CONFIRMED_MISSES = 3;
 
-    private static final int LASTING_MISSES = 2;
-    private static final float SHORTEST_OUTAGE_SECONDS = 600;
+    /** After two misses. Each further one makes the pause four times as long, up to the longest. */
+    private static final double FIRST_PAUSE_SECONDS = 15;
+
     private static final double LONGEST_PAUSE_SECONDS = 900;
-    private static final int OUTAGE_MISSES = 4;
-    private static final double RETURN_MEMORY_CONTACTS = 200;
-    private static final double LEAST_HOPE = 0.1;
-    private static final double MOST_HOPE = 30;
-    private static final double WAVE_MEMORY_SECONDS = 120;
+    /** Outages that share a cause end within minutes of each other. */
+    private static final double RETURN_MEMORY_SECONDS = 300;
+
     private static final long TICK_MILLIS = 250;
     private static final double LOSS_MEMORY_CONTACTS = 2000;
 
@@ -38,9 +37,6 @@ final class Silences {
     private double expectedReturns;
     /** Outages that have lately ended, over those that were expected to. They often share a cause, and so an end. */
     private volatile float hope = 1;
-
-    private double recentReturns;
-    private double recentExpectedReturns;
 
     Silences(SensorTable table) {
         this.table = table;
@@ -71,12 +67,9 @@ final class Silences {
     void noteContact(int slot, boolean answered, long ageMillis, long nowMillis) {
         if (table.misses(slot) == 0) {
             loss += ((answered ? 0 : 1) - loss) / LOSS_MEMORY_CONTACTS;
-        } else if (table.misses(slot) >= OUTAGE_MISSES) {
-            float expected = chanceOfReturn(slot, ageMillis, nowMillis);
-            returns += (answered ? 1 : 0) - returns / RETURN_MEMORY_CONTACTS;
-            expectedReturns += expected - expectedReturns / RETURN_MEMORY_CONTACTS;
-            recentReturns += answered ? 1 : 0;
-            recentExpectedReturns += expected;
+        } else if (table.misses(slot) > CONFIRMED_MISSES) {
+            returns += answered ? 1 : 0;
+            expectedReturns += chanceOfReturn(slot, ageMillis, nowMillis);
         }
         rest(slot, nowMillis);
     }
@@ -88,12 +81,10 @@ final class Silences {
 
     /** When several outages end within a minute or two, every silent sensor is soon tried. Writer thread only. */
     void update(double seconds) {
-        double usual = (returns + 0.2) / (expectedReturns + 0.2);
-        double wave = (recentReturns - 1) / (2 * recentExpectedReturns + 0.2);
-        hope = (float) Math.clamp(Math.max(usual, wave), LEAST_HOPE, MOST_HOPE);
-        double kept = StrictMath.exp(-seconds / WAVE_MEMORY_SECONDS);
-        recentReturns *= kept;
-        recentExpectedReturns *= kept;
+        hope = (float) ((returns + 0.5) / (expectedReturns + 0.5));
+        double kept = StrictMath.exp(-seconds / RETURN_MEMORY_SECONDS);
+        returns *= kept;
+        expectedReturns *= kept;
     }
 
     float secondsSinceContact(int slot, long nowMillis) {
@@ -113,22 +104,30 @@ final class Silences {
         if (Math.min((float) ageMillis, sinceSeconds * 1000) < REST_MILLIS) {
             return 0;
         }
-        if (misses < LASTING_MISSES) {
-            return misses == 0 ? 1 : 0.7f;
+        if (!isLasting(table, slot)) {
+            return 1;
         }
-        // Sensors that fell silent together must not be tried together, or nothing would be heard in between.
-        double spread = 0.5 + (HashCommon.mix(slot + misses) & 0xFF) / 256.0;
-        double longestSeconds = spread * LONGEST_PAUSE_SECONDS / Math.clamp(hope, 1, 10);
-        double pauseSeconds = Math.min(longestSeconds, 15 << (2 * Math.min(misses - LASTING_MISSES, 4)));
-        float chance = chanceOfReturn(slot, ageMillis, nowMillis) * (misses >= OUTAGE_MISSES ? hope : 1);
-        return sinceSeconds < pauseSeconds ? 0 : Math.min(1, chance);
+        double longestSeconds = patience(slot) * LONGEST_PAUSE_SECONDS;
+        double pauseSeconds = Math.min(longestSeconds, Math.scalb(FIRST_PAUSE_SECONDS, 2 * (misses - 2)));
+        return sinceSeconds < pauseSeconds ? 0 : Math.min(1, hope * chanceOfReturn(slot, ageMillis, nowMillis));
     }
 
+    /** Whether it is time to try a silent sensor again, whose evidence would be renewed at this age. */
+    boolean isOverdue(int slot, long dueMillis, long nowMillis) {
+        return secondsSinceContact(slot, nowMillis) > patience(slot) * (double) dueMillis / 2000;
+    }
+
+    /** Sensors that fell silent together must not be tried together, or nothing would be heard in between. */
+    private double patience(int slot) {
+        double spread = 0.5 + (HashCommon.mix(slot + table.misses(slot)) & 0xFF) / 256.0;
+        return spread / Math.max(1, hope * hope);
+    }
+
+    /** The time since the last try, as a part of the whole outage. */
     private float chanceOfReturn(int slot, long ageMillis, long nowMillis) {
-        int misses = table.misses(slot);
         // A sensor that was never read has only its misses to show how long it has been out.
-        float outageSeconds = SHORTEST_OUTAGE_SECONDS + Math.max((float) ageMillis / 1000, misses * misses * 30f);
-        return 1 / (1 + outageSeconds / secondsSinceContact(slot, nowMillis));
+        double outageSeconds = Math.max(ageMillis / 1000.0, table.misses(slot) * LONGEST_PAUSE_SECONDS / 4);
+        return (float) (1 / (1 + outageSeconds / secondsSinceContact(slot, nowMillis)));
     }
 
     private static int ticks(long millis) {

@@ -32,13 +32,9 @@ final class Stakes {
     private int index;
 
     Stakes(Query query, Scope scope, SensorTable table) {
-        this(query, scope, scope.probabilities(), table);
-    }
-
-    Stakes(Query query, Scope scope, float[] probabilities, SensorTable table) {
         this.table = table;
         slots = scope.slots();
-        this.probabilities = probabilities;
+        probabilities = scope.probabilities();
         whole = whole(query, scope);
         wanted = query.mode() == Mode.TOP ? query.limit() : Integer.MAX_VALUE;
         found = new float[wanted <= MOST_EXACT ? wanted : 0];

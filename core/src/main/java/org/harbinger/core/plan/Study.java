@@ -32,9 +32,7 @@ final class Study {
     /** One for each shard would grow to that shard's size, at 16 bytes a sensor. */
     private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
 
-    private static final Standing[] STANDINGS = Standing.values();
-    private static final int TOP_DRAWS = 4;
-    private static final int LISTING_DRAWS = 8;
+    private static final Part[] PARTS = Part.values();
     private static final int MOST_WAITING = 4 * Sampler.MOST_QUEUED;
     private static final long FADE_MILLIS = 60_000;
     /** Demand's memory while an app is rationed, so that what it asked before soon stops buying reads. */
@@ -44,7 +42,7 @@ final class Study {
 
     private final Kind kind;
     private final SensorTable table;
-    private final Poller poller;
+    private final Errors errors;
     private final Counts counts;
     private final ShardSearch search;
     private final Demand demand;
@@ -68,12 +66,12 @@ final class Study {
             Places places,
             Prices prices,
             Rations rations,
-            Poller poller,
+            Errors errors,
             Counts counts,
             RandomGenerator random) {
         this.kind = kind;
         this.table = table;
-        this.poller = poller;
+        this.errors = errors;
         this.counts = counts;
         this.search = search;
         this.demand = demand;
@@ -136,8 +134,8 @@ final class Study {
         } else {
             search.findUnmeasured(query.area(), scope);
         }
-        Standing standing = STANDINGS[sample.getStanding()];
-        boolean patient = sample.getMayWait() && Waiting.isWorthwhile(query, scope, standing, prices);
+        Part part = PARTS[sample.getPart()];
+        boolean patient = sample.getMayWait() && Waiting.isWorthwhile(query, scope, part, prices);
         byte range = demand.name(query.range());
         // A count must be right in itself, however few are asked for, and the errors in it add up when they share a
         // cause.
@@ -145,39 +143,30 @@ final class Study {
         Mode mode = sample.getCounts() ? Mode.COUNT : query.mode();
         float luck = random.nextFloat();
         Stakes stakes = new Stakes(query, scope, table);
-        // A few sensors, evenly spaced, stand for all in the poller's errors.
-        int spacing = 1 + scope.size() / (sample.getTop() > 0 ? TOP_DRAWS : LISTING_DRAWS);
-        int drawn = random.nextInt(spacing);
         // Each sensor may keep the name, so all share one copy.
         String app = sample.getApp().intern();
         boolean rationed = rations.isRationed(app);
         float least = Stakes.MAY_MATTER * Stakes.whole(query, scope);
         boolean cutBack = false;
-        double pollerMissed = 0;
-        double pollerWrong = 0;
         for (int i = 0; i < scope.size(); i++) {
             int slot = scope.slots()[i];
             float stake = stakes.next();
             float ration = rationed ? rations.weight(app, slot) : 1;
             cutBack |= ration < 1;
-            demand.add(slot, range, stake * weight * ration, standing, patient, mode, luck);
+            demand.add(slot, range, stake * weight * ration, part, patient, mode, luck);
             if (stake >= least && luck < ration) {
                 renewals.noteListed(slot);
             }
             if (leading && stake > 0) {
                 rations.noteStake(app, slot, stake * weight * ration, demand.perSecond(slot), luck);
             }
-            if (leading && i % spacing == drawn && stake > 0 && !Silences.isLasting(table, slot)) {
-                double risk = poller.signedRisk(slot, query.range()) * stake * spacing;
-                pollerMissed += Math.max(0, risk);
-                pollerWrong += Math.max(0, -risk);
-            }
         }
         // A rationed app's answers are meant to be worse, and must not move the price for everyone.
         if (leading && !cutBack) {
-            prices.note(sample, standing, pollerMissed, pollerWrong);
             if (mode == Mode.COUNT) {
                 counts.offer(query.range(), scope);
+            } else {
+                errors.book(sample, query, scope, random, nowMillis);
             }
         }
         if (Stakes.leavesOutUnseen(query, scope)) {

@@ -1,9 +1,11 @@
 package org.harbinger.core.plan;
 
+import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -29,29 +31,30 @@ final class Valuation {
     /** Once this many answers have rested on a reading, no one query gains enough to wait for the next. */
     private static final float PATIENT_STAKES = 8;
 
-    private static final float SURE_RISK = 0.01f;
-    private static final float STORM_PRICE = 3;
+    /** What a neighbour's read is worth, as a part of the price, if a read here saves it. */
+    private static final float NEIGHBOURS_WORTH = 0.3f;
 
     private final SensorTable table;
     private final Forecaster forecaster;
+    private final ShardSearch search;
     private final EvidenceAge evidence;
     private final Demand demand;
     private final Silences silences;
-    private final Renewals renewals;
     private final Prices prices;
+    private final Doubt ofClaims = new Doubt();
+    private final Doubt ofRejections = new Doubt();
     /** The wall clock less shard time, as of a recent reading. */
     private volatile long tickOffsetMillis = EvidenceAge.UNKNOWN_MILLIS;
 
     Valuation(
             SensorTable table,
             Forecaster forecaster,
-            EvidenceAge evidence,
+            ShardSearch search,
             Demand demand,
             Silences silences,
-            Renewals renewals,
             Prices prices) {
-        this.evidence = evidence;
-        this.renewals = renewals;
+        this.search = search;
+        this.evidence = search.evidence();
         this.table = table;
         this.forecaster = forecaster;
         this.demand = demand;
@@ -74,6 +77,12 @@ final class Valuation {
         return timed ? Math.max(ageMillis, nowMillis - tickOffsetMillis - sentTickMillis) : ageMillis;
     }
 
+    /** Since the sensor was last heard from or tried. */
+    double untriedMillis(int slot, long nowMillis) {
+        return Math.min(
+                (double) evidenceMillis(slot, nowMillis), 1000.0 * silences.secondsSinceContact(slot, nowMillis));
+    }
+
     /** The age at which a sensor is valued. */
     long ageMillis(int slot, long nowMillis) {
         long ageMillis = evidenceMillis(slot, nowMillis);
@@ -90,52 +99,57 @@ final class Valuation {
 
     /**
      * What it is worth to replace a listed sensor's evidence because it is old, or to settle whether a sensor has
-     * fallen silent. Once it has, only the answers at stake buy further tries.
+     * fallen silent. One that has is tried twice as often as it would be renewed.
      */
-    float renewal(int slot, long nowMillis) {
+    float renewal(int slot, long dueMillis, long nowMillis) {
         int misses = table.misses(slot);
         if (misses >= Silences.CONFIRMED_MISSES) {
-            return 0;
+            return silences.isOverdue(slot, dueMillis, nowMillis) ? prices.price() : 0;
         }
-        return prices.price() * (misses > 0 ? Renewals.MOST_PRICES : renewals.prices(evidenceMillis(slot, nowMillis)));
+        return prices.price()
+                * (misses > 0 ? Renewals.MOST_PRICES : Renewals.prices(evidenceMillis(slot, nowMillis), dueMillis));
     }
 
-    /** A forecast, corrected by how such forecasts have lately turned out. It stays on the same side of one half. */
-    float realChance(int slot, float probability, long nowMillis) {
-        boolean claimed = probability > 0.5f;
-        float risk = prices.trust(claimed).realRisk(Stakes.risk(probability), ageMillis(slot, nowMillis));
-        return claimed ? Math.max(Math.nextUp(0.5f), 1 - risk) : risk;
+    boolean isOld(int slot, Range range, long nowMillis) {
+        return evidence.ageMillis(slot, nowMillis) > evidence.limitMillis(slot, range);
     }
 
-    /** Tests the forecasts that were in demand against a reading that they have not yet learnt. */
-    void test(int slot, double value, long nowMillis) {
-        long ageMillis = ageMillis(slot, nowMillis);
-        double atStake = (double) demand.perSecond(slot) * ageMillis;
-        for (int entry = 0; entry < Demand.RANGES && !Silences.isLasting(table, slot); entry++) {
-            float share = demand.share(slot, entry);
-            Range range = demand.range(slot, entry);
-            float p = share > 0 ? probability(slot, range, nowMillis) : Float.NaN;
-            if (!Float.isNaN(p)) {
-                boolean claimed = p > 0.5f;
-                boolean failed = claimed != range.contains(value);
-                prices.trust(claimed).test(Stakes.risk(p), ageMillis, failed, atStake * share);
-                // A storm's surprises are the forecaster's to follow, district by district.
-                if (!forecaster.inStorm(slot)) {
-                    prices.testForLumps(claimed, Stakes.risk(p), ageMillis, failed);
-                }
-            }
-        }
+    /** What one whole stake on a forecast costs now, in wrong answers. */
+    float loss(int slot, float probability, float topShare, long nowMillis) {
+        float risk = doubt(probability).risk(Stakes.risk(probability), ageMillis(slot, nowMillis));
+        return prices.cost(probability > 0.5f, topShare) * risk + unchecked(probability);
     }
 
-    /** Whether some answers rest on a forecast so sure that only an audit would test it. */
-    boolean isTakenOnTrust(int slot, long nowMillis) {
+    private float unchecked(float probability) {
+        return Stakes.risk(probability) > Query.DEFAULT_REJECT_BELOW ? prices.uncheckedCost() : 0;
+    }
+
+    private Doubt doubt(float probability) {
+        return probability > 0.5f ? ofClaims : ofRejections;
+    }
+
+    /** Tests the forecasts for the ranges in demand against a reading that they have not yet learnt, and returns them. */
+    float[] test(int slot, double value, long ageMillis, long nowMillis) {
+        float[] chances = new float[Demand.RANGES];
         for (int entry = 0; entry < Demand.RANGES; entry++) {
-            if (demand.share(slot, entry) > 0
-                    && Stakes.risk(probability(slot, demand.range(slot, entry), nowMillis)) > SURE_RISK) {
-                return false;
+            Range range = demand.range(slot, entry);
+            float p = demand.share(slot, entry) > 0 ? search.probability(slot, range, nowMillis) : Float.NaN;
+            if (!Float.isNaN(p)) {
+                doubt(p).test(Stakes.risk(p), ageMillis, p > 0.5f != range.contains(value));
             }
+            chances[entry] = p;
         }
-        return demand.perSecond(slot) > 0;
+        return chances;
+    }
+
+    void pass(double seconds) {
+        ofClaims.pass(seconds);
+        ofRejections.pass(seconds);
+    }
+
+    /** What reading a sensor teaches about its neighbours. This is all that makes a sentinel. */
+    float shared(int slot, long nowMillis) {
+        return NEIGHBOURS_WORTH * prices.price() * forecaster.sharedWorth(slot, nowMillis);
     }
 
     /** For a waiting query, to which the sensor's present risk is worth {@code atStake}. */
@@ -147,7 +161,7 @@ final class Valuation {
         }
         float perSecond = demand.covers(slot) ? demand.perSecond(slot, prices) : 0;
         float later = perSecond == 0 ? 0 : LATER * perSecond * riskSeconds(slot, ageMillis, nowMillis);
-        return discount(slot, news * (atStake + later));
+        return boosted(slot, news * (atStake + later));
     }
 
     /**
@@ -163,9 +177,6 @@ final class Valuation {
     /**
      * With no query waiting. Queries that wait can have their reads when they come, so only the others' losses urge
      * one now; but they share what it costs, so the urge falls faster than the others' part of the demand.
-     *
-     * <p>A sensor on which very many answers rest is read however sure its forecast is. One unseen change there would
-     * spoil an hour, and there are few such sensors.
      */
     float ahead(int slot, long ageMillis, long nowMillis) {
         float all = demand.perSecond(slot, prices);
@@ -177,23 +188,15 @@ final class Valuation {
         float patience = 1 / (1 + square(stakes / PATIENT_STAKES));
         float hasty = all - patience * demand.patientPerSecond(slot, prices);
         float value = hasty <= 0 ? 0 : hasty * (float) Math.sqrt(hasty / all) * riskSeconds(slot, ageMillis, nowMillis);
-        float exposure = Silences.isLasting(table, slot) ? 0 : stakes / prices.mostStakesPerReading();
-        return discount(slot, news * Math.max(value, prices.price() * square(exposure)));
+        return boosted(slot, news * value);
     }
 
     private static float square(float x) {
         return x * x;
     }
 
-    /**
-     * A storm makes every sensor look worth a read at once, so its district pays more until sentinels have measured
-     * the shift. In time its errors count extra: they fall mostly one way, and on one district's people.
-     */
-    private float discount(int slot, float value) {
-        float surprise = forecaster.surprise(slot);
-        return surprise == 0 && forecaster.inStorm(slot)
-                ? prices.stormWeight() * value
-                : value / (1 + STORM_PRICE * surprise);
+    private float boosted(int slot, float value) {
+        return value * (1 + forecaster.disturbance(slot) * (prices.boost(Part.DISTURBED) - 1));
     }
 
     private float riskSeconds(int slot, long ageMillis, long nowMillis) {
@@ -210,18 +213,14 @@ final class Valuation {
             float share = demand.share(slot, entry);
             if (share > 0) {
                 Range range = demand.range(slot, entry);
-                float p = probability(slot, range, nowMillis);
-                float risk = prices.trust(p > 0.5f).urgentRisk(Stakes.risk(p), ageMillis);
-                sum += share * prices.cost(p > 0.5f, topShare) * Math.max(risk, leastRisk);
+                float p = search.probability(slot, range, nowMillis);
+                float risk = doubt(p).risk(Stakes.risk(p), ageMillis);
+                // A label turns all at once, so its cost is not halved as that of a growing risk is.
+                sum += share
+                        * (prices.cost(p > 0.5f, topShare) * Math.max(risk, leastRisk) / 2
+                                + (leastRisk > 0 ? 0 : unchecked(p)));
             }
         }
-        return sum * seconds / 2;
-    }
-
-    /** Asks for it as a batch of one, since only batches are served from the forecaster's cache. */
-    private float probability(int slot, Range range, long nowMillis) {
-        float[] probability = new float[1];
-        forecaster.probabilities(new int[] {slot}, 0, 1, range, nowMillis, probability);
-        return probability[0];
+        return sum * seconds;
     }
 }

@@ -37,8 +37,8 @@ final class Waiting {
     }
 
     /** Whether such a query would wait for a sensor that it was quite unsure of. */
-    static boolean isWorthwhile(Query query, Scope scope, Standing standing, Prices prices) {
-        return Stakes.whole(query, scope) * prices.boost(standing) * 0.2f >= OWN_PART * prices.price();
+    static boolean isWorthwhile(Query query, Scope scope, Part part, Prices prices) {
+        return Stakes.whole(query, scope) * prices.boost(part) * 0.2f >= OWN_PART * prices.price();
     }
 
     void choose(Query query, Scope scope, long nowMillis, long leftMillis, Wants out) {
@@ -86,10 +86,11 @@ final class Waiting {
     private void renew(int slot, Query query, long nowMillis, Wants out) {
         long ageMillis = valuation.evidenceMillis(slot, nowMillis);
         if (ageMillis > search.evidence().limitMillis(slot, query) && valuation.isReadable(slot, nowMillis)) {
-            if (ageMillis <= search.evidence().maxAgeMillis()) {
+            long kindsMillis = search.evidence().limitMillis(slot, query.range());
+            if (ageMillis <= kindsMillis) {
                 out.add(slot, 1, Purpose.VERIFY);
             } else if (table.misses(slot) < Silences.CONFIRMED_MISSES) {
-                out.add(slot, valuation.renewal(slot, nowMillis), Purpose.QUERY);
+                out.add(slot, valuation.renewal(slot, Renewals.dueWithin(kindsMillis), nowMillis), Purpose.QUERY);
             }
         }
     }
@@ -104,11 +105,11 @@ final class Waiting {
     }
 
     private void chooseByValue(Query query, Scope scope, long nowMillis, long leftMillis, Wants out) {
-        Standing standing = places.standing(query.area(), nowMillis);
-        if (!isWorthwhile(query, scope, standing, prices)) {
+        Part part = places.part(query.area(), nowMillis);
+        if (!isWorthwhile(query, scope, part, prices)) {
             return;
         }
-        float weight = prices.boost(standing);
+        float weight = prices.boost(part);
         float price = prices.price();
         float mattersAt = leftMillis > LAST_WAVE_MILLIS ? LIKELY_TO_MATTER * Stakes.whole(query, scope) : 0;
         Stakes stakes = new Stakes(query, scope, table);
@@ -117,8 +118,9 @@ final class Waiting {
             if (stake < mattersAt && out.size() > 0) {
                 return;
             }
-            float p = valuation.realChance(scope.slots()[i], scope.probabilities()[i], nowMillis);
-            float atStake = weight * stake * Stakes.risk(p) * prices.cost(p > 0.5f, query.mode() == Mode.TOP ? 1 : 0);
+            float topShare = query.mode() == Mode.TOP ? 1 : 0;
+            float atStake =
+                    weight * stake * valuation.loss(scope.slots()[i], scope.probabilities()[i], topShare, nowMillis);
             if (atStake >= OWN_PART * price) {
                 float value = valuation.whileWaiting(scope.slots()[i], atStake, nowMillis);
                 if (value >= price && !isWanted(scope.slots()[i], out)) {

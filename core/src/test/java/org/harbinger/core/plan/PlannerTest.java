@@ -48,8 +48,9 @@ class PlannerTest {
 
         List<Contact> contacts = town.pass(HOUR, NEAREST);
 
-        // Five bays hold a fifth of every answer each, and 20 answers may rest on a reading.
-        assertThat(contacts).filteredOn(c -> c.slot() == 50).hasSizeGreaterThan(20);
+        assertThat(contacts)
+                .filteredOn(c -> c.slot() == 50 && c.purpose() == Purpose.AHEAD)
+                .hasSizeGreaterThan(2);
     }
 
     @Test
@@ -104,11 +105,8 @@ class PlannerTest {
         List<Contact> contacts = town.pass(24 * HOUR);
 
         assertThat(contacts.stream().map(Contact::slot).distinct()).hasSize(200);
-        assertThat(contacts)
-                .filteredOn(c -> c.purpose() != Purpose.SENTINEL)
-                .anyMatch(c -> c.purpose() == Purpose.AUDIT)
-                .hasSizeLessThan(200 * 4);
-        assertThat(contacts).filteredOn(c -> c.purpose() == Purpose.SENTINEL).hasSizeBetween(200, 200 * 8);
+        assertThat(contacts).filteredOn(c -> c.purpose() != Purpose.SENTINEL).hasSizeLessThan(200 * 4);
+        assertThat(contacts).hasSizeLessThan(200 * 12);
     }
 
     @Test

@@ -1,0 +1,62 @@
+package org.harbinger.core.plan;
+
+import static org.harbinger.core.plan.Aim.DAY_SECONDS;
+import static org.harbinger.core.plan.Aim.HOUR_SECONDS;
+
+/**
+ * Everything that the planner steers by. Each row holds one measure of one part of the answers to its allowance over a
+ * window of time, and has one {@link Multiplier}. The order is stored, so add at the end.
+ */
+enum Constraint {
+    MISSED(Part.ALL, Measure.MISSED, DAY_SECONDS, Span.PAYMENT),
+    FALSE(Part.ALL, Measure.FALSE, DAY_SECONDS, Span.PAYMENT),
+    UNCHECKED(Part.ALL, Measure.UNCHECKED, DAY_SECONDS, Span.FRACTION),
+    COUNTS(Part.ALL, Measure.COUNT_ERROR, DAY_SECONDS, Span.WEIGHT),
+    HOURLY_MISSED(Part.ALL, Measure.MISSED, HOUR_SECONDS, Span.BOOST),
+    HOURLY_FALSE(Part.ALL, Measure.FALSE, HOUR_SECONDS, Span.BOOST),
+    QUIET_MISSED(Part.QUIET, Measure.MISSED, DAY_SECONDS / 6, Span.BOOST),
+    QUIET_FALSE(Part.QUIET, Measure.FALSE, DAY_SECONDS / 6, Span.BOOST),
+    CROWDED_MISSED(Part.CROWDED, Measure.MISSED, Aim.EVENT_SECONDS, Span.BOOST),
+    CROWDED_FALSE(Part.CROWDED, Measure.FALSE, Aim.EVENT_SECONDS, Span.BOOST),
+    DISTURBED_MISSED(Part.DISTURBED, Measure.MISSED, Aim.EVENT_SECONDS, Span.BOOST),
+    DISTURBED_FALSE(Part.DISTURBED, Measure.FALSE, Aim.EVENT_SECONDS, Span.BOOST);
+
+    /** Where a multiplier starts, and its bounds. An aim may be out of reach, so each has a ceiling. */
+    enum Span {
+        /** The contacts paid to prevent one wrong answer. */
+        PAYMENT(60, 1, 10_000),
+        /** How many times over some errors count. Below 1 it has no effect, and is credit for a bad spell. */
+        BOOST(1, 0.8, 5),
+        /** The part of a wrong answer that an unchecked one costs. */
+        FRACTION(0.01, 0.003, 0.3),
+        /** How many times over a count's usual weight counts. */
+        WEIGHT(1, 0.1, 20);
+
+        final double first;
+        final double least;
+        final double most;
+
+        Span(double first, double least, double most) {
+            this.first = first;
+            this.least = least;
+            this.most = most;
+        }
+    }
+
+    final Part part;
+    final Measure measure;
+    final double windowSeconds;
+    final Span span;
+
+    Constraint(Part part, Measure measure, double windowSeconds, Span span) {
+        this.part = part;
+        this.measure = measure;
+        this.windowSeconds = windowSeconds;
+        this.span = span;
+    }
+
+    /** How many tolerances it allows. Luck moves a small part of the answers further than it moves the whole. */
+    double tolerances() {
+        return part == Part.ALL && windowSeconds == DAY_SECONDS ? 1 : Aim.TOLERANCES_FOR_A_PART;
+    }
+}

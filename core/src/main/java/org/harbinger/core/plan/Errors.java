@@ -1,0 +1,228 @@
+package org.harbinger.core.plan;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.plan.Tally.Figure;
+import org.harbinger.core.plan.wire.Sample;
+import org.harbinger.core.search.Scope;
+import org.harbinger.core.table.SensorTable;
+
+/**
+ * Estimates the errors of our answers, and of the poller that we are to match, which is never run. The leader's writer
+ * thread only.
+ *
+ * <p>An answer is booked at once with the errors that its forecasts state. Every reading is then an audit of what was
+ * booked on its sensor: the books gain {@code stakes x (failed - risk)}, over the stakes that came after a change at a
+ * random moment since the last reading. That is nothing on average if the forecast was honest, and otherwise brings the sum
+ * to the truth, even if the forecast stated no risk at all. Reads are chosen by their forecasts and never by their
+ * outcomes, so choosing them adds no bias.
+ *
+ * <p>The poller's value is about half a period old, so its risk is the forecast's own at that age. Between two readings
+ * it is taken as the mean of what each implies, and it has its part in each surprise.
+ */
+final class Errors {
+    private static final double MOST_LOSS = 0.2;
+    /** The poller's risk is dear to work out, so this many sensors of an answer stand for all. */
+    private static final int POLLER_DRAWS = 8;
+
+    private final SensorTable table;
+    private final Forecaster forecaster;
+    private final Demand demand;
+    private final Silences silences;
+    private final Valuation valuation;
+    private final Prices prices;
+    private Tally[] tallies = newTallies();
+    /** For each sensor, since its last reading: the stakes placed on it, and those times its age at each. */
+    private float[] stakes = new float[0];
+
+    private float[] stakeMillis = new float[0];
+    /** The last sensor to be read. What its reading implies is known only once the forecaster has learnt it. */
+    private int pendingSlot;
+
+    private double pendingStakes;
+
+    Errors(
+            SensorTable table,
+            Forecaster forecaster,
+            Demand demand,
+            Silences silences,
+            Valuation valuation,
+            Prices prices) {
+        this.valuation = valuation;
+        this.table = table;
+        this.forecaster = forecaster;
+        this.demand = demand;
+        this.silences = silences;
+        this.prices = prices;
+    }
+
+    private static Tally[] newTallies() {
+        return Arrays.stream(Part.values()).map(_ -> new Tally()).toArray(Tally[]::new);
+    }
+
+    /** The sums since the last call, in the order of {@link Part}. */
+    Tally[] take() {
+        Tally[] taken = tallies;
+        tallies = newTallies();
+        return taken;
+    }
+
+    Tally all() {
+        return tallies[Part.ALL.ordinal()];
+    }
+
+    /** Starts afresh, since another leader has had the readings that would correct what this one booked. */
+    void begin() {
+        stakes = new float[0];
+        stakeMillis = new float[0];
+        pendingStakes = 0;
+        tallies = newTallies();
+    }
+
+    /**
+     * Books an answer with the errors that its forecasts stated when it was sent. The scope is what the query finds now, and
+     * {@code random} picks the few sensors that stand for all in the poller's errors.
+     */
+    void book(Sample sample, Query query, Scope scope, RandomGenerator random, long nowMillis) {
+        int spacing = 1 + scope.size() / POLLER_DRAWS;
+        int drawn = random.nextInt(spacing);
+        double entered = 0;
+        double left = 0;
+        double disturbance = 0;
+        Stakes inQuery = new Stakes(query, scope, table);
+        for (int i = 0; i < scope.size(); i++) {
+            int slot = scope.slots()[i];
+            float stake = inQuery.next();
+            if (stake > 0 && !Silences.isLasting(table, slot)) {
+                long ageMillis = valuation.ageMillis(slot, nowMillis);
+                rest(slot, stake * sample.getWeight(), ageMillis);
+                if (i % spacing == drawn) {
+                    double risk = pollersRisk(slot, query.range()) * stake * spacing;
+                    entered += Math.max(0, risk);
+                    left += Math.max(0, -risk);
+                    disturbance += forecaster.disturbance(slot) * stake * spacing;
+                    all().addAge(ageMillis, stake * spacing * sample.getWeight());
+                }
+            }
+        }
+        // In a nearest-k answer a false claim also pushes out a true match, unless a missed one has taken that place.
+        double pushedOut = sample.getTop() > 0 ? left * StrictMath.exp(-sample.getTop() * entered) : 0;
+        for (Part part : Part.values()) {
+            boolean within = part == Part.ALL || part.ordinal() == sample.getPart();
+            double weight = sample.getWeight() * (part == Part.DISTURBED ? Math.min(1, disturbance) : within ? 1 : 0);
+            Tally tally = tallies[part.ordinal()];
+            tally.add(Figure.QUERIES, weight);
+            tally.add(Figure.MATCHES, weight * sample.getMatches());
+            tally.add(Figure.CLAIMS, weight * sample.getClaims());
+            tally.add(Figure.MISSED, weight * sample.getMissed());
+            tally.add(Figure.FALSE, weight * sample.getWrong());
+            tally.add(Figure.UNCHECKED, weight * sample.getUnchecked());
+            tally.add(Figure.POLLER_MISSED, weight * (entered + pushedOut));
+            tally.add(Figure.POLLER_FALSE, weight * left);
+        }
+    }
+
+    /** Notes one sensor's part in a booked answer, for its next reading to correct. */
+    private void rest(int slot, float stake, long ageMillis) {
+        if (slot >= stakes.length) {
+            stakes = Arrays.copyOf(stakes, table.slots() + table.slots() / 16);
+            stakeMillis = Arrays.copyOf(stakeMillis, stakes.length);
+        }
+        stakes[slot] += stake;
+        stakeMillis[slot] += stake * (float) ageMillis;
+    }
+
+    /** Call it before the forecaster learns a reading. {@code chances} has the forecast for each range in demand. */
+    void correct(int slot, float[] chances, double value, long ageMillis) {
+        if (slot >= stakes.length || stakes[slot] == 0) {
+            return;
+        }
+        double spoilt = Math.min(stakes[slot], stakeMillis[slot] / (float) Math.max(1, ageMillis));
+        double pollersSpoilt = stakes[slot] * Math.min(1, (double) pollerAgeMillis() / Math.max(1, ageMillis));
+        for (int entry = 0; entry < Demand.RANGES; entry++) {
+            float share = demand.share(slot, entry);
+            if (share > 0 && !Float.isNaN(chances[entry])) {
+                boolean claimed = chances[entry] > 0.5f;
+                boolean failed = claimed != demand.range(slot, entry).contains(value);
+                double surprise = share * ((failed ? 1 : 0) - Stakes.risk(chances[entry]));
+                all().addTest(chances[entry], claimed != failed);
+                addError(slot, claimed, spoilt * surprise, Figure.MISSED, Figure.FALSE);
+                addError(slot, claimed, pollersSpoilt * surprise, Figure.POLLER_MISSED, Figure.POLLER_FALSE);
+            }
+        }
+        close(slot);
+    }
+
+    /**
+     * Call it before the table learns a report. An armed sensor's last word lies right at an edge, which would flatter us if
+     * the poller's risk were forecast from it; but each crossing is seen, and a poller would have seen it late.
+     */
+    void noteReport(int slot, double value) {
+        for (int entry = 0; entry < Demand.RANGES; entry++) {
+            Range range = demand.range(slot, entry);
+            boolean claimed = range.contains(table.value(slot));
+            if (claimed != range.contains(value)) {
+                double late = demand.listedPerSecond(slot) * demand.share(slot, entry) * pollerAgeMillis() / 1000;
+                addError(slot, claimed, late, Figure.POLLER_MISSED, Figure.POLLER_FALSE);
+            }
+        }
+        close(slot);
+    }
+
+    private void close(int slot) {
+        if (slot >= stakes.length) {
+            return;
+        }
+        addPollersRisks(pendingSlot, pendingStakes / 2);
+        pendingSlot = slot;
+        pendingStakes = stakes[slot];
+        addPollersRisks(slot, -pendingStakes / 2);
+        stakes[slot] = 0;
+        stakeMillis[slot] = 0;
+    }
+
+    private void addPollersRisks(int slot, double weight) {
+        if (weight == 0) {
+            return;
+        }
+        for (int entry = 0; entry < Demand.RANGES; entry++) {
+            float share = demand.share(slot, entry);
+            if (share > 0) {
+                double risk = pollersRisk(slot, demand.range(slot, entry));
+                addError(slot, risk < 0, weight * share * Math.abs(risk), Figure.POLLER_MISSED, Figure.POLLER_FALSE);
+            }
+        }
+    }
+
+    /** In a nearest-k answer a false claim also pushes out a true match. */
+    private void addError(int slot, boolean claimed, double amount, Figure missed, Figure wrong) {
+        post(slot, missed, claimed ? amount * demand.topShare(slot) : amount);
+        post(slot, wrong, claimed ? amount : 0);
+    }
+
+    private void post(int slot, Figure figure, double amount) {
+        all().add(figure, amount);
+        tallies[Part.QUIET.ordinal()].add(figure, amount * demand.quietShare(slot));
+        tallies[Part.DISTURBED.ordinal()].add(figure, amount * forecaster.disturbance(slot));
+    }
+
+    /** The chance that the poller is wrong about a sensor: positive for a missed match, negative for a false claim. */
+    private double pollersRisk(int slot, Range range) {
+        if (table.has(slot, SensorTable.REPORTING)) {
+            return 0;
+        }
+        long readMillis = forecaster.lastReadMillis(slot);
+        float p =
+                readMillis == Long.MIN_VALUE ? 0 : forecaster.probability(slot, range, readMillis + pollerAgeMillis());
+        return p > 0.5f ? p - 1 : p;
+    }
+
+    /** Half a period, and a period more for each reply lost in a row. */
+    long pollerAgeMillis() {
+        double loss = Math.min(MOST_LOSS, silences.loss());
+        return (long) (1000 * prices.pollSeconds() * (0.5 + loss / (1 - loss)));
+    }
+}

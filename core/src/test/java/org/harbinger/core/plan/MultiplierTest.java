@@ -1,0 +1,81 @@
+package org.harbinger.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.DoubleRange;
+import org.harbinger.core.plan.Tally.Figure;
+import org.junit.jupiter.api.Test;
+
+/** A plant whose errors fall with the fourth root of what is paid, beside a poller that misses 2%. */
+class MultiplierTest {
+    private static final double ALLOWED = 1.1 * 0.02 + 0.002;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Property(tries = 20, seed = "1")
+    void theSecondDayEndsInsideItsAllowanceAndNearItWhateverPaymentThatTakes(
+            @ForAll @DoubleRange(min = 10, max = 300) double needed) {
+        Multiplier multiplier = new Multiplier(Constraint.MISSED);
+        run(multiplier, 36, needed, 0);
+
+        assertThat(run(multiplier, 24, needed, 0)).isBetween(0.9 * ALLOWED, ALLOWED);
+    }
+
+    @Test
+    void theMarginGrowsWithTheMeasuredVarianceAndNeverTakesTheWholeTolerance() {
+        Multiplier steady = new Multiplier(Constraint.HOURLY_MISSED);
+        Multiplier noisy = new Multiplier(Constraint.HOURLY_MISSED);
+        run(steady, 6, 1, 0);
+        run(noisy, 6, 1, 40);
+
+        assertThat(noisy.margin()).isGreaterThan(steady.margin() + 0.05).isLessThan(1);
+    }
+
+    @Test
+    void anAimOutOfReachWindsUpNoFurtherThanTheCeiling() {
+        Multiplier multiplier = new Multiplier(Constraint.HOURLY_MISSED);
+        run(multiplier, 10, 1e6, 0);
+        assertThat(multiplier.value()).isLessThan(Constraint.HOURLY_MISSED.span.most + 1e-6);
+
+        run(multiplier, 1, 0.01, 0);
+        assertThat(multiplier.value()).isLessThan(1);
+    }
+
+    @Test
+    void anIdleShardKeepsItsPaymentAndLosesAHerdsBoost() {
+        Multiplier payment = new Multiplier(Constraint.MISSED);
+        Multiplier boost = new Multiplier(Constraint.CROWDED_MISSED);
+        run(payment, 1, 100, 0);
+        run(boost, 1, 100, 0);
+        double before = payment.value();
+        assertThat(boost.value()).isGreaterThan(2);
+
+        for (int second = 0; second < 30 * 86_400; second += 60) {
+            payment.step(new Tally(), 60, 121);
+            boost.step(new Tally(), 60, 121);
+        }
+
+        assertThat(payment.value()).isEqualTo(before);
+        assertThat(boost.value()).isLessThan(1);
+    }
+
+    /** Returns the share of matches missed. */
+    private double run(Multiplier multiplier, int hours, double needed, double noise) {
+        double sum = 0;
+        for (int second = 0; second < hours * 3600; second += 5) {
+            double missed = ALLOWED * StrictMath.pow(needed / multiplier.value(), 0.25);
+            missed *= 1 + noise * random.nextDouble(-0.5, 0.5);
+            Tally tally = new Tally();
+            tally.add(Figure.QUERIES, 100);
+            tally.add(Figure.MATCHES, 100);
+            tally.add(Figure.MISSED, 100 * missed);
+            tally.add(Figure.POLLER_MISSED, 2);
+            multiplier.step(tally, 5, 121);
+            sum += missed;
+        }
+        return sum / (hours * 720);
+    }
+}
