@@ -1,4 +1,5 @@
 const LEAST_GAIN_MS = 20;
+const LONGEST_VERIFICATION_MS = 9000;
 
 let leadMs = Date.now() - performance.now();
 let sleptMs = 0;
@@ -12,5 +13,6 @@ export function nowMs() {
   const gainMs = Date.now() - monotonicMs - leadMs;
   leadMs += gainMs;
   if (gainMs >= LEAST_GAIN_MS) sleptMs += gainMs;
+  if (gainMs <= -LEAST_GAIN_MS) sleptMs += LONGEST_VERIFICATION_MS; // A step back could hide a sleep.
   return monotonicMs + sleptMs;
 }

@@ -7,7 +7,8 @@ import java.util.function.LongSupplier;
  *
  * <p>A suspend stops the monotonic clock, and the wall clock is put right on waking. So any time that the wall clock
  * suddenly gains is taken for one. It may as well be a wall clock that was set ahead, so it may end a verification or a
- * deadline, and must never refill a budget. Each method looks at both clocks, so none can miss a suspend that is over.
+ * deadline, and must never refill a budget. A step back could hide a suspend, so it counts as a short one.
+ * Each method looks at both clocks, so none can miss a suspend that is over.
  */
 public final class SuspendWatch {
     /** A verified reading has more slack than this. */
@@ -55,9 +56,10 @@ public final class SuspendWatch {
     private synchronized Comparison compareAgain() {
         Comparison next = compare(last.sleptMillis, last.wokeNanos);
         long gainMillis = next.leadMillis - last.leadMillis;
-        last = gainMillis < LEAST_GAIN_MILLIS
+        long lostMillis = gainMillis > 0 ? gainMillis : Reading.VERIFIED_NANOS / NANOS_PER_MILLI;
+        last = Math.abs(gainMillis) < LEAST_GAIN_MILLIS
                 ? next
-                : new Comparison(next.atNanos, next.leadMillis, next.sleptMillis + gainMillis, next.atNanos);
+                : new Comparison(next.atNanos, next.leadMillis, next.sleptMillis + lostMillis, next.atNanos);
         return last;
     }
 

@@ -1,0 +1,109 @@
+package org.harbinger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.wire.Format;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the client does about suspends, overloads and failures at rates that only virtual time can hold steady. */
+class VirtualTimeTest {
+    private static final Query QUERY = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE)
+            .withWaitMillis(0);
+
+    private final VirtualTransport world = new VirtualTransport();
+    private final HarbingerClient client = HarbingerClient.to("http://a", "http://b", "http://c")
+            .format(Format.JSON)
+            .buildOn(() -> world);
+
+    /** A step back may hide a suspend. */
+    @ParameterizedTest
+    @ValueSource(longs = {100, 28_800_000, -60_000})
+    void aSuspendDuringARequestEndsItsVerifications(long gainMillis) {
+        CompletableFuture<Answer> interrupted = client.search(QUERY);
+        world.runMillis(0);
+        world.wallErrorMillis += gainMillis;
+        world.runMillis(1);
+        CompletableFuture<Answer> later = client.search(QUERY);
+        world.runMillis(1);
+
+        assertThat(interrupted.resultNow().rows().label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(later.resultNow().rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    @Test
+    void aSuspendEndsTheVerificationsOfAKeptAnswer() {
+        CompletableFuture<Answer> kept = client.search(QUERY);
+        world.runMillis(4_000);
+        assertThat(client.demoteExpired(QUERY, kept.resultNow()).counts().verifiedMatch())
+                .isOne();
+
+        world.wallErrorMillis += 2_000;
+
+        assertThat(client.demoteExpired(QUERY, kept.resultNow()).counts().verifiedMatch())
+                .isZero();
+    }
+
+    @Test
+    void tenTimesCapacityKeepsServersFullButNotFloodedAndEndsAtOnce() {
+        long[] freeAtNanos = {0};
+        world.status = _ -> {
+            boolean room = freeAtNanos[0] - world.monotonicNanos() < 20_000_000;
+            freeAtNanos[0] = Math.max(freeAtNanos[0], world.monotonicNanos()) + (room ? 500_000 : 0);
+            return room ? 200 : 429;
+        };
+
+        assertThat(answered(offer(20, 3_000))).isGreaterThan(5_900);
+        assertThat(world.searchesSent).isLessThan(3 * 6_000);
+        offer(1, 500);
+        assertThat(answered(offer(1, 500))).isEqualTo(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {503, VirtualTransport.SILENCE})
+    void repeatsAddLittleWhenEveryServerFails(int status) {
+        world.status = _ -> status;
+
+        offer(1, 5_000);
+        world.runMillis(6_000);
+
+        assertThat(world.searchesSent).isLessThan(5_000 * 13 / 10);
+    }
+
+    @Test
+    void aHerdThatMeetsAPausedServerLosesNothingWithNoBudgetSaved() {
+        world.status = server -> server.getHost().equals("b") ? VirtualTransport.SILENCE : 200;
+
+        List<CompletableFuture<Answer>> herd = offer(3_000, 1);
+        world.runMillis(150);
+
+        assertThat(answered(herd)).isEqualTo(3_000);
+    }
+
+    private List<CompletableFuture<Answer>> offer(int eachMilli, int millis) {
+        List<CompletableFuture<Answer>> searches = new ArrayList<>();
+        for (int i = 1; i <= eachMilli * millis; i++) {
+            searches.add(client.newSession().search(QUERY));
+            world.runMillis(i % eachMilli == 0 ? 1 : 0);
+        }
+        world.runMillis(5);
+        return searches;
+    }
+
+    private static long answered(List<CompletableFuture<Answer>> searches) {
+        return searches.stream()
+                .filter(search -> search.state() == Future.State.SUCCESS)
+                .count();
+    }
+}

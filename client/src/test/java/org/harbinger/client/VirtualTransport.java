@@ -1,0 +1,86 @@
+package org.harbinger.client;
+
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
+import org.harbinger.client.transport.Line;
+import org.harbinger.client.transport.Transport;
+
+/** Virtual time, and servers that answer in a millisecond with one verified row, or as the test says. */
+final class VirtualTransport implements Transport {
+    /** In place of a status. */
+    static final int SILENCE = 0;
+
+    private static final byte[] ANSWER = """
+            {"candidates":[{"id":"d1","label":"verified-match","probability":0.5,"verified_for_ms":8000}],\
+            "counts":{"verified_match":1},"complete":true}""".getBytes(StandardCharsets.US_ASCII);
+
+    private record Task(long atNanos, long order, Runnable work) {}
+
+    ToIntFunction<URI> status = _ -> 200;
+    long wallErrorMillis;
+    int searchesSent;
+
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::atNanos).thenComparingLong(Task::order));
+    private final RandomGenerator random = new SplittableRandom(1);
+    private long nowNanos;
+    private long added;
+
+    void runMillis(long millis) {
+        long endNanos = nowNanos + millis * 1_000_000;
+        while (!tasks.isEmpty() && tasks.element().atNanos <= endNanos) {
+            nowNanos = tasks.element().atNanos;
+            tasks.remove().work.run();
+        }
+        nowNanos = endNanos;
+    }
+
+    @Override
+    public Line lineTo(URI server, Runnable onHeard) {
+        return (message, listener) -> {
+            searchesSent += message.target().startsWith("/v1/search") ? 1 : 0;
+            int code = status.applyAsInt(server);
+            boolean[] wanted = {code != SILENCE};
+            schedule(1_000_000, () -> {
+                if (wanted[0]) {
+                    onHeard.run();
+                    listener.replied(new Line.Response(code, null, ANSWER, ANSWER.length, ANSWER.length));
+                }
+            });
+            return () -> wanted[0] = false;
+        };
+    }
+
+    @Override
+    public long monotonicNanos() {
+        return nowNanos;
+    }
+
+    @Override
+    public long wallMillis() {
+        return nowNanos / 1_000_000 + wallErrorMillis;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        schedule(0, task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        tasks.add(new Task(nowNanos + delayNanos, added++, task));
+    }
+
+    @Override
+    public void close() {}
+}
