@@ -658,6 +658,7 @@ components:
         address: {type: string, description: "host:port"}
         reads_per_s: {type: number, description: "What it can relay"}
         paused: {type: boolean}
+        silent: {type: boolean, description: "Only in the list: it has sensors, and does not answer"}
     GatewayChange:
       type: object
       properties:
@@ -716,13 +717,14 @@ components:
         contacts: {type: object, additionalProperties: {type: integer}, description: "Since it started, by purpose; empty if it did not answer"}
     Status:
       type: object
-      required: [health, sensors, servers, groups, problems]
+      required: [health, sensors, servers, groups, problems, silent_gateways]
       properties:
         health: {enum: [healthy, degraded, impaired]}
         sensors: {type: integer}
         servers: {type: array, items: {$ref: "#/components/schemas/ServerStatus"}}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         problems: {type: array, items: {$ref: "#/components/schemas/Finding"}, description: "Worst first"}
+        silent_gateways: {type: array, items: {type: string}}
     ServerStatus:
       type: object
       required: [name, url, zone, state, replicas, leaders, sensors]

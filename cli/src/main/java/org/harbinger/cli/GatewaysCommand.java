@@ -16,7 +16,7 @@ final class GatewaysCommand implements Runnable {
     @Override
     public void run() {
         JsonNode gateways = cluster.call("GET", "/v1/gateways", null).path("gateways");
-        Table.of(gateways, "id", "address", "reads_per_s", "paused").print();
+        Table.of(gateways, "id", "address", "reads_per_s", "paused", "silent").print();
     }
 
     @Command(

@@ -13,6 +13,7 @@ import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
@@ -82,6 +83,9 @@ public interface IndexNode {
     ContactAudit audit();
 
     ContactTotals contactTotals();
+
+    /** By each shard that this server leads. */
+    List<FieldFaults> fieldFaults();
 
     /** This server's cached map. */
     Topology topology();

@@ -35,6 +35,7 @@ import org.harbinger.index.placement.Controller;
 import org.harbinger.index.placement.GroupRole;
 import org.harbinger.index.placement.Membership;
 import org.harbinger.index.placement.Reporter;
+import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.index.shard.Shards;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
@@ -154,6 +155,11 @@ final class IndexServer implements IndexNode {
     @Override
     public ContactTotals contactTotals() {
         return shards.contactTotals();
+    }
+
+    @Override
+    public List<FieldFaults> fieldFaults() {
+        return shards.faults();
     }
 
     @Override

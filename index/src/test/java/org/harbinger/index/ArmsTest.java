@@ -185,6 +185,9 @@ class ArmsTest {
             cluster.runSeconds(1);
         }
         assertThat(dock.contactMillis).hasSize(before + 6);
+        assertThat(cluster.status().problems())
+                .singleElement()
+                .satisfies(problem -> assertThat(problem.what()).endsWith("only be read: d."));
 
         for (int round = 0; round < 3; round++) {
             askFor(800);

@@ -14,6 +14,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
@@ -21,6 +22,7 @@ import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.index.TestCluster.Transmission;
+import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.map.Settings;
 import org.harbinger.protocol.Radio.Reply;
@@ -237,6 +239,33 @@ class SensorFaultsTest {
         cluster.sim.network().heal();
         cluster.runSeconds(140);
 
+        assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNameAGatewayThatStopsAndKeepNoQueryWaitingForIt(boolean killed) {
+        cluster.settle();
+        Machine gateway = cluster.gateway(dock.gateway());
+        if (killed) {
+            gateway.crash();
+        } else {
+            gateway.pause();
+        }
+        cluster.runSeconds(20);
+        assertThat(cluster.status().silentGateways()).containsExactly(dock.gateway());
+        assertThat(cluster.status().health()).isEqualTo(ClusterStatus.Health.DEGRADED);
+
+        long askedNanos = cluster.sim.nowNanos();
+        assertThat(demand().reason(0)).isNotEqualTo(Reason.GATEWAY_BUSY);
+        assertThat(Duration.ofNanos(cluster.sim.nowNanos() - askedNanos)).isLessThan(Duration.ofMillis(10));
+
+        if (killed) {
+            cluster.startGateway(dock.gateway());
+        } else {
+            gateway.resume();
+        }
+        cluster.settle();
         assertThat(demand().label(0)).isEqualTo(Label.VERIFIED_MATCH);
     }
 

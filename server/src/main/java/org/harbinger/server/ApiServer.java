@@ -56,6 +56,7 @@ public final class ApiServer implements AutoCloseable {
         metrics.gauge("http.connections", "Open connections from clients", front::connections);
         metrics.gauge("loop.lag.seconds", "How far behind the slowest event loop is", () -> front.lagNanos() / 1e9);
         metrics.countContacts(node.audit());
+        metrics.watchField(node);
         metrics.gauge("caught.up", "1 if every replica here is up to date", () -> node.isCaughtUp() ? 1 : 0);
         metrics.gauge("ready", "1 once this server can serve", () -> ClusterRoutes.isReady(node) ? 1 : 0);
         metrics.gauge(

@@ -2,6 +2,8 @@ package org.harbinger.server;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
@@ -17,7 +19,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.WireNames;
+import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.ContactAudit;
+import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Route;
@@ -33,6 +37,7 @@ final class Metrics implements HttpFront.Observer {
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<Series, Timer> requests = new ConcurrentHashMap<>();
+    private volatile Runnable beforeScrape = () -> {};
 
     Metrics() {
         new JvmMemoryMetrics().bindTo(registry);
@@ -51,6 +56,29 @@ final class Metrics implements HttpFront.Observer {
                     .tag("purpose", WireNames.of(purpose))
                     .register(registry);
         }
+    }
+
+    void watchField(IndexNode node) {
+        gauge(
+                "offenders",
+                "Sensors that broke an arm, in the shards that this server leads",
+                () -> node.fieldFaults().stream()
+                        .mapToInt(FieldFaults::offenders)
+                        .sum());
+        MultiGauge silent = MultiGauge.builder("harbinger.gateway.silent")
+                .description("1 for each gateway that does not answer a shard that this server leads")
+                .register(registry);
+        beforeScrape = () -> silent.register(node.fieldFaults().stream()
+                .flatMap(faults -> faults.silentGateways().stream())
+                .filter(id -> node.topology().gateway(id) != null)
+                .distinct()
+                .map(id -> MultiGauge.Row.of(Tags.of("gateway", id), 1))
+                .toList());
+    }
+
+    private byte[] scrape() {
+        beforeScrape.run();
+        return registry.scrape().getBytes(StandardCharsets.UTF_8);
     }
 
     @Override
@@ -73,8 +101,6 @@ final class Metrics implements HttpFront.Observer {
         return Route.of(
                 "GET /metrics",
                 Route.Access.ANYONE,
-                _ -> Reply.of(
-                        "text/plain; version=0.0.4; charset=utf-8",
-                        registry.scrape().getBytes(StandardCharsets.UTF_8)));
+                _ -> Reply.of("text/plain; version=0.0.4; charset=utf-8", scrape()));
     }
 }

@@ -46,7 +46,7 @@ public final class Bodies {
     }
 
     public static Gateway gateway(Fields fields, @Nullable String pathId) {
-        fields.allowOnly(List.of("id", "address", "reads_per_s", "paused"));
+        fields.allowOnly(List.of("id", "address", "reads_per_s", "paused", "silent"));
         return new Gateway(
                 fields.id("id", pathId),
                 fields.text("address"),

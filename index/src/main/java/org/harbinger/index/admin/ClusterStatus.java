@@ -5,10 +5,16 @@ import java.util.List;
 /**
  * The state of a cluster, for its operator.
  *
- * @param problems what is wrong, worst first; empty for a healthy cluster
+ * @param problems what is wrong, worst first. A healthy cluster has none but faults of single sensors.
+ * @param silentGateways those with sensors that have stopped answering the servers
  */
 public record ClusterStatus(
-        Health health, long sensors, List<ServerStatus> servers, List<GroupStatus> groups, List<Problem> problems) {
+        Health health,
+        long sensors,
+        List<ServerStatus> servers,
+        List<GroupStatus> groups,
+        List<Problem> problems,
+        List<String> silentGateways) {
 
     /** Ordered from best to worst. */
     public enum Health {

@@ -97,6 +97,8 @@ final class Diagnosis {
         checkLeaders();
         topology.servers().forEach(this::checkServer);
         checkCopies();
+        List<String> silentGateways = checkGateways();
+        checkOffenders();
         problems.sort(Comparator.comparing(Problem::severity).reversed());
         List<GroupStatus> groups =
                 topology.groups().stream().map(this::describe).toList();
@@ -105,7 +107,8 @@ final class Diagnosis {
                 groups.stream().mapToLong(GroupStatus::sensors).sum(),
                 topology.servers().stream().map(this::describe).toList(),
                 groups,
-                List.copyOf(problems));
+                List.copyOf(problems),
+                silentGateways);
     }
 
     private void checkLeaders() {
@@ -193,6 +196,49 @@ final class Diagnosis {
                             + "% of the heap that they may." + (full ? " New sensors are refused." : ""),
                     "Add servers, or restart it with a larger heap (JAVA_OPTS=-Xmx...).");
         }
+    }
+
+    private Stream<ReplicaReport> replicas() {
+        return reports.values().stream().flatMap(report -> report.getReplicasList().stream());
+    }
+
+    private List<String> checkGateways() {
+        List<String> silent = replicas()
+                .flatMap(replica -> replica.getSilentGatewaysList().stream())
+                .filter(id -> topology.gateway(id) != null)
+                .distinct()
+                .sorted()
+                .toList();
+        if (!silent.isEmpty()) {
+            note(
+                    Health.DEGRADED,
+                    (silent.size() == 1 ? "1 gateway does" : silent.size() + " gateways do")
+                            + " not answer, so no sensor is read there: " + some(silent, silent.size()),
+                    "Check that each is running, at the address in: harbinger gateways. If one is meant to be off, pause it.");
+        }
+        return silent;
+    }
+
+    private void checkOffenders() {
+        int offenders = replicas().mapToInt(ReplicaReport::getOffenders).sum();
+        if (offenders > 0) {
+            note(
+                    Health.HEALTHY,
+                    (offenders == 1 ? "1 sensor" : offenders + " sensors")
+                            + " ignored an arm's conditions, and will only be read: "
+                            + some(
+                                    replicas()
+                                            .flatMap(replica -> replica.getSomeOffendersList().stream())
+                                            .toList(),
+                                    offenders),
+                    "Run: harbinger sensors reports ID off. Turn it on again once the device is mended.");
+        }
+    }
+
+    private static String some(List<String> names, int total) {
+        return names.stream()
+                .limit(MOST_NAMED)
+                .collect(Collectors.joining(", ", "", total > MOST_NAMED ? ", ..." : "."));
     }
 
     private void checkCopies() {

@@ -16,6 +16,7 @@ import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
+import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.runtime.Clock;
@@ -128,6 +129,12 @@ public final class Reporter {
                 ShardInfo info = shard.info();
                 report.setSensors(info.getSensors()).setToCell(info.getToCell()).setQueriesPerS((float)
                         rate.perSecond());
+                if (group.isLeading()) {
+                    FieldFaults faults = shard.faults();
+                    report.addAllSilentGateways(faults.silentGateways())
+                            .setOffenders(faults.offenders())
+                            .addAllSomeOffenders(faults.someOffenders());
+                }
             }
             heartbeat.addReplicas(report);
             sensors += report.getSensors();

@@ -64,6 +64,7 @@ public final class ShardMachine implements StateMachine {
     private final Listener listener = new Listener();
     private volatile @Nullable Contents contents;
     private volatile ShardInfo info = ShardInfo.getDefaultInstance();
+    private volatile FieldFaults faults = FieldFaults.NONE;
     private @Nullable ShardState state;
     private volatile @Nullable Prober prober;
     private volatile long lastTickMillis;
@@ -87,6 +88,11 @@ public final class ShardMachine implements StateMachine {
     /** Any thread. */
     public ShardInfo info() {
         return info;
+    }
+
+    /** As of the last second. Any thread. */
+    public FieldFaults faults() {
+        return faults;
     }
 
     /** How many queries this replica has answered since it started. Any thread. */
@@ -292,6 +298,7 @@ public final class ShardMachine implements StateMachine {
         }
         shards.shareDemand(group, leading, current.contents.planner());
         tidying.tend(current);
+        faults = FieldFaults.of(current);
         if (leading) {
             followKind(current, shards.topology());
         }

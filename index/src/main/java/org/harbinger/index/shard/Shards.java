@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
 import org.harbinger.cluster.ClusterException;
@@ -84,6 +85,15 @@ public final class Shards {
     /** See {@link Coordinator#search}. */
     public CompletableFuture<Answer> search(Query query, String app, Loop loop) {
         return coordinator.search(query, app, loop);
+    }
+
+    /** What is wrong in the field, by each shard that this server leads. */
+    public List<FieldFaults> faults() {
+        return replicas.groups().stream()
+                .filter(Group::isLeading)
+                .flatMap(group ->
+                        group.machine() instanceof ShardMachine shard ? Stream.of(shard.faults()) : Stream.empty())
+                .toList();
     }
 
     public ContactAudit audit() {

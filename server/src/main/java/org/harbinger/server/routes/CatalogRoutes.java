@@ -3,9 +3,11 @@ package org.harbinger.server.routes;
 import static org.harbinger.server.http.Route.Access.APP;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -42,7 +44,7 @@ public final class CatalogRoutes {
                 Route.of("GET /v1/kinds/{kind}/model", OPERATOR, this::kindModel),
                 Route.of("PUT /v1/kinds/{kind}/model", OPERATOR, this::putKindModel)
                         .withBodyUpTo(MAX_BODY_BYTES),
-                Route.of("GET /v1/gateways", OPERATOR, _ -> Map.of("gateways", map().gateways())),
+                Route.of("GET /v1/gateways", OPERATOR, _ -> gateways()),
                 Route.of("POST /v1/gateways", OPERATOR, this::putGateways).withBodyUpTo(MAX_BODY_BYTES),
                 Route.of("GET /v1/gateways/{id}", OPERATOR, this::gateway),
                 Route.of(
@@ -86,6 +88,17 @@ public final class CatalogRoutes {
         Model model = Bodies.model(request.fields(), kind(request).name());
         request.write(() -> registry.putKindModel(model.id(), ByteString.copyFrom(model.model())));
         return Map.of("saved", 1);
+    }
+
+    private record ListedGateway(@JsonUnwrapped Gateway gateway, boolean silent) {}
+
+    private Map<String, List<ListedGateway>> gateways() {
+        Set<String> silent = Set.copyOf(admin.status().join().silentGateways());
+        return Map.of(
+                "gateways",
+                map().gateways().stream()
+                        .map(gateway -> new ListedGateway(gateway, silent.contains(gateway.id())))
+                        .toList());
     }
 
     private Gateway gateway(Request request) {
