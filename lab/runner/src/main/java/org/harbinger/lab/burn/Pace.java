@@ -7,7 +7,8 @@ import java.util.Map;
 import org.harbinger.lab.evidence.Contact;
 
 /**
- * Holds each sensor's probes to the bucket behind the hourly limit: three at once, then one an interval.
+ * Holds each sensor's probes to the bucket behind the hourly limit: three at once, then one an interval. Probes and
+ * reports together have the same rate, and the three more that an armed sensor may save.
  *
  * <p>The hourly count alone is a blunt check under faults. An outage costs a sensor more reads than a forgotten ledger
  * gives it, so the hour stays under 30. The bucket shows the extra read as it is made.
@@ -16,22 +17,29 @@ final class Pace {
     /** The ledger's 130 s, less room for fast clocks. 31 contacts at this pace still span more than an hour. */
     private static final long INTERVAL_MILLIS = 129_000;
 
-    private static final long MOST_DEBT_MILLIS = 2 * INTERVAL_MILLIS;
+    private static final int PROBES_AT_ONCE = 3;
+    private static final int CONTACTS_AT_ONCE = 6;
     private static final int MOST_EXAMPLES = 2;
 
-    private final Map<Integer, Long> fullAtMillis = new HashMap<>();
+    private final Map<Integer, Long> probes = new HashMap<>();
+    private final Map<Integer, Long> contacts = new HashMap<>();
     private final List<String> overdrafts = new ArrayList<>();
 
     /** Takes each sensor's contacts in order of time. */
     void check(Contact contact) {
-        if (contact.isReport()) {
-            return;
+        if (!contact.isReport()) {
+            charge(probes, PROBES_AT_ONCE, contact);
         }
+        charge(contacts, CONTACTS_AT_ONCE, contact);
+    }
+
+    private void charge(Map<Integer, Long> fullAtMillis, int atOnce, Contact contact) {
+        long mostDebtMillis = (atOnce - 1) * INTERVAL_MILLIS;
         long nowMillis = contact.timeMillis();
         long debtMillis = Math.max(0, fullAtMillis.getOrDefault(contact.sensor(), nowMillis) - nowMillis);
         fullAtMillis.put(contact.sensor(), nowMillis + debtMillis + INTERVAL_MILLIS);
-        if (debtMillis > MOST_DEBT_MILLIS && overdrafts.size() < MOST_EXAMPLES) {
-            overdrafts.add("budget: sensor " + contact.sensor() + " was contacted " + (debtMillis - MOST_DEBT_MILLIS)
+        if (debtMillis > mostDebtMillis && overdrafts.size() < MOST_EXAMPLES) {
+            overdrafts.add("budget: sensor " + contact.sensor() + " was contacted " + (debtMillis - mostDebtMillis)
                     + " ms too soon at " + nowMillis);
         }
     }

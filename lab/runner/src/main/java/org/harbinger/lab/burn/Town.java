@@ -1,9 +1,13 @@
 package org.harbinger.lab.burn;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.core.forecast.Fitter;
+import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.trace.Traces;
 import org.harbinger.field.world.Timeline;
@@ -45,6 +49,7 @@ final class Town {
             events: []
             """;
 
+    private static final long STORM_MILLIS = 100_000;
     private static final int SHARD_SENSORS = 60;
     private static final int DIRECTORY_PARTITIONS = 2;
     private static final int TAILS_IN_A_SEGMENT = 4;
@@ -56,6 +61,22 @@ final class Town {
 
     static Scenario scenario(long seed, long durationMillis) {
         return Scenario.parse(SCENARIO, "the town").overridden(seed, durationMillis / 1000 + "s");
+    }
+
+    /** The same town with a share of sensors that can be armed, and storms that come and go to keep them crossing. */
+    static Scenario armed(Scenario town, double share) {
+        Scenario armed = Scenario.parse(
+                        SCENARIO.replace(
+                                "centres: 1",
+                                "centres: 1\n  reporting: {parking-bay: " + share + ", bike-dock: " + share + "}"),
+                        "the armed town")
+                .overridden(town.seed(), town.durationMillis() + "ms");
+        Stream<Event> storms = LongStream.iterate(
+                        0, millis -> millis < town.durationMillis(), millis -> millis + 2 * STORM_MILLIS)
+                .mapToObj(millis -> new Event.Storm(millis, town.city().sensors(), STORM_MILLIS / 10, STORM_MILLIS));
+        return armed.withEvents(Stream.concat(town.events().stream(), storms)
+                .sorted(Comparator.comparingLong(Event::atMillis))
+                .toList());
     }
 
     /** A run in which every answer is checked, and a group takes a snapshot after about {@code tailBytes} of log. */

@@ -15,6 +15,7 @@ final class Workload {
     private static final int BURST_QUERIES = 8;
     private static final long BURST_MILLIS = 3_000;
     private static final int MOST_SPLITS = 3;
+    private static final int ARMED_ONE_SEED_IN = 4;
 
     /** The lab writes to each of the town's sensors at most once. */
     private static final int MOST_REWRITES = 100;
@@ -48,7 +49,7 @@ final class Workload {
             }
         }
         events.sort(Comparator.comparingLong(Event::atMillis));
-        return town.withEvents(events);
+        return seed % ARMED_ONE_SEED_IN == 0 ? Town.armed(town.withEvents(events), 0.5) : town.withEvents(events);
     }
 
     private static Event burst(long atMillis, String kind) {

@@ -69,6 +69,16 @@ public final class Bugs {
         private LedgerLeftBehind() {}
     }
 
+    /** An armed sensor is read as often as any other, though its reports take half of its budget. */
+    public static final class BudgetNotShared {
+        @Replaces(call = "SharedBudget.readsPerHour", in = "index.shard.ShardState")
+        public static int readsPerHour(int budget) {
+            return budget;
+        }
+
+        private BudgetNotShared() {}
+    }
+
     /** The log starts each fsync, and does not wait for it. */
     public static final class AcknowledgedBeforeTheSync {
         @Replaces(call = "AppendFile.sync", in = "cluster.store.SharedLog")

@@ -22,6 +22,14 @@ class BurnTest {
     }
 
     @Test
+    void aSeedWithArmedSensorsPasses() {
+        Burn.Result result = Burn.run(4, _ -> {});
+
+        assertThat(result.failures()).isEmpty();
+        assertThat(result.report().contacts().reports()).isGreaterThan(100);
+    }
+
+    @Test
     void aSeedRepeatsExactlyThroughAllItsFaults() {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();

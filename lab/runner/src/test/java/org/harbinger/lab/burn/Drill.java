@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.harbinger.field.scenario.Event;
+import org.harbinger.field.scenario.Scenario;
 import org.harbinger.lab.evidence.Write;
 import org.harbinger.lab.replay.Replay;
 import org.harbinger.lab.replay.Rig;
@@ -21,6 +22,14 @@ public enum Drill implements Supplier<Map<String, Long>> {
     /** Sensors at their limit move and register again, in the middle of a budget's hour. */
     MOVES_AT_THE_LIMIT(
             Duration.ofMinutes(60), new Event.Move(600_000, 50, 60_000), new Event.Reregister(700_000, 50, 60_000)),
+
+    /** Every sensor is armed, and is both read and made to cross as often as can be. */
+    ARMED_AT_THE_LIMIT(Duration.ofMinutes(60)) {
+        @Override
+        Scenario dress(Scenario town) {
+            return Town.armed(town, 1);
+        }
+    },
 
     /** One server is cut off from the others, and apps go on asking it. */
     CUT_OFF(Duration.ofMinutes(5)) {
@@ -118,7 +127,8 @@ public enum Drill implements Supplier<Map<String, Long>> {
 
     @Override
     public Map<String, Long> get() {
-        Replay replay = Town.replay(Town.scenario(1, duration.toMillis()).withEvents(events), servers(), TAIL_BYTES);
+        Replay replay =
+                Town.replay(dress(Town.scenario(1, duration.toMillis()).withEvents(events)), servers(), TAIL_BYTES);
         replay.setUp();
         CompletableFuture<List<Write>> writes = replay.play(null);
         perform(replay.rig());
@@ -132,6 +142,10 @@ public enum Drill implements Supplier<Map<String, Long>> {
 
     int servers() {
         return 3;
+    }
+
+    Scenario dress(Scenario town) {
+        return town;
     }
 
     /** Injects the drill's faults, letting time pass between them. */

@@ -19,6 +19,7 @@ class PlantedBugTest {
                 arguments(Bugs.UnnoticedSuspend.class, Drill.SUSPENDS, "freshness"),
                 arguments(Bugs.SkippedShard.class, Drill.CALM, "completeness"),
                 arguments(Bugs.LedgerLeftBehind.class, Drill.MOVES_AT_THE_LIMIT, "budget"),
+                arguments(Bugs.BudgetNotShared.class, Drill.ARMED_AT_THE_LIMIT, "budget"),
                 arguments(Bugs.AcknowledgedBeforeTheSync.class, Drill.BLACKOUT, "durability"),
                 arguments(Bugs.NoRestartGate.class, Drill.OLD_DISK_BESIDE_A_LAGGARD, "durability"),
                 arguments(Bugs.StaleRead.class, Drill.CUT_OFF, "monotonic"));
