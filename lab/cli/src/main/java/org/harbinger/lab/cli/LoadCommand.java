@@ -34,6 +34,7 @@ import picocli.CommandLine.Option;
 final class LoadCommand implements Callable<Integer> {
     private enum Step {
         CITY,
+        SETTLE,
         TRAFFIC,
         READ_BACK
     }
@@ -44,7 +45,7 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--url", required = true, split = ",", paramLabel = "URL", description = "The servers. Repeat it.")
     List<String> urls;
 
-    @Option(names = "--step", description = "city, traffic or read-back.")
+    @Option(names = "--step", description = "city, settle (after a city step in several parts), traffic or read-back.")
     String step = "traffic";
 
     @Option(
@@ -68,8 +69,13 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--part", description = "This process's number, from 0. Part 0 also carries out the events.")
     int part;
 
-    @Option(names = "--parts", description = "How many processes share the traffic.")
+    @Option(names = "--parts", description = "How many processes share the city or the traffic.")
     int parts = 1;
+
+    @Option(
+            names = "--plan-faults",
+            description = "Part 0: 15 s before the origin, picks the faults' victims and writes faults.csv.")
+    boolean planFaults;
 
     @Option(names = "--out", paramLabel = "DIR", description = "Where the evidence goes, and where read-back finds it.")
     Path folder = Path.of("evidence");
@@ -80,7 +86,10 @@ final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Step chosen = WireNames.parse(Step.class, "--step", step);
-        Refusal.require(chosen == Step.READ_BACK || originUnixMillis != null, "--origin", "is needed for this step");
+        Refusal.require(
+                chosen == Step.READ_BACK || chosen == Step.SETTLE || originUnixMillis != null,
+                "--origin",
+                "is needed for this step");
         Refusal.require(chosen != Step.CITY || !fieldHosts.isEmpty(), "--field", "is needed for the city step");
         Timeline timeline = new Timeline(Objects.requireNonNullElse(originUnixMillis, 0L));
         Slot slot = new Slot(part, parts);
@@ -90,8 +99,9 @@ final class LoadCommand implements Callable<Integer> {
         try (HttpCluster cluster = new HttpCluster(urls, token, options.sending())) {
             LoadSteps steps = new LoadSteps(world, cluster, options, System.out::println);
             switch (chosen) {
-                case CITY -> steps.city(timeline, fieldHosts, basePort);
-                case TRAFFIC -> steps.traffic(timeline, slot, folder);
+                case CITY -> steps.city(timeline, slot, fieldHosts, basePort);
+                case SETTLE -> steps.settle();
+                case TRAFFIC -> steps.traffic(timeline, slot, planFaults, folder);
                 case READ_BACK -> steps.readBack(folder);
             }
         }

@@ -3,6 +3,7 @@ package org.harbinger.lab.evidence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,15 @@ public final class FaultFile {
     private static final String HEADER = "action,target,from_ms,to_ms";
 
     private FaultFile() {}
+
+    /** Writes a whole file, which appears at once. */
+    public static void write(Path file, List<FaultLog.Entry> faults) throws IOException {
+        Path draft = Files.writeString(file.resolveSibling(NAME + ".part"), HEADER + "\n");
+        for (FaultLog.Entry fault : faults) {
+            append(draft, fault);
+        }
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
 
     static void append(Path file, FaultLog.Entry fault) throws IOException {
         String row = fault.action() + "," + fault.target() + "," + fault.fromMillis() + "," + fault.toMillis() + "\n";

@@ -14,6 +14,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.World;
 import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.lab.traffic.Slot;
 
 /** Puts a scenario's city into a cluster through the operator's interface. Each step blocks, and is safe to repeat. */
 public final class CityLoader {
@@ -24,7 +25,15 @@ public final class CityLoader {
     private final World world;
     private final ClusterUnderTest cluster;
 
+    private final Slot slot;
+
     public CityLoader(World world, ClusterUnderTest cluster) {
+        this(world, cluster, Slot.ONLY);
+    }
+
+    /** One of several loaders, which take the batches of sensors in turn. */
+    public CityLoader(World world, ClusterUnderTest cluster, Slot slot) {
+        this.slot = slot;
         this.world = world;
         this.cluster = cluster;
     }
@@ -56,16 +65,24 @@ public final class CityLoader {
         });
     }
 
-    /** Fits and uploads at once, so that no more than a few batches of models are ever in memory. */
     public void uploadModels(ModelCache models) {
+        uploadKindModels(models.models());
+        uploadSensorModels(models::batch);
+    }
+
+    public void uploadKindModels(CityModels models) {
         List<String> kinds = world.scenario().kinds();
         for (int kind = 0; kind < kinds.size(); kind++) {
             String name = kinds.get(kind);
-            byte[] model = models.models().kindModel(kind);
+            byte[] model = models.kindModel(kind);
             call(() -> cluster.putKindModel(name, model));
         }
+    }
+
+    /** Fits and uploads at once, so that no more than a few batches of models are ever in memory. */
+    public void uploadSensorModels(BiFunction<Integer, Integer, List<ClusterUnderTest.Model>> fit) {
         inBatches((from, to) -> {
-            List<ClusterUnderTest.Model> batch = models.batch(from, to);
+            List<ClusterUnderTest.Model> batch = fit.apply(from, to);
             return () -> cluster.putModels(batch);
         });
     }
@@ -119,7 +136,7 @@ public final class CityLoader {
     private void inBatches(BiFunction<Integer, Integer, Supplier<CompletableFuture<?>>> prepare) {
         Deque<CompletableFuture<Object>> underWay = new ArrayDeque<>();
         int sensors = world.city().initialSensors();
-        for (int from = 0; from < sensors; from += BATCH) {
+        for (int from = slot.index() * BATCH; from < sensors; from += slot.count() * BATCH) {
             Supplier<CompletableFuture<?>> batch = prepare.apply(from, Math.min(sensors, from + BATCH));
             if (underWay.size() == BATCHES_UNDER_WAY) {
                 cluster.await(underWay.remove());

@@ -1,13 +1,9 @@
 package org.harbinger.lab.load;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToDoubleFunction;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Event.Action;
 import org.harbinger.field.scenario.Event.Fault;
@@ -27,7 +23,7 @@ final class FaultEvents {
     private final Schedule schedule;
     private final Machines machines;
     private final Witness witness;
-    private final SplittableRandom random;
+    private final Victims victims;
     private final TreeSet<String> harmed = new TreeSet<>();
     private List<GroupStatus> groups = List.of();
 
@@ -36,7 +32,7 @@ final class FaultEvents {
         this.schedule = schedule;
         this.machines = machines;
         this.witness = witness;
-        random = new SplittableRandom(world.scenario().seed()).split().split();
+        victims = new Victims(world);
     }
 
     /** Completes when the last fault has ended. */
@@ -68,7 +64,7 @@ final class FaultEvents {
     }
 
     private Runnable harmGateway(Fault fault) {
-        int gateway = random.nextInt(world.city().gateways());
+        int gateway = victims.gateway();
         // A gateway has no disk, so a disk fault restarts it, and no wall clock, so a jump leaves it as it is.
         Action action =
                 fault.action() == Action.WIPE || fault.action() == Action.OLD_DISK ? Action.KILL : fault.action();
@@ -86,10 +82,7 @@ final class FaultEvents {
                 .toList();
         List<String> targets = sound.isEmpty() || fault.target() == Event.Target.ALL_INDEX
                 ? sound
-                : List.of(
-                        fault.target() == Event.Target.ANY_INDEX
-                                ? sound.get(random.nextInt(sound.size()))
-                                : leading(sound, fault.target()));
+                : List.of(victims.server(fault.target(), sound, groups));
         // The cluster must get over the loss of a server for good as quickly as over a restart.
         long endMillis = fault.lastsMillis().isEmpty() ? fault.atMillis() : endMillis(fault);
         log(
@@ -104,22 +97,6 @@ final class FaultEvents {
             harmed.remove(server);
             machines.healServer(fault, server);
         });
-    }
-
-    /** The fullest server leads the most sensors. The busiest leads the most queries, and among equals is the fullest. */
-    private String leading(List<String> servers, Event.Target target) {
-        Comparator<String> bySensors =
-                Comparator.comparingDouble(server -> led(server, group -> (double) group.sensors()));
-        Comparator<String> byQueries = Comparator.comparingDouble(server -> led(server, GroupStatus::queriesPerSecond));
-        return Collections.max(
-                servers, target == Event.Target.FULLEST_INDEX ? bySensors : byQueries.thenComparing(bySensors));
-    }
-
-    private double led(String server, ToDoubleFunction<GroupStatus> measure) {
-        return groups.stream()
-                .filter(group -> group.leader().equals(server))
-                .mapToDouble(measure)
-                .sum();
     }
 
     private long endMillis(Fault fault) {

@@ -6,13 +6,13 @@ import java.util.function.Supplier;
 import org.harbinger.api.Refusal;
 
 /** Repeats an operator's call while the cluster is unavailable, as the operator would. */
-final class Retry {
+public final class Retry {
     private static final long PAUSE_NANOS = 250_000_000L;
 
     private Retry() {}
 
     /** The result completes on the cluster's loop: with the first success, another failure, or when patience ends. */
-    static <T> CompletableFuture<T> untilDone(
+    public static <T> CompletableFuture<T> untilDone(
             ClusterUnderTest cluster, Supplier<? extends CompletableFuture<? extends T>> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
         long deadlineNanos = cluster.clock().monotonicNanos() + cluster.patienceNanos();

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.lab.evidence.EvidenceFile;
+import org.harbinger.lab.evidence.FaultFile;
 import org.harbinger.lab.evidence.Recorder;
 import org.harbinger.lab.evidence.Witness;
 import org.harbinger.lab.evidence.Write;
@@ -16,14 +19,18 @@ import org.harbinger.lab.load.Audit;
 import org.harbinger.lab.load.CityLoader;
 import org.harbinger.lab.load.CityModels;
 import org.harbinger.lab.load.Driver;
-import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.load.QuerySender;
+import org.harbinger.lab.load.Retry;
 import org.harbinger.lab.load.Schedule;
+import org.harbinger.lab.load.Victims;
 import org.harbinger.lab.traffic.Slot;
 import org.harbinger.lab.traffic.Traffic;
 
 /** A trial's steps one at a time, for a cluster that someone else starts and harms, on any machines. */
 public final class LoadSteps {
+    private static final int MOST_TRAINING_SECONDS = 900;
+    private static final long PLAN_AHEAD_MILLIS = 15_000;
+
     private final World world;
     private final HttpCluster cluster;
     private final Trial.Options options;
@@ -36,28 +43,68 @@ public final class LoadSteps {
         this.progress = progress;
     }
 
-    /** Loads the city. Its gateways are spread over {@code fieldHosts} in equal runs. */
-    public void city(Timeline timeline, List<String> fieldHosts, int basePort) {
+    /**
+     * Loads one part of the city. Its gateways are spread over {@code fieldHosts} in equal runs. Part 0 trains the kinds'
+     * models, and the others wait for them.
+     */
+    public void city(Timeline timeline, Slot slot, List<String> fieldHosts, int basePort) {
         long gateways = world.city().gateways();
-        CityLoader loader = new CityLoader(world, cluster);
+        CityLoader loader = new CityLoader(world, cluster, slot);
         long beganNanos = System.nanoTime();
+        world.truth().endHistoryAt(timeline.scenarioMillis(System.currentTimeMillis()));
         loader.putGateways(g -> fieldHosts.get((int) ((long) g * fieldHosts.size() / gateways)) + ":" + (basePort + g));
         cluster.liftAnonymousQuota();
         loader.registerSensors();
-        say("Registered " + world.city().initialSensors() + " sensors", beganNanos);
-        loader.uploadModels(new ModelCache(world, timeline, options.effort(), null));
+        say("Registered the sensors", beganNanos);
+        if (slot.index() == 0) {
+            loader.uploadKindModels(CityModels.train(world, timeline, options.effort()));
+        }
+        loader.uploadSensorModels(awaitKindModels(timeline)::fit);
         say("Fitted and uploaded their models", beganNanos);
-        say(loader.awaitSettled(10, 300) ? "The cluster has settled" : "The cluster has not settled", beganNanos);
+        if (slot.count() == 1) {
+            settle();
+        }
+    }
+
+    /** Waits until shards have stopped splitting and moving. */
+    public void settle() {
+        long beganNanos = System.nanoTime();
+        say(
+                new CityLoader(world, cluster).awaitSettled(10, 300)
+                        ? "The cluster has settled"
+                        : "The cluster has not settled",
+                beganNanos);
+    }
+
+    private CityModels awaitKindModels(Timeline timeline) {
+        List<byte[]> models = kindModels();
+        for (int second = 0;
+                second < MOST_TRAINING_SECONDS && models.stream().anyMatch(model -> model.length == 0);
+                second++) {
+            cluster.await(Futures.after(cluster.loop(), TimeUnit.SECONDS.toNanos(1)));
+            models = kindModels();
+        }
+        return CityModels.of(world, timeline, models);
+    }
+
+    private List<byte[]> kindModels() {
+        return world.scenario().kinds().stream()
+                .map(kind -> cluster.await(
+                        Retry.untilDone(cluster, () -> cluster.operator().kindModel(kind))))
+                .toList();
+    }
+
+    /** Picks the victims of the scenario's faults by the present load, and writes them down for those who carry them out. */
+    private void planFaults(Timeline timeline, Path folder) throws IOException {
+        FaultFile.write(
+                folder.resolve(FaultFile.NAME),
+                Victims.plan(world, timeline, cluster.await(Retry.untilDone(cluster, cluster::status))));
     }
 
     /** Sends one part of the traffic. A late start shortens the warm-up; one after the origin is refused. */
-    public void traffic(Timeline timeline, Slot slot, Path folder) throws IOException {
+    public void traffic(Timeline timeline, Slot slot, boolean plansFaults, Path folder) throws IOException {
         Scenario scenario = world.scenario();
-        List<byte[]> kindModels = slot.index() > 0
-                ? List.of()
-                : scenario.kinds().stream()
-                        .map(kind -> cluster.await(cluster.operator().kindModel(kind)))
-                        .toList();
+        List<byte[]> kindModels = slot.index() > 0 ? List.of() : kindModels();
         long nowMillis = timeline.scenarioMillis(System.currentTimeMillis());
         if (nowMillis >= 0) {
             throw new IllegalArgumentException("--origin passed " + nowMillis / 1000 + " s before this load was ready");
@@ -70,7 +117,12 @@ public final class LoadSteps {
         try (Recorder recorder = new Recorder(folder, "load-" + slot.index(), scenario, timeline)) {
             if (slot.index() == 0) {
                 CityModels models = CityModels.of(world, timeline, kindModels);
-                cluster.await(Driver.play(world, schedule, traffic, models, null, recorder));
+                var played = Driver.play(world, schedule, traffic, models, null, recorder);
+                if (plansFaults) {
+                    cluster.await(schedule.at(-PLAN_AHEAD_MILLIS));
+                    planFaults(timeline, folder);
+                }
+                cluster.await(played);
             } else {
                 cluster.await(QuerySender.send(schedule, traffic, recorder));
             }

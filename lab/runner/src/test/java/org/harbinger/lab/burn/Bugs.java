@@ -29,7 +29,7 @@ public final class Bugs {
             return entryTickMillis;
         }
 
-        @Replaces(call = "OpenCharge.getTickMs", in = "index.shard.Accounts")
+        @Replaces(call = "OpenCharge.getTickMs", in = "index.shard.Readings")
         public static long sentTick(OpenCharge charge) {
             return entryTickMillis;
         }
