@@ -32,10 +32,7 @@ public record Answer(
         Counts updated = counts;
         for (int row = 0; row < rows.size(); row++) {
             if (rows.label(row) == Label.VERIFIED_MATCH && rows.verifiedUntilNanos(row) - nowNanos <= 0) {
-                long ageNanos = Reading.VERIFIED_NANOS + nowNanos - rows.verifiedUntilNanos(row);
-                boolean tooOld = query.maxAgeSeconds() != null && ageNanos > query.maxAgeSeconds() * 1_000_000_000L;
-                boolean predicted = !tooOld && query.labelFor(rows.probability(row)) == Label.PREDICTED_MATCH;
-                Label label = predicted ? Label.PREDICTED_MATCH : Label.UNCHECKED;
+                Label label = query.labelOnExpiry(rows.probability(row), nowNanos - rows.verifiedUntilNanos(row));
                 rows.setLabel(row, label);
                 rows.setReason(row, Reason.NOT_WAITED);
                 // Later pages carry the first page's counts, which need not include this row as verified.

@@ -13,7 +13,10 @@ public enum Field {
     LAT,
     LON,
     DISTANCE_M,
-    READING;
+    READING,
+    /** Only when asked for, as are attributes. */
+    NAME,
+    ATTRIBUTES;
 
     /** Its name in JSON, and in the {@code fields} parameter. */
     public String member() {

@@ -20,6 +20,10 @@ public record Projection(int fieldBits, boolean listsRejected) {
         return (fieldBits & field.bit()) != 0;
     }
 
+    public boolean hasTexts() {
+        return has(Field.NAME) || has(Field.ATTRIBUTES);
+    }
+
     public List<Field> fields() {
         return Arrays.stream(Field.values()).filter(this::has).toList();
     }

@@ -1,5 +1,6 @@
 package org.harbinger.api;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param limit the matches wanted in {@link Mode#TOP}, or the page size in {@link Mode#RELIABLE}
  * @param cursor where the page starts, from {@link Answer#nextCursor}
  * @param maxAgeSeconds how old a sensor's last reading may be, for it to be predicted or rejected; null for the kind's
+ * @param where only sensors with each of these attributes are in scope
  */
 public record Query(
         String kind,
@@ -23,7 +25,8 @@ public record Query(
         int limit,
         @Nullable String cursor,
         @Nullable Integer maxAgeSeconds,
-        Projection projection) {
+        Projection projection,
+        Attributes where) {
     public static final int DEFAULT_WAIT_MILLIS = 1000;
     public static final int MAX_WAIT_MILLIS = 4000;
     public static final double DEFAULT_CONFIDENCE = 0.9;
@@ -53,7 +56,19 @@ public record Query(
             double rejectBelow,
             int limit,
             @Nullable String cursor) {
-        this(kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, null, Projection.USUAL);
+        this(
+                kind,
+                area,
+                range,
+                mode,
+                waitMillis,
+                confidence,
+                rejectBelow,
+                limit,
+                cursor,
+                null,
+                Projection.USUAL,
+                Attributes.NONE);
     }
 
     public static Query of(String kind, Area area, Range range, Mode mode) {
@@ -71,37 +86,138 @@ public record Query(
 
     public Query withArea(Area area) {
         return new Query(
-                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
+                kind,
+                area,
+                range,
+                mode,
+                waitMillis,
+                confidence,
+                rejectBelow,
+                limit,
+                cursor,
+                maxAgeSeconds,
+                projection,
+                where);
     }
 
     public Query withWaitMillis(int waitMillis) {
         return new Query(
-                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
+                kind,
+                area,
+                range,
+                mode,
+                waitMillis,
+                confidence,
+                rejectBelow,
+                limit,
+                cursor,
+                maxAgeSeconds,
+                projection,
+                where);
     }
 
     public Query withThresholds(double confidence, double rejectBelow) {
         return new Query(
-                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
+                kind,
+                area,
+                range,
+                mode,
+                waitMillis,
+                confidence,
+                rejectBelow,
+                limit,
+                cursor,
+                maxAgeSeconds,
+                projection,
+                where);
     }
 
     public Query withLimit(int limit) {
         return new Query(
-                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
+                kind,
+                area,
+                range,
+                mode,
+                waitMillis,
+                confidence,
+                rejectBelow,
+                limit,
+                cursor,
+                maxAgeSeconds,
+                projection,
+                where);
     }
 
     public Query withCursor(@Nullable String cursor) {
         return new Query(
-                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
+                kind,
+                area,
+                range,
+                mode,
+                waitMillis,
+                confidence,
+                rejectBelow,
+                limit,
+                cursor,
+                maxAgeSeconds,
+                projection,
+                where);
     }
 
     public Query withMaxAgeSeconds(@Nullable Integer maxAgeSeconds) {
         return new Query(
-                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
+                kind,
+                area,
+                range,
+                mode,
+                waitMillis,
+                confidence,
+                rejectBelow,
+                limit,
+                cursor,
+                maxAgeSeconds,
+                projection,
+                where);
     }
 
     public Query withProjection(Projection projection) {
         return new Query(
-                kind, area, range, mode, waitMillis, confidence, rejectBelow, limit, cursor, maxAgeSeconds, projection);
+                kind,
+                area,
+                range,
+                mode,
+                waitMillis,
+                confidence,
+                rejectBelow,
+                limit,
+                cursor,
+                maxAgeSeconds,
+                projection,
+                where);
+    }
+
+    public Query withWhere(Map<String, String> attributes) {
+        Refusal.require(!attributes.containsValue(""), "where", "must not have an empty value");
+        Attributes where = Attributes.of(attributes);
+        return new Query(
+                kind,
+                area,
+                range,
+                mode,
+                waitMillis,
+                confidence,
+                rejectBelow,
+                limit,
+                cursor,
+                maxAgeSeconds,
+                projection,
+                where);
+    }
+
+    /** The label of a sensor that stopped being verified so long ago. It stays a candidate, whatever its forecast. */
+    public Label labelOnExpiry(float probability, long agoNanos) {
+        boolean tooOld = maxAgeSeconds != null && Reading.VERIFIED_NANOS + agoNanos > maxAgeSeconds * 1_000_000_000L;
+        return !tooOld && labelFor(probability) == Label.PREDICTED_MATCH ? Label.PREDICTED_MATCH : Label.UNCHECKED;
     }
 
     /** The label of a sensor that is not verified and matches with this probability (NaN if unknown). */

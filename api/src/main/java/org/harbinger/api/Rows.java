@@ -37,6 +37,7 @@ public final class Rows {
 
     private static final int USUAL_ID_BYTES = 12;
     private static final byte[] NO_TEXT = {};
+    private static final byte[][] NO_TEXTS = {};
     private static final int[] NO_STARTS = {};
     private static final long[] NO_CELLS = {};
 
@@ -45,6 +46,9 @@ public final class Rows {
 
     private int[] idStarts;
     private long[] cells;
+    /** Each row's name and packed attributes, as far as the last row that has any. */
+    private byte[][] texts = NO_TEXTS;
+
     private int size;
 
     public Rows(int expectedSize) {
@@ -88,7 +92,9 @@ public final class Rows {
     /** As {@link #add(byte[], Label, float)}, with an id that is a part of {@code text}. */
     public int add(byte[] text, int idStart, int idEnd, Label label, float probability) {
         int length = idEnd - idStart;
-        reserve(1, length);
+        if (size + 1 >= idStarts.length || idStarts[size] + length > idText.length) {
+            reserve(1, length);
+        }
         copy(text, idStart, idText, idStarts[size], length);
         idStarts[size + 1] = idStarts[size] + length;
         setPlace(size, 0, 0, 0);
@@ -103,6 +109,7 @@ public final class Rows {
     public int add(Rows source, int row) {
         int copy = add(source.idText, source.idStart(row), source.idEnd(row), Label.UNCHECKED, 0);
         System.arraycopy(source.cells, row * STRIDE, cells, copy * STRIDE, STRIDE);
+        copyTexts(source, row, copy);
         return copy;
     }
 
@@ -114,7 +121,42 @@ public final class Rows {
             idStarts[size + row] = idStarts[size] + source.idStarts[row];
         }
         System.arraycopy(source.cells, 0, cells, size * STRIDE, source.size * STRIDE);
+        for (int row = 0; row < Math.min(source.size, source.texts.length / 2); row++) {
+            copyTexts(source, row, size + row);
+        }
         size += source.size;
+    }
+
+    private void copyTexts(Rows source, int row, int copy) {
+        if (2 * row < source.texts.length) {
+            setTexts(copy, source.nameUtf8(row), source.attributes(row));
+        }
+    }
+
+    /** The arrays are kept, and nobody may change them. */
+    public void setTexts(int row, byte[] nameUtf8, Attributes attributes) {
+        if (2 * row >= texts.length) {
+            int known = texts.length;
+            texts = Arrays.copyOf(texts, 2 * capacity());
+            Arrays.fill(texts, known, texts.length, NO_TEXT);
+        }
+        texts[2 * row] = nameUtf8;
+        texts[2 * row + 1] = attributes.packed();
+    }
+
+    /** Empty unless the query's {@link Projection} asked for it. */
+    public String name(int row) {
+        return new String(nameUtf8(row), StandardCharsets.UTF_8);
+    }
+
+    /** The array itself, which nobody may change. */
+    public byte[] nameUtf8(int row) {
+        return 2 * row < texts.length ? texts[2 * row] : NO_TEXT;
+    }
+
+    /** Empty unless the query's {@link Projection} asked for them. */
+    public Attributes attributes(int row) {
+        return Attributes.ofPacked(2 * row < texts.length ? texts[2 * row + 1] : NO_TEXT);
     }
 
     private void reserve(int moreRows, int moreIdBytes) {

@@ -46,6 +46,7 @@ final class SearchCommand implements Callable<Integer> {
             List.of("limit", "N", "How many matches top finds."),
             List.of("wait_ms", "MS", "How long to wait for sensors, from 0 to 4000."),
             List.of("max_age_s", "SECONDS", "Read a sensor whose last reading is older, or else leave it unchecked."),
+            List.of("where", "KEY=VALUE,...", "Only sensors with these attributes."),
             List.of("confidence", "P", "Accept a forecast at this probability; 1 asks for verified matches."),
             List.of("reject_below", "P", "Leave out sensors under this probability."));
 
@@ -111,7 +112,11 @@ final class SearchCommand implements Callable<Integer> {
             String value = Objects.requireNonNull(spec)
                     .findOption(optionFor(parameter.get(0)))
                     .getValue();
-            if (value != null) {
+            if (value != null && parameter.get(0).equals("where")) {
+                for (String pair : value.split(",", -1)) {
+                    given.add("where." + Url.encode(pair).replaceFirst("%3D", "="));
+                }
+            } else if (value != null) {
                 given.add(parameter.get(0) + "=" + Url.encode(value));
             }
         }

@@ -35,7 +35,11 @@ public final class AnswerEncoder {
 
     /** {@code arrivedNanos} is when the request reached this process; {@code verified_for_ms} counts from then */
     public AnswerEncoder(Format format, Query query, Answer answer, long arrivedNanos) {
-        this.syntax = format == Format.BINARY ? new BinarySyntax() : new JsonSyntax(format, query);
+        this.syntax = switch (format) {
+            case JSON, GEOJSON -> new JsonSyntax(format, query);
+            case BINARY -> new BinarySyntax();
+            case PACKED -> new PackedSyntax(query.projection(), answer);
+        };
         this.query = query;
         this.answer = answer;
         this.rows = answer.rows();

@@ -51,6 +51,11 @@ public final class Bytes {
         System.arraycopy(bytes, 0, array, skip(bytes.length), bytes.length);
     }
 
+    void putShort(int value) {
+        putByte(value);
+        putByte(value >> Byte.SIZE);
+    }
+
     void putInt(int value) {
         INTS.set(array, skip(Integer.BYTES), value);
     }

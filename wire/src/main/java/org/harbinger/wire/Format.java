@@ -6,7 +6,8 @@ import java.util.Locale;
 public enum Format {
     JSON("application/json"),
     GEOJSON("application/geo+json"),
-    BINARY("application/vnd.harbinger.answer");
+    BINARY("application/vnd.harbinger.answer"),
+    PACKED("application/vnd.harbinger.packed");
 
     private final String mediaType;
 

@@ -5,12 +5,14 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
 import org.harbinger.api.Reason;
@@ -100,6 +102,8 @@ final class JsonAnswerReader {
         double distanceMeters = Double.NaN;
         int verifiedForMillis = 0;
         int ageSeconds = Rows.NO_AGE;
+        String sensorName = "";
+        Attributes attributes = Attributes.NONE;
         value = 0;
         seq = 0;
         takenAtMillis = 0;
@@ -114,16 +118,29 @@ final class JsonAnswerReader {
                 case "distance_m" -> distanceMeters = in.getDoubleValue();
                 case "verified_for_ms" -> verifiedForMillis = in.getIntValue();
                 case "age_s" -> ageSeconds = in.getIntValue();
+                case "name" -> sensorName = in.getString();
+                case "attributes" -> attributes = attributes();
                 case "reading" -> reading();
                 default -> in.skipChildren();
             }
         }
         int row = rows.add(required(id, "id").getBytes(StandardCharsets.UTF_8), required(label, "label"), probability);
         rows.setReason(row, reason);
+        if (!sensorName.isEmpty() || !attributes.isEmpty()) {
+            rows.setTexts(row, sensorName.getBytes(StandardCharsets.UTF_8), attributes);
+        }
         rows.setAgeSeconds(row, ageSeconds);
         rows.setPlace(row, lat, lon, distanceMeters);
         rows.setReading(row, value, seq, takenAtMillis);
         rows.setVerifiedUntilNanos(row, AnswerDecoder.verifiedUntilNanos(sentNanos, verifiedForMillis));
+    }
+
+    private Attributes attributes() {
+        Map<String, String> texts = new HashMap<>();
+        for (String key = nextMember(); key != null; key = nextMember()) {
+            texts.put(key, in.getValueAsString(""));
+        }
+        return Attributes.of(texts);
     }
 
     private void reading() throws MalformedAnswerException {

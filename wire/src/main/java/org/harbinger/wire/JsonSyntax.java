@@ -6,6 +6,7 @@ import static org.harbinger.wire.JsonText.character;
 import java.util.Arrays;
 import java.util.stream.Collectors;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Field;
 import org.harbinger.api.Label;
@@ -19,6 +20,8 @@ import org.harbinger.api.WireNames;
 /** Spells an answer as JSON, or as a GeoJSON collection whose features are the candidates. */
 final class JsonSyntax implements AnswerSyntax {
     private static final int MAX_ROW_BYTES = 512 + 2 * Names.MAX_ID_BYTES * JsonText.MAX_ESCAPE_BYTES;
+    private static final int MAX_TEXTS_BYTES =
+            512 + (Names.MAX_TEXT_BYTES + Attributes.MAX_BYTES) * JsonText.MAX_ESCAPE_BYTES;
 
     private static final byte[] OPEN = ascii("{");
     private static final byte[] REJECTED = ascii("\"rejected\":[");
@@ -42,6 +45,8 @@ final class JsonSyntax implements AnswerSyntax {
     private static final Literal VALUE = Literal.of(",\"reading\":{\"value\":");
     private static final Literal SEQ = Literal.of(",\"seq\":");
     private static final Literal TAKEN_AT = Literal.of(",\"taken_at\":");
+    private static final Literal NAME = Literal.of(",\"name\":");
+    private static final Literal ATTRIBUTES = Literal.of(",\"attributes\":{");
     private static final Literal SENT_AT = Literal.of(",\"sent_at\":");
 
     private final boolean geo;
@@ -105,8 +110,38 @@ final class JsonSyntax implements AnswerSyntax {
             at = JsonText.fourPlaces(text, DISTANCE.write(text, at), 100 * (long) (distanceMeters * 100));
         }
         at = shown.has(Field.READING) && rows.hasReading(row) ? reading(text, at, rows, row) : at;
+        if (shown.hasTexts()) {
+            at = texts(out, at, rows, row);
+            text = out.array();
+        }
         at = character(text, at, '}');
         out.resize(geo ? character(text, at, '}') : at);
+    }
+
+    private int texts(Bytes out, int start, Rows rows, int row) {
+        out.resize(start);
+        out.reserve(MAX_TEXTS_BYTES);
+        byte[] text = out.array();
+        int at = start;
+        if (shown.has(Field.NAME)) {
+            at = quoted(text, NAME.write(text, at), rows.nameUtf8(row), 0, rows.nameUtf8(row).length);
+        }
+        if (shown.has(Field.ATTRIBUTES)) {
+            at = ATTRIBUTES.write(text, at);
+            byte[] packed = rows.attributes(row).packed();
+            for (int from = 0, texts = 0; from < packed.length; texts++) {
+                int to = from + 1 + Byte.toUnsignedInt(packed[from]);
+                at = texts == 0 ? at : character(text, at, texts % 2 == 0 ? ',' : ':');
+                at = quoted(text, at, packed, from + 1, to);
+                from = to;
+            }
+            at = character(text, at, '}');
+        }
+        return at;
+    }
+
+    private static int quoted(byte[] text, int at, byte[] utf8, int from, int to) {
+        return character(text, JsonText.escaped(text, character(text, at, '"'), utf8, from, to), '"');
     }
 
     private static int startRow(Bytes out, boolean first) {
@@ -152,10 +187,6 @@ final class JsonSyntax implements AnswerSyntax {
         return JsonText.ninePlaces(text, at, (long) Math.rint(degrees * 1e9));
     }
 
-    /**
-     * Rounds down to four places, so that a printed probability lies on the same side of a threshold as its label says.
-     * The small addition undoes the float's own error: 0.9f is a little under 0.9.
-     */
     private int probability(byte[] text, int start, float probability) {
         if (!shown.has(Field.PROBABILITY)) {
             return start;
@@ -163,7 +194,7 @@ final class JsonSyntax implements AnswerSyntax {
         int at = PROBABILITY.write(text, start);
         return Float.isNaN(probability)
                 ? NULL.write(text, at)
-                : JsonText.fourPlaces(text, at, (long) (probability * 1e4 + 3e-4));
+                : JsonText.fourPlaces(text, at, AnswerSyntax.tenThousandths(probability));
     }
 
     @Override

@@ -14,21 +14,33 @@ public final class Parameters {
         for (String pair : query.split("&", -1)) {
             if (!pair.isEmpty()) {
                 int equals = pair.indexOf('=');
-                String name = Url.decode("query", equals < 0 ? pair : pair.substring(0, equals));
+                String name = Url.decode(
+                        "query", equals < 0 ? pair : pair.substring(0, equals).replace('+', ' '));
                 String value = equals < 0 ? "" : pair.substring(equals + 1).replace('+', ' ');
                 Refusal.require(values.put(name, Url.decode(name, value)) == null, name, "is given twice");
             }
         }
     }
 
-    /** Refuses any other parameter: a misspelt filter must not widen a search in silence. */
+    /** Refuses any other parameter: a misspelt filter must not widen a search in silence. {@code where.KEY} stands for any key. */
     public void allowOnly(List<String> known) {
         for (String name : values.keySet()) {
-            if (!known.contains(name)) {
+            if (!known.contains(name) && !known.contains(name.substring(0, name.indexOf('.') + 1) + "KEY")) {
                 String choices = known.isEmpty() ? "it takes none" : "it takes " + String.join(", ", known);
                 throw Refusal.invalid(name, "is not a parameter of this path; " + choices);
             }
         }
+    }
+
+    /** The parameters whose names start with a prefix, by the rest of the name. */
+    public Map<String, String> under(String prefix) {
+        Map<String, String> found = new LinkedHashMap<>();
+        for (String name : values.keySet()) {
+            if (name.startsWith(prefix)) {
+                found.put(name.substring(prefix.length()), text(name));
+            }
+        }
+        return found;
     }
 
     public boolean has(String name) {

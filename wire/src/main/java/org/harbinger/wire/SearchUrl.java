@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.harbinger.api.Area;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Field;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
@@ -21,7 +22,7 @@ public final class SearchUrl {
 
     public static final List<String> PARAMETERS = List.of(
             ("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below max_age_s limit cursor format"
-                            + " fields rejected")
+                            + " fields rejected where.KEY")
                     .split(" "));
 
     private static final Map<String, Field> FIELDS =
@@ -38,12 +39,7 @@ public final class SearchUrl {
             url.append("&bbox=" + box.west() + "," + box.south() + "," + box.east() + "," + box.north());
         }
         Range range = query.range();
-        if (Double.isFinite(range.min()) || !Double.isFinite(range.max())) {
-            url.append("&gte=").append(Math.max(range.min(), -Double.MAX_VALUE));
-        }
-        if (Double.isFinite(range.max())) {
-            url.append("&lte=").append(range.max());
-        }
+        url.append(bounds(range));
         Query defaults = Query.of(query.kind(), query.area(), range, query.mode());
         if (query.mode() != Mode.RELIABLE) {
             url.append("&mode=").append(WireNames.of(query.mode()));
@@ -66,10 +62,18 @@ public final class SearchUrl {
         if (!query.projection().listsRejected()) {
             url.append("&rejected=count");
         }
+        query.where().forEach((key, value) -> url.append("&where." + Url.encode(key) + "=" + Url.encode(value)));
         if (query.cursor() != null) {
             url.append("&cursor=").append(Url.encode(query.cursor()));
         }
         return url.toString();
+    }
+
+    /** The parameters that {@link #range} reads, each after an ampersand. */
+    public static String bounds(Range range) {
+        boolean hasLower = Double.isFinite(range.min()) || !Double.isFinite(range.max());
+        return (hasLower ? "&gte=" + Math.max(range.min(), -Double.MAX_VALUE) : "")
+                + (Double.isFinite(range.max()) ? "&lte=" + range.max() : "");
     }
 
     /** Reads a search, or refuses the first parameter that is unknown, missing or wrong */
@@ -89,7 +93,16 @@ public final class SearchUrl {
                 given.integer("limit", defaults.limit()),
                 given.optional("cursor"),
                 given.has("max_age_s") ? given.integer("max_age_s", 0) : null,
-                projection(given));
+                projection(given),
+                where(given));
+    }
+
+    private static Attributes where(Parameters given) {
+        Map<String, String> wanted = given.under("where.");
+        wanted.forEach((key, value) ->
+                Refusal.require(Attributes.allows(key, value), "where." + key, "names no possible attribute"));
+        Refusal.require(Attributes.haveRoomFor(wanted), "where", "asks for more attributes than a sensor can have");
+        return wanted.isEmpty() ? Attributes.NONE : Attributes.of(wanted);
     }
 
     private static Projection projection(Parameters given) {
@@ -148,7 +161,7 @@ public final class SearchUrl {
         }
     }
 
-    private static Range range(Parameters given) {
+    public static Range range(Parameters given) {
         boolean hasLower = given.has("gte") || given.has("gt");
         boolean hasUpper = given.has("lte") || given.has("lt");
         Refusal.require(hasLower || hasUpper, "gte", "or gt, lte or lt is required: a search needs a range");

@@ -9,17 +9,22 @@ import static org.harbinger.wire.Samples.SECOND_NANOS;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
+import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Attributes;
+import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
@@ -34,13 +39,13 @@ import tools.jackson.databind.JsonNode;
 
 class AnswerCodecTest {
     @Property(tries = 300, seed = "11")
-    void answersSurviveBothFormsInPiecesOfAnySize(
+    void answersSurviveEachFormInPiecesOfAnySize(
             @ForAll long seed,
             @ForAll @IntRange(max = 60) int size,
             @ForAll @IntRange(min = 1, max = 3000) int pieceBytes,
-            @ForAll boolean binary)
+            @ForAll Format format)
             throws IOException {
-        Format format = binary ? Format.BINARY : Format.JSON;
+        Assume.that(format != Format.GEOJSON);
         Answer sent = Samples.answer(seed, size);
         Answer got = decode(format, Samples.encode(format, QUERY, sent, pieceBytes, () -> 0));
 
@@ -75,7 +80,7 @@ class AnswerCodecTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"JSON", "BINARY"})
+    @EnumSource(names = {"JSON", "BINARY", "PACKED"})
     void aPauseWhileEncodingDemotesWhatRanOutAndKeepsTheCountsRight(Format format) throws IOException {
         Answer sent = Samples.answer(3, 40);
         int lasting = IntStream.range(0, 40)
@@ -233,13 +238,40 @@ class AnswerCodecTest {
                 .isEqualTo(lat);
     }
 
-    @Test
-    void everyChangedByteOfTheBinaryFormIsNoticed() {
-        byte[] bytes = Samples.encode(Format.BINARY, QUERY, Samples.answer(5, 12), 100, () -> 0);
+    @ParameterizedTest
+    @EnumSource(names = {"JSON", "PACKED"})
+    void namesAndAttributesComeWhenAskedForAndNearbyRowsPackExactly(Format format) throws IOException {
+        Rows rows = new Rows(2);
+        rows.setPlace(rows.add(new byte[] {'a'}, Label.UNCHECKED, 0.5f), 51.5, -0.12, 1);
+        rows.setPlace(rows.add(new byte[] {'b'}, Label.UNCHECKED, 0.9f), 51.512345, -0.130001, 2);
+        rows.setReading(1, -12.34, 7, 1_798_000_000_000L);
+        Attributes attributes = Attributes.of(Map.of("k\"", "\n", "🚲", "yes"));
+        rows.setTexts(1, "Café \\ <b>".getBytes(StandardCharsets.UTF_8), attributes);
+        Answer sent = new Answer(rows.counts(), 0, rows, true, List.of(), null, 1_798_000_100_000L);
+        Query query = QUERY.withProjection(Projection.USUAL.withFields(Field.values()));
+
+        Rows got =
+                decode(format, Samples.encode(format, query, sent, 10, () -> 0)).rows();
+
+        assertThat(List.of(got.name(0), got.name(1))).containsExactly("", rows.name(1));
+        assertThat(List.of(got.attributes(0), got.attributes(1))).containsExactly(Attributes.NONE, attributes);
+        assertThat(List.of(got.lat(1), got.lon(1))).containsExactly(51.512345, -0.130001);
+        assertThat(got.reading(1)).isEqualTo(rows.reading(1));
+        assertThat(got.probability(1)).isEqualTo(0.9f);
+        assertThat(decode(format, Samples.encode(format, QUERY, sent, 10, () -> 0))
+                        .rows()
+                        .name(1))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BINARY", "PACKED"})
+    void everyChangedByteOfABinaryFormIsNoticed(Format format) {
+        byte[] bytes = Samples.encode(format, QUERY, Samples.answer(5, 12), 100, () -> 0);
         for (int at = 0; at < bytes.length; at++) {
             byte[] damaged = bytes.clone();
             damaged[at] ^= 0x10;
-            assertThatThrownBy(() -> decode(Format.BINARY, damaged)).isInstanceOf(MalformedAnswerException.class);
+            assertThatThrownBy(() -> decode(format, damaged)).isInstanceOf(MalformedAnswerException.class);
         }
     }
 

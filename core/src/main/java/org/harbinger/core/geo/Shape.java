@@ -89,7 +89,8 @@ public final class Shape {
     }
 
     private static double gap(double one, double other) {
-        return Math.max(0, Math.max(one, other));
+        double larger = one > other ? one : other;
+        return larger > 0 ? larger : 0;
     }
 
     private boolean boundsOverlap(double minLat, double maxLat, double minLon, double maxLon) {
@@ -125,21 +126,43 @@ public final class Shape {
         return Math.copySign(meters, radiusMeters - meters);
     }
 
+    /** As {@link #measureNearby} for each of some points, with the same results. */
+    public void measureAll(double[] lats, double[] lons, int count, double[] out) {
+        if (round) {
+            for (int i = 0; i < count; i++) {
+                out[i] = smallMeters((lats[i] - centreLat) * RADIANS, (lons[i] - centreLon) * RADIANS);
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            boolean measured = round && isSmall((lats[i] - centreLat) * RADIANS, (lons[i] - centreLon) * RADIANS);
+            out[i] = measured ? Math.copySign(out[i], radiusMeters - out[i]) : measureNearby(lats[i], lons[i]);
+        }
+    }
+
     /** The haversine formula. Within a city it needs no trigonometry, only the first terms of each series. */
     private double distanceMeters(double lat, double lon) {
         double northward = (lat - centreLat) * RADIANS;
         double eastward = (lon - centreLon) * RADIANS;
-        if (Math.abs(northward) < SMALL_RADIANS && Math.abs(eastward) < SMALL_RADIANS) {
-            double halfNorth = smallSin(northward / 2);
-            double halfEast = smallSin(eastward / 2);
-            double cosLat = cosCentreLat * (1 - 2 * halfNorth * halfNorth) - sinCentreLat * smallSin(northward);
-            double h = halfNorth * halfNorth + Math.max(0, cosCentreLat * cosLat) * halfEast * halfEast;
-            return 2 * Area.EARTH_RADIUS_METERS * Math.sqrt(h) * (1 + h * (1.0 / 6 + h * (3.0 / 40 + h * (5.0 / 112))));
+        if (isSmall(northward, eastward)) {
+            return smallMeters(northward, eastward);
         }
         double halfNorth = StrictMath.sin(northward / 2);
         double halfEast = StrictMath.sin(eastward / 2);
         double h = halfNorth * halfNorth + cosCentreLat * StrictMath.cos(lat * RADIANS) * halfEast * halfEast;
         return 2 * Area.EARTH_RADIUS_METERS * StrictMath.asin(Math.sqrt(Math.min(1, h)));
+    }
+
+    private static boolean isSmall(double northward, double eastward) {
+        return Math.abs(northward) < SMALL_RADIANS && Math.abs(eastward) < SMALL_RADIANS;
+    }
+
+    /** It has no branch, so a loop over it can be vectorised. */
+    private double smallMeters(double northward, double eastward) {
+        double halfNorth = smallSin(northward / 2);
+        double halfEast = smallSin(eastward / 2);
+        double cosLat = cosCentreLat * (1 - 2 * halfNorth * halfNorth) - sinCentreLat * smallSin(northward);
+        double h = halfNorth * halfNorth + Math.abs(cosCentreLat * cosLat) * halfEast * halfEast;
+        return 2 * Area.EARTH_RADIUS_METERS * Math.sqrt(h) * (1 + h * (1.0 / 6 + h * (3.0 / 40 + h * (5.0 / 112))));
     }
 
     private static double smallSin(double x) {

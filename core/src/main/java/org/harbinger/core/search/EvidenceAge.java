@@ -2,7 +2,9 @@ package org.harbinger.core.search;
 
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.core.table.RowReader;
 import org.harbinger.core.table.SensorTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether what one shard knows of a sensor is recent enough to predict or reject it. A forecast cannot see a change
@@ -22,13 +24,11 @@ public final class EvidenceAge {
         long limitMillis(int slot, Range range, long maxAgeMillis);
     }
 
-    private final SensorTable table;
     private final ShardSearch.Odds odds;
     private volatile long maxAgeMillis = 3_600_000;
     private Stretch stretch = (_, _, kindsMillis) -> kindsMillis;
 
-    EvidenceAge(SensorTable table, ShardSearch.Odds odds) {
-        this.table = table;
+    EvidenceAge(ShardSearch.Odds odds) {
         this.odds = odds;
     }
 
@@ -55,14 +55,22 @@ public final class EvidenceAge {
         return ownSeconds == null ? limitMillis(slot, query.range()) : ownSeconds * 1000L;
     }
 
-    /** The same, for a query that has no limit of its own: the kind's, or more while an arm decides the range. */
+    /** Whether evidence of an age is within that. Most is within the kind's limit, which nothing shortens. */
+    boolean allows(int slot, Query query, long ageMillis) {
+        return (query.maxAgeSeconds() == null && ageMillis <= maxAgeMillis) || ageMillis <= limitMillis(slot, query);
+    }
+
+    /** The limit for a query that has no limit of its own: the kind's, or more while an arm decides the range. */
     public long limitMillis(int slot, Range range) {
         return stretch.limitMillis(slot, range, maxAgeMillis);
     }
 
     /** The age of a sensor's newest reading by the wall clock, history included, or {@link #UNKNOWN_MILLIS}. */
     public long ageMillis(int slot, long nowMillis) {
-        long readMillis = odds.lastReadMillis(slot);
+        return since(odds.lastReadMillis(slot), nowMillis);
+    }
+
+    private static long since(long readMillis, long nowMillis) {
         boolean unknown = readMillis == Long.MIN_VALUE || readMillis > nowMillis + SKEW_MILLIS;
         return unknown ? UNKNOWN_MILLIS : Math.max(0, nowMillis - readMillis);
     }
@@ -71,10 +79,11 @@ public final class EvidenceAge {
      * As {@link #ageMillis(int, long)}, checked against shard time. That never runs fast and stands still between
      * leaders, so it gives the age of this leader's readings and a least age for earlier ones.
      */
-    long ageMillis(int slot, long nowMillis, Vouch vouch) {
-        long byWallMillis = ageMillis(slot, nowMillis);
-        long sentTickMillis = table.sentTickMillis(slot);
-        if (sentTickMillis <= 0 || odds.lastReadMillis(slot) > table.takenAtMillis(slot)) {
+    long ageMillis(int slot, long nowMillis, RowReader sensor, @Nullable Vouch vouch) {
+        long readMillis = odds.lastReadMillis(slot);
+        long byWallMillis = since(readMillis, nowMillis);
+        long sentTickMillis = sensor.sentTickMillis();
+        if (vouch == null || sentTickMillis <= 0 || readMillis > sensor.takenAtMillis()) {
             return byWallMillis;
         }
         long byTickMillis = Math.max(0, vouch.tickMillis() - sentTickMillis);
@@ -83,7 +92,11 @@ public final class EvidenceAge {
     }
 
     public static boolean isSilent(SensorTable table, int slot) {
-        return table.misses(slot) >= SILENT_MISSES;
+        return isSilent(table.misses(slot));
+    }
+
+    static boolean isSilent(int misses) {
+        return misses >= SILENT_MISSES;
     }
 
     /** Whether a sensor has kept to one value far longer than its habits allow. */

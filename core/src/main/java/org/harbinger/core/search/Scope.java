@@ -36,27 +36,49 @@ public final class Scope implements SensorTable.Finds {
         return probabilities;
     }
 
+    public double expectedMatches() {
+        double sum = 0;
+        for (int i = 0; i < size; i++) {
+            sum += probabilities[i] > 0 ? probabilities[i] : 0;
+        }
+        return sum;
+    }
+
     @Override
     public void add(int slot, double distanceMeters) {
-        put(slot, distanceMeters);
-        size++;
+        reserve(1);
+        slots[size] = slot;
+        distancesMeters[size++] = distanceMeters;
     }
 
     /** Has no branch on the sign, which near an edge is as good as random. */
     @Override
-    public void addIfInside(int slot, double measure) {
-        put(slot, measure);
-        size += (int) (~Double.doubleToLongBits(measure) >>> 63);
+    public void addInside(int[] found, double[] measures, int count) {
+        reserve(count);
+        int kept = size;
+        for (int i = 0; i < count; i++) {
+            slots[kept] = found[i];
+            distancesMeters[kept] = measures[i];
+            kept += (int) (~Double.doubleToRawLongBits(measures[i]) >>> 63);
+        }
+        size = kept;
     }
 
-    private void put(int slot, double distanceMeters) {
-        if (size == slots.length) {
-            slots = Arrays.copyOf(slots, size * 2);
-            distancesMeters = Arrays.copyOf(distancesMeters, size * 2);
-            probabilities = Arrays.copyOf(probabilities, size * 2);
+    @Override
+    public void addAll(int[] found, int from, int to) {
+        reserve(to - from);
+        System.arraycopy(found, from, slots, size, to - from);
+        Arrays.fill(distancesMeters, size, size + to - from, Double.NaN);
+        size += to - from;
+    }
+
+    private void reserve(int more) {
+        if (size + more > slots.length) {
+            int length = Math.max(size + more, 2 * slots.length);
+            slots = Arrays.copyOf(slots, length);
+            distancesMeters = Arrays.copyOf(distancesMeters, length);
+            probabilities = Arrays.copyOf(probabilities, length);
         }
-        slots[size] = slot;
-        distancesMeters[size] = distanceMeters;
     }
 
     /** Keeps, in order, the entries whose index passes. */

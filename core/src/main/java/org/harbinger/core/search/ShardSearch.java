@@ -1,17 +1,14 @@
 package org.harbinger.core.search;
 
 import it.unimi.dsi.fastutil.ints.IntComparator;
-import java.util.Arrays;
 import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
-import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
-import org.harbinger.api.SpareRows;
 import org.harbinger.core.geo.Shape;
-import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +37,7 @@ public final class ShardSearch {
     public ShardSearch(SensorTable table, Odds odds) {
         this.table = table;
         this.odds = odds;
-        this.evidence = new EvidenceAge(table, odds);
+        this.evidence = new EvidenceAge(odds);
     }
 
     public EvidenceAge evidence() {
@@ -61,12 +58,20 @@ public final class ShardSearch {
             return;
         }
         find(query.area(), table.change(), scope);
+        filter(query, 0, scope);
         forecast(query.range(), nowMillis, scope);
         if (query.mode() == Mode.TOP) {
             float[] p = scope.probabilities;
             scope.retain(i -> p[i] > 0);
-            keepFirst(scope, query.limit() + SPARE_MATCHES, (a, b) -> tieById(Float.compare(p[b], p[a]), scope, a, b));
-            sort(scope, 0, (a, b) -> tieById(Float.compare(p[b], p[a]), scope, a, b));
+            scope.size = sortFirst(
+                    scope, 0, query.limit() + SPARE_MATCHES, (a, b) -> tieById(Float.compare(p[b], p[a]), scope, a, b));
+        }
+    }
+
+    /** Drops the sensors, from an index on, that lack an attribute which the query asks for. */
+    public void filter(Query query, int from, Scope scope) {
+        if (!query.where().isEmpty()) {
+            scope.retain(i -> i < from || table.hasAll(scope.slots[i], query.where()));
         }
     }
 
@@ -84,8 +89,13 @@ public final class ShardSearch {
 
     /** Fills {@code scope} with the sensors in an area now, with neither forecasts nor distances. */
     public void findUnmeasured(Area area, Scope scope) {
+        findUnmeasured(area, table.change(), scope);
+    }
+
+    /** The same, as of a change. */
+    public void findUnmeasured(Area area, int change, Scope scope) {
         scope.size = 0;
-        table.findUnmeasured(new Shape(area), table.change(), scope);
+        table.findUnmeasured(new Shape(area), change, scope);
     }
 
     public void forecast(Range range, long nowMillis, Scope scope) {
@@ -93,7 +103,7 @@ public final class ShardSearch {
         odds.probabilities(scope.slots, 0, scope.size, range, nowMillis, scope.probabilities);
     }
 
-    /** Walks outward in growing rings, and forecasts no further than it must. */
+    /** Walks outward in growing rings, and sorts and forecasts little further than it must. */
     private void nearest(Query query, Area.Circle circle, long nowMillis, Scope scope) {
         int change = table.change();
         int wanted = query.limit() + SPARE_MATCHES;
@@ -107,10 +117,11 @@ public final class ShardSearch {
             int from = scope.size;
             table.find(new Shape(new Area.Circle(circle.lat(), circle.lon(), reachMeters)), change, scope);
             scope.dropWithin(from, searchedMeters);
+            filter(query, from, scope);
             double[] meters = scope.distancesMeters;
-            sort(scope, from, (a, b) -> tieById(Double.compare(meters[a], meters[b]), scope, a, b));
+            IntComparator nearer = (a, b) -> tieById(Double.compare(meters[a], meters[b]), scope, a, b);
             for (int at = from; at < scope.size; ) {
-                int end = Math.min(scope.size, at + wanted);
+                int end = sortFirst(scope, at, 2 * wanted + 4 * (at - from), nearer);
                 odds.probabilities(scope.slots, at, end, query.range(), nowMillis, scope.probabilities);
                 for (; at < end; at++) {
                     float p = scope.probabilities[at];
@@ -140,34 +151,12 @@ public final class ShardSearch {
      *     no reading
      */
     public Rows label(Query query, Scope scope, @Nullable Vouch vouch) {
-        if (query.mode() == Mode.TOP) {
-            return top(query, scope, vouch);
-        }
-        Rows rows = SpareRows.take(scope.size);
-        for (int i = 0; i < scope.size; i++) {
-            addRow(query, scope, i, vouch, rows);
-        }
-        return rows;
+        return new Labeller(table, evidence, query, scope, vouch).rows();
     }
 
-    private Rows top(Query query, Scope scope, @Nullable Vouch vouch) {
-        Rows rows = new Rows(Math.min(query.limit(), scope.size));
-        float[] p = scope.probabilities;
-        for (int i = 0; i < scope.size && rows.size() < query.limit(); i++) {
-            int slot = scope.slots[i];
-            boolean fresh = vouch != null && isFresh(slot, table.sentTickMillis(slot), vouch);
-            if (fresh ? query.range().contains(table.value(slot)) : isLikely(query, p[i])) {
-                addRow(query, scope, i, vouch, rows);
-            }
-        }
-        for (int i = 0; i < scope.size && rows.size() < query.limit(); i++) {
-            int slot = scope.slots[i];
-            boolean fresh = vouch != null && isFresh(slot, table.sentTickMillis(slot), vouch);
-            if (!fresh && !isLikely(query, p[i]) && !isTrusted(query, slot, ageMillis(slot, scope, vouch))) {
-                addRow(query, scope, i, vouch, rows);
-            }
-        }
-        return rows;
+    /** Counts a scope's labels without making rows. Only what is verified through a given moment counts as that. */
+    public Counts count(Query query, Scope scope, @Nullable Vouch vouch, long verifiedThroughNanos) {
+        return new Labeller(table, evidence, query, scope, vouch).counts(verifiedThroughNanos);
     }
 
     /** Whether {@code top} takes a sensor as a match on this forecast. Any other that it lists comes last. */
@@ -176,93 +165,13 @@ public final class ShardSearch {
                 && query.labelFor(probability) != Label.REJECTED;
     }
 
-    /** The label of a sensor in the scope that has no fresh reading. */
-    public Label forecastLabel(Query query, Scope scope, int i, Vouch vouch) {
-        int slot = scope.slots[i];
-        return isTrusted(query, slot, ageMillis(slot, scope, vouch))
-                ? query.labelFor(scope.probabilities[i])
-                : Label.UNCHECKED;
-    }
-
-    /** Whether a query may predict or reject a sensor on its forecast alone. */
-    private boolean isTrusted(Query query, int slot, long ageMillis) {
-        if (table.has(slot, SensorTable.OUT_OF_SERVICE)) {
-            return true;
-        }
-        boolean onlyReadings = query.confidence() == 1 && query.waitMillis() > 0;
-        return !onlyReadings
-                && ageMillis <= evidence.limitMillis(slot, query)
-                && !EvidenceAge.isSilent(table, slot)
-                && !evidence.isStuck(slot);
-    }
-
-    private boolean isFresh(int slot, long sentTickMillis, Vouch vouch) {
-        return vouch.covers(sentTickMillis) && !evidence.isStuck(slot);
-    }
-
-    private long ageMillis(int slot, Scope scope, @Nullable Vouch vouch) {
-        return vouch == null
-                ? evidence.ageMillis(slot, scope.nowMillis)
-                : evidence.ageMillis(slot, scope.nowMillis, vouch);
-    }
-
-    private void addRow(Query query, Scope scope, int i, @Nullable Vouch vouch, Rows rows) {
-        int slot = scope.slots[i];
-        float probability = scope.probabilities[i];
-        int row = table.addRow(slot, rows, Label.UNCHECKED, probability);
-        long sentTickMillis = table.copyTo(slot, scope.distancesMeters[i], rows, row);
-        long ageMillis = ageMillis(slot, scope, vouch);
-        if (ageMillis != EvidenceAge.UNKNOWN_MILLIS) {
-            rows.setAgeSeconds(row, (int) Math.min(Integer.MAX_VALUE, ageMillis / 1000));
-        }
-        if (vouch == null) {
-            rows.setReading(row, Double.NaN, 0, 0);
-            rows.setReason(row, Reason.SHARD_UNAVAILABLE);
-            return;
-        }
-        boolean fresh = isFresh(slot, sentTickMillis, vouch);
-        if (fresh && query.range().contains(rows.value(row))) {
-            rows.setLabel(row, Label.VERIFIED_MATCH);
-            rows.setVerifiedUntilNanos(row, vouch.untilNanos(sentTickMillis));
-        } else if (fresh || isTrusted(query, slot, ageMillis)) {
-            rows.setLabel(row, query.labelFor(probability));
-        }
-        if (rows.label(row) == Label.UNCHECKED) {
-            rows.setReason(row, reason(query, slot, probability, ageMillis, vouch));
-        }
-    }
-
-    /** What any replica can tell. The coordinator overrides it where the leader refused a read. */
-    private Reason reason(Query query, int slot, float probability, long ageMillis, Vouch vouch) {
-        if (table.misses(slot) > 0) {
-            return Reason.NO_REPLY;
-        }
-        if (Float.isNaN(probability)) {
-            return Reason.NO_MODEL;
-        }
-        if (table.has(slot, SensorTable.PAUSED) || !Ledger.allows(table.fullAtMillis(slot), vouch.tickMillis())) {
-            return Reason.BUDGET;
-        }
-        // To a query that takes only verified matches, any reading that no leader vouches for is too old.
-        boolean wanted = query.confidence() == 1
-                ? !vouch.covers(table.sentTickMillis(slot))
-                : ageMillis > evidence.limitMillis(slot, query);
-        if (wanted && Ledger.isResting(table.sentTickMillis(slot), vouch.tickMillis())) {
-            return Reason.BUDGET;
-        }
-        boolean unwaited = wanted || query.waitMillis() == 0 || table.has(slot, SensorTable.CHARGED);
-        return unwaited ? Reason.NOT_WAITED : Reason.NOT_WORTH_A_READ;
-    }
-
-    /** Cuts a scope down to the {@code count} entries that come first in an order over its indexes, unsorted. */
-    public static void keepFirst(Scope scope, int count, IntComparator order) {
-        if (scope.size <= count) {
-            return;
-        }
+    /** Puts in order, from an index on, the {@code count} entries that come first, and gives the index after them. */
+    private static int sortFirst(Scope scope, int from, int count, IntComparator order) {
+        int end = Math.min(scope.size, from + count);
         // Quickselect, with the middle entry as the pivot.
-        int low = 0;
+        int low = from;
         int high = scope.size - 1;
-        while (low < high) {
+        while (low < high && end < scope.size) {
             scope.swap((low + high) >>> 1, high);
             int boundary = low;
             for (int i = low; i < high; i++) {
@@ -271,22 +180,17 @@ public final class ShardSearch {
                 }
             }
             scope.swap(boundary, high);
-            if (boundary < count) {
+            if (boundary < end) {
                 low = boundary + 1;
             } else {
                 high = boundary - 1;
             }
         }
-        scope.size = count;
-    }
-
-    private static void sort(Scope scope, int from, IntComparator order) {
-        it.unimi.dsi.fastutil.Arrays.quickSort(from, scope.size, order, scope::swap);
+        it.unimi.dsi.fastutil.Arrays.quickSort(from, end, order, scope::swap);
+        return end;
     }
 
     private int tieById(int comparison, Scope scope, int a, int b) {
-        return comparison != 0
-                ? comparison
-                : Arrays.compareUnsigned(table.idUtf8(scope.slots[a]), table.idUtf8(scope.slots[b]));
+        return comparison != 0 ? comparison : table.compareIds(scope.slots[a], scope.slots[b]);
     }
 }

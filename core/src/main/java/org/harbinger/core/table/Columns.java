@@ -3,7 +3,6 @@ package org.harbinger.core.table;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import org.harbinger.api.Rows;
 
 /**
  * How a table's sensors lie in memory. One thread writes; any thread may read.
@@ -106,26 +105,13 @@ record Columns(
         return ((long) CELL.getAcquire(hot, slot * STRIDE + STATE) & SensorTable.REMOVED) != 0;
     }
 
-    /** See {@link SensorTable#copyTo}. */
-    long copyTo(int slot, double distanceMeters, Rows rows, int row) {
-        int at = slot * STRIDE;
-        rows.setPlace(
-                row, Double.longBitsToDouble(hot[at + LAT]), Double.longBitsToDouble(hot[at + LON]), distanceMeters);
-        while (true) {
-            long state = (long) CELL.getAcquire(hot, at + STATE);
-            long value = hot[at + VALUE];
-            long seq = hot[at + SEQ];
-            long takenAtMillis = hot[at + TAKEN_AT];
-            long sentTickMillis = hot[at + SENT_TICK];
-            VarHandle.loadLoadFence();
-            if ((state & LOCK_UNIT) == 0 && state == (long) CELL.getOpaque(hot, at + STATE)) {
-                if ((state & (SensorTable.FROZEN | SensorTable.REMOVED)) != 0) {
-                    return 0;
-                }
-                rows.setReading(row, Double.longBitsToDouble(value), seq, takenAtMillis);
-                return sentTickMillis;
-            }
-            Thread.onSpinWait();
-        }
+    /** Begins a read of a slot's line. */
+    long lockedState(int slot) {
+        return (long) CELL.getAcquire(hot, slot * STRIDE + STATE);
+    }
+
+    /** Whether what was read since {@link #lockedState} gave {@code state} is of one moment. */
+    boolean isUnchanged(int slot, long state) {
+        return (state & LOCK_UNIT) == 0 && state == (long) CELL.getOpaque(hot, slot * STRIDE + STATE);
     }
 }

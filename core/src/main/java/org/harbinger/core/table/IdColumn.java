@@ -77,6 +77,12 @@ public final class IdColumn {
         return rows.add(ids.text, ids.start(number), ids.start(number + 1), label, probability);
     }
 
+    int compare(int number, int other) {
+        Packed ids = packed;
+        return Arrays.compareUnsigned(
+                ids.text, ids.start(number), ids.start(number + 1), ids.text, ids.start(other), ids.start(other + 1));
+    }
+
     boolean matches(int number, byte[] id) {
         Packed ids = packed;
         return Arrays.equals(ids.text, ids.start(number), ids.start(number + 1), id, 0, id.length);

@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.harbinger.api.Attributes;
-import org.harbinger.api.Label;
-import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.geo.Shape;
@@ -59,17 +57,26 @@ public final class SensorTable {
     /** It matches nothing. */
     public static final int OUT_OF_SERVICE = MARKED_OUT | ANSWERED_OUT;
 
-    private static final int MISSES_MASK = 0xFF;
+    static final int MISSES_MASK = 0xFF;
     private static final int BUDGET_SHIFT = 16;
 
     /** Receives the sensors that a search finds. */
     public interface Finds {
         void add(int slot, double distanceMeters);
 
-        /** Takes a result of {@link Shape#measure}. */
-        default void addIfInside(int slot, double measure) {
-            if (!(measure < 0)) {
-                add(slot, measure);
+        /** Takes some results of {@link Shape#measure}, of which the negative are outside. */
+        default void addInside(int[] slots, double[] measures, int count) {
+            for (int i = 0; i < count; i++) {
+                if (!(measures[i] < 0)) {
+                    add(slots[i], measures[i]);
+                }
+            }
+        }
+
+        /** Takes a run of slots that are all inside, at unknown distances. */
+        default void addAll(int[] slots, int from, int to) {
+            for (int i = from; i < to; i++) {
+                add(slots[i], Double.NaN);
             }
         }
     }
@@ -209,13 +216,9 @@ public final class SensorTable {
         view.find(columns, removedChange, shape, change, false, finds);
     }
 
-    /**
-     * Copies a slot's place and, unless it is frozen or removed, its reading into a row.
-     *
-     * @return the sent tick of the reading copied, or 0
-     */
-    public long copyTo(int slot, double distanceMeters, Rows rows, int row) {
-        return columns.copyTo(slot, distanceMeters, rows, row);
+    /** For the slots that a search has just found. */
+    public RowReader reader() {
+        return new RowReader(columns, ids);
     }
 
     /** Every slot, dead ones too. Writer thread only. */
@@ -290,9 +293,9 @@ public final class SensorTable {
         return new String(idUtf8(slot), StandardCharsets.UTF_8);
     }
 
-    /** Starts a row with a slot's id, and gives the row. */
-    public int addRow(int slot, Rows rows, Label label, float probability) {
-        return ids.addRow(slot, rows, label, probability);
+    /** Orders two slots by their ids' bytes. */
+    public int compareIds(int slot, int other) {
+        return ids.compare(slot, other);
     }
 
     /** A copy of the id's bytes. */

@@ -41,18 +41,22 @@ record View(int slots, int change, CellIndex index) {
             SensorTable.Finds finds) {
         // A removal that is part of the change was noted before the change was published.
         boolean allPresent = asOf == change && removals.isEmpty();
+        Tile tile = Tile.take();
         index.visit(shape, (indexed, from, to, covered) -> {
-            for (int i = from; i < to; i++) {
-                int slot = indexed[i];
-                if (allPresent || isPresent(columns, removals, slot, asOf)) {
-                    finds.addIfInside(
-                            slot,
-                            covered && !measured
-                                    ? Double.NaN
-                                    : shape.measureNearby(columns.lat(slot), columns.lon(slot)));
+            for (int start = from, end; start < to; start = end + 1) {
+                end = allPresent ? to : start;
+                while (end < to && isPresent(columns, removals, indexed[end], asOf)) {
+                    end++;
+                }
+                if (covered && !measured) {
+                    tile.flush(shape, finds);
+                    finds.addAll(indexed, start, end);
+                } else {
+                    tile.add(indexed, start, end, columns, shape, finds);
                 }
             }
         });
+        tile.flush(shape, finds);
         for (int slot = index.size(); slot < slots; slot++) {
             double meters = shape.measure(columns.lat(slot), columns.lon(slot));
             if (!(meters < 0) && isPresent(columns, removals, slot, asOf)) {

@@ -88,11 +88,13 @@ class SensorTableTest {
                 table.setReading(slot, (double) n, n, n, n);
             }
         });
-        Rows rows = new Rows(1);
-        rows.add(table.idUtf8(slot), Label.UNCHECKED, 0);
+        RowReader reader = table.reader();
         int torn = 0;
         while (writer.isAlive()) {
-            long tick = table.copyTo(slot, 0, rows, 0);
+            reader.read(slot);
+            Rows rows = new Rows(1);
+            reader.addTo(rows, Label.UNCHECKED, 0, 0);
+            long tick = reader.sentTickMillis();
             torn += tick == rows.seq(0) && tick == rows.takenAtMillis(0) && tick == (long) rows.value(0) ? 0 : 1;
         }
         writer.join();

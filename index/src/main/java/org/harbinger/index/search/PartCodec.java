@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.harbinger.api.Area;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
@@ -23,7 +25,7 @@ import org.harbinger.index.search.wire.Totals;
 final class PartCodec {
     private static final Label[] LABELS = Label.values();
     private static final Reason[] REASONS = Reason.values();
-    private static final int MOST_ROW_BYTES_WITHOUT_ID = 1 + 2 + 4 + 3 * 8 + 3 * 8 + 4 + 8;
+    private static final int MOST_ROW_BYTES_WITHOUT_ID = 1 + 2 + 4 + 3 * 8 + 3 * 8 + 4 + 8 + 2 * 2;
 
     private PartCodec() {}
 
@@ -38,13 +40,14 @@ final class PartCodec {
                 .setWaitLeftMs(request.waitLeftMillis())
                 .setDemandShare(request.demandShare())
                 .setApp(request.app())
+                .setTexts(request.query().projection().hasTexts())
                 .addAllOnlyIds(request.onlyIds());
         return (request.after() == null ? ask : ask.setAfter(request.after())).build();
     }
 
     static PartRequest decode(AskPart ask) {
         return new PartRequest(
-                decode(ask.getQuery()),
+                decode(ask.getQuery(), ask.getTexts()),
                 ask.getGroup(),
                 ask.getFromCell(),
                 ask.getToCell(),
@@ -73,11 +76,12 @@ final class PartCodec {
                 .setConfidence(query.confidence())
                 .setRejectBelow(query.rejectBelow())
                 .setLimit(query.limit())
+                .setWhere(ByteString.copyFrom(query.where().packed()))
                 .setMaxAgeS(Objects.requireNonNullElse(query.maxAgeSeconds(), 0))
                 .build();
     }
 
-    private static Query decode(QuerySpec spec) {
+    private static Query decode(QuerySpec spec, boolean texts) {
         Area area = switch (spec.getAreaCount()) {
             case 3 -> new Area.Circle(spec.getArea(0), spec.getArea(1), spec.getArea(2));
             case 4 -> new Area.Box(spec.getArea(0), spec.getArea(1), spec.getArea(2), spec.getArea(3));
@@ -94,7 +98,8 @@ final class PartCodec {
                 spec.getLimit(),
                 null,
                 spec.getMaxAgeS() == 0 ? null : spec.getMaxAgeS(),
-                Projection.USUAL);
+                texts ? Projection.USUAL.withFields(Field.values()) : Projection.USUAL,
+                Attributes.ofPacked(spec.getWhere().toByteArray()));
     }
 
     /** A verified row travels with the life that it has left at {@code nowNanos}. */
@@ -150,6 +155,7 @@ final class PartCodec {
         int bytes = Integer.BYTES;
         for (int row = 0; row < rows.size(); row++) {
             bytes += MOST_ROW_BYTES_WITHOUT_ID + rows.idEnd(row) - rows.idStart(row);
+            bytes += rows.nameUtf8(row).length + rows.attributes(row).packed().length;
         }
         ByteBuffer out = ByteBuffer.allocate(bytes).putInt(rows.size());
         for (int row = 0; row < rows.size(); row++) {
@@ -162,12 +168,24 @@ final class PartCodec {
             if (label != Label.REJECTED) {
                 out.putDouble(rows.value(row)).putLong(rows.seq(row)).putLong(rows.takenAtMillis(row));
                 out.putInt(rows.ageSeconds(row));
+                putText(out, rows.nameUtf8(row));
+                putText(out, rows.attributes(row).packed());
             }
             if (label == Label.VERIFIED_MATCH) {
                 out.putLong(rows.verifiedUntilNanos(row) - nowNanos);
             }
         }
         return UnsafeByteOperations.unsafeWrap(out.array(), 0, out.position());
+    }
+
+    private static void putText(ByteBuffer out, byte[] text) {
+        out.putChar((char) text.length).put(text);
+    }
+
+    private static byte[] getText(ByteBuffer in) {
+        byte[] text = new byte[in.getChar()];
+        in.get(text);
+        return text;
     }
 
     private static Rows decode(ByteBuffer in, long askedAtNanos) {
@@ -183,6 +201,11 @@ final class PartCodec {
             if (label != Label.REJECTED) {
                 rows.setReading(row, in.getDouble(), in.getLong(), in.getLong());
                 rows.setAgeSeconds(row, in.getInt());
+                byte[] name = getText(in);
+                byte[] attributes = getText(in);
+                if (name.length + attributes.length > 0) {
+                    rows.setTexts(row, name, Attributes.ofPacked(attributes));
+                }
             }
             if (label == Label.VERIFIED_MATCH) {
                 rows.setVerifiedUntilNanos(row, askedAtNanos + in.getLong());

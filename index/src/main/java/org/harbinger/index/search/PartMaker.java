@@ -5,10 +5,8 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
-import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
@@ -30,10 +28,6 @@ final class PartMaker {
 
     private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
     private static final ThreadLocal<Wants> WANTS = ThreadLocal.withInitial(Wants::new);
-
-    private record Totals(Counts counts, double expectedMatches) {
-        static final Totals NONE = new Totals(Counts.NONE, 0);
-    }
 
     private final PartRequest request;
     private final Query query;
@@ -75,17 +69,13 @@ final class PartMaker {
         AskReads wants = vouch == null ? AskReads.getDefaultInstance() : plan(nowMillis);
         // A part that wants reads will be asked for again. Only a ranking uses its rows meanwhile.
         boolean needsRows = wants.getReadsCount() == 0 || query.mode() == Mode.TOP;
-        Totals unlisted = needsRows && request.rowLimit() == 0 ? takeOutStale() : Totals.NONE;
-        Rows rows = needsRows ? contents.search().label(query, scope, vouch) : new Rows(0);
-        Counts counts = rows.counts();
-        double expectedMatches = unlisted.expectedMatches + expectedMatches(rows);
-        if (request.rowLimit() == 0) {
-            counts = new Answer(counts, 0, rows, true, List.of(), null, 0)
-                    .demoteExpired(query, clock.monotonicNanos() + COUNTED_AHEAD_NANOS)
-                    .counts()
-                    .plus(unlisted.counts);
-            rows = new Rows(0);
-        } else if (rows.size() > request.rowLimit()) {
+        boolean listed = needsRows && request.rowLimit() > 0;
+        Rows rows = listed ? contents.search().label(query, scope, vouch) : new Rows(0);
+        Counts counts = listed || !needsRows
+                ? rows.counts()
+                : contents.search().count(query, scope, vouch, clock.monotonicNanos() + COUNTED_AHEAD_NANOS);
+        double expectedMatches = query.mode() == Mode.TOP ? expectedMatches(rows) : scope.expectedMatches();
+        if (rows.size() > request.rowLimit()) {
             Page page = Page.first(rows, request.rowLimit());
             rows = page.rows();
             rowsLeft = page.left();
@@ -107,27 +97,6 @@ final class PartMaker {
                 leader);
     }
 
-    /** Counts the sensors that cannot be verified, and so need no row, and leaves the rest in the scope. */
-    private Totals takeOutStale() {
-        Vouch time = vouch;
-        if (time == null) {
-            return Totals.NONE;
-        }
-        int[] slots = scope.slots();
-        float[] probabilities = scope.probabilities();
-        int[] byLabel = new int[Label.values().length];
-        double[] expected = {0};
-        scope.retain(i -> {
-            if (time.covers(table.sentTickMillis(slots[i]))) {
-                return true;
-            }
-            byLabel[contents.search().forecastLabel(query, scope, i, time).ordinal()]++;
-            expected[0] += probabilities[i] > 0 ? probabilities[i] : 0;
-            return false;
-        });
-        return new Totals(new Counts(byLabel[0], byLabel[1], byLabel[2], byLabel[3]), expected[0]);
-    }
-
     /** Fills the scope, and returns how many sensors a later page left out of it. */
     private int findScope(int change, long fromCell, long toCell, long nowMillis) {
         ShardSearch search = contents.search();
@@ -136,8 +105,13 @@ final class PartMaker {
             search.scope(query, nowMillis, scope);
         } else if (request.after() != null && query.area() instanceof Area.Circle circle) {
             search.findBeyond(circle, PageOrder.meters(request.after()), change, scope);
+        } else if (request.rowLimit() == 0 && request.asOfChange() == PartRequest.NOW) {
+            search.findUnmeasured(query.area(), change, scope);
         } else {
             search.find(query.area(), change, scope);
+        }
+        if (!top) {
+            search.filter(query, 0, scope);
         }
         int[] slots = scope.slots();
         if (fromCell > contents.fromCell() || toCell < contents.toCell()) {

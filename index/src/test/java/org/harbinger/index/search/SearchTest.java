@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -18,10 +19,12 @@ import net.jqwik.api.Property;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Field;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
+import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Reading;
@@ -119,6 +122,42 @@ class SearchTest {
             }
             assertThat(cluster.search(server, everything()).rows().ageSeconds(0))
                     .isBetween(21, 60);
+        }
+    }
+
+    @Test
+    void aFilterNarrowsTheScopeInEveryModeAndRowsBringTheirTextsFromAnyServer() {
+        TestCluster cluster = new TestCluster(6, 5);
+        Random random = new Random(6);
+        List<Sensor> sensors = IntStream.range(0, 300)
+                .mapToObj(n -> new Sensor(
+                                "d" + n, KIND, "north", 51.45 + random.nextDouble(0.1), -0.1, "dock " + n, 0, 30, false)
+                        .withAttributes(Map.of("third", "" + n % 3)))
+                .toList();
+        cluster.await(cluster.registry().putAll(sensors));
+        cluster.settle();
+
+        for (String server : cluster.running()) {
+            for (Mode mode : Mode.values()) {
+                Query query = Query.of(KIND, CITY, Range.atLeast(5), mode)
+                        .withWaitMillis(0)
+                        .withLimit(mode == Mode.TOP ? 100 : 30)
+                        .withWhere(Map.of("third", "1"))
+                        .withProjection(Projection.USUAL.withFields(Field.NAME, Field.ATTRIBUTES));
+                List<String> listed = new ArrayList<>();
+                do {
+                    Answer page = cluster.search(server, query);
+                    assertThat(page.counts().inScope()).isEqualTo(100);
+                    for (int row = 0; row < page.rows().size(); row++) {
+                        assertThat(page.rows().name(row))
+                                .isEqualTo("dock " + page.rows().id(row).substring(1));
+                        assertThat(page.rows().attributes(row)).isEqualTo(Map.of("third", "1"));
+                    }
+                    listed.addAll(ids(page));
+                    query = query.withCursor(page.nextCursor());
+                } while (query.cursor() != null);
+                assertThat(listed).doesNotHaveDuplicates().hasSize(mode == Mode.COUNT ? 0 : 100);
+            }
         }
     }
 

@@ -58,6 +58,11 @@ public class EncodeBenchmark {
         return encode(Format.BINARY, false);
     }
 
+    @Benchmark
+    public int packed() {
+        return encode(Format.PACKED, false);
+    }
+
     @TearDown
     public void printSizes() {
         for (Format format : Format.values()) {

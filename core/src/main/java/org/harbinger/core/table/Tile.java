@@ -1,0 +1,49 @@
+package org.harbinger.core.table;
+
+import org.harbinger.core.geo.Shape;
+
+/**
+ * The slots that a search has yet to measure, with their places in arrays of their own. Loading a run of places waits
+ * for memory once and not for each, and the compiler turns the loop that measures them into vector instructions.
+ */
+final class Tile {
+    private static final int SLOTS = 128;
+    private static final ThreadLocal<Tile> OWN = ThreadLocal.withInitial(Tile::new);
+
+    private final int[] slots = new int[SLOTS];
+    private final double[] lats = new double[SLOTS];
+    private final double[] lons = new double[SLOTS];
+    private final double[] measures = new double[SLOTS];
+    private int size;
+
+    /** This thread's tile, emptied. */
+    static Tile take() {
+        Tile tile = OWN.get();
+        tile.size = 0;
+        return tile;
+    }
+
+    /** Adds a run of slots, and passes them on whenever it is full. */
+    void add(int[] run, int from, int to, Columns columns, Shape shape, SensorTable.Finds finds) {
+        for (int next = from; next < to; ) {
+            int count = Math.min(to - next, SLOTS - size);
+            for (int i = 0; i < count; i++) {
+                int slot = run[next + i];
+                slots[size + i] = slot;
+                lats[size + i] = columns.lat(slot);
+                lons[size + i] = columns.lon(slot);
+            }
+            size += count;
+            next += count;
+            if (size == SLOTS) {
+                flush(shape, finds);
+            }
+        }
+    }
+
+    void flush(Shape shape, SensorTable.Finds finds) {
+        shape.measureAll(lats, lons, size, measures);
+        finds.addInside(slots, measures, size);
+        size = 0;
+    }
+}

@@ -1,0 +1,113 @@
+package org.harbinger.wire;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
+import org.harbinger.api.Reason;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Rows;
+
+/** What the two binary forms share: a row's flags, the summary that follows the rows, and the checksum. */
+abstract class FramedSyntax implements AnswerSyntax {
+    static final int LABEL_MASK = 0b11;
+    static final int REASON_SHIFT = 2;
+    static final int HAS_READING = 0x80;
+    static final Label[] LABELS = Label.values();
+    static final Reason[] REASONS = Reason.values();
+
+    private final CRC32C sentChecksum = new CRC32C();
+
+    @Override
+    public void openCandidates(Bytes out) {}
+
+    /** Writes whatever follows the summary. */
+    void putTrailer(Bytes out) {}
+
+    @Override
+    public void sent(Bytes piece) {
+        sentChecksum.update(piece.array(), 0, piece.size());
+    }
+
+    @Override
+    public void close(Bytes out, Answer answer) {
+        byte[] cursor = Objects.requireNonNullElse(answer.nextCursor(), "").getBytes(StandardCharsets.UTF_8);
+        out.reserve(64 + cursor.length + 4 * Double.BYTES * answer.missing().size());
+        out.putInt(answer.counts().verifiedMatch());
+        out.putInt(answer.counts().predictedMatch());
+        out.putInt(answer.counts().unchecked());
+        out.putInt(answer.counts().rejected());
+        out.putDouble(answer.expectedMatches());
+        out.putLong(answer.sentAtMillis());
+        out.putByte(answer.complete() ? 1 : 0);
+        out.putInt(answer.missing().size());
+        for (Area.Box box : answer.missing()) {
+            out.putDouble(box.west());
+            out.putDouble(box.south());
+            out.putDouble(box.east());
+            out.putDouble(box.north());
+        }
+        out.putInt(cursor.length);
+        out.put(cursor);
+        putTrailer(out);
+        // The tail may be encoded again, and a running checksum cannot be wound back. So the last piece has its own.
+        out.reserve(2 * Integer.BYTES);
+        int tailBytes = out.size();
+        out.putInt(tailBytes);
+        out.putInt((int) sentChecksum.getValue() ^ checksum(out.array(), 0, tailBytes));
+    }
+
+    private static int checksum(byte[] bytes, int from, int to) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, from, to - from);
+        return (int) crc.getValue();
+    }
+
+    /** Checks the magic number and the checksum, and gives {@code body} the bytes between them. */
+    static Answer decode(byte[] bytes, int length, int magic, Function<ByteBuffer, Answer> body)
+            throws MalformedAnswerException {
+        ByteBuffer in = ByteBuffer.wrap(bytes, 0, length).order(ByteOrder.LITTLE_ENDIAN);
+        try {
+            if (in.getInt() != magic) {
+                throw new MalformedAnswerException("it is not the form or the version that was asked for");
+            }
+            int end = length - 2 * Integer.BYTES;
+            int tailStart = end - in.getInt(end);
+            if ((checksum(bytes, 0, tailStart) ^ checksum(bytes, tailStart, end)) != in.getInt(end + Integer.BYTES)) {
+                throw new MalformedAnswerException("its checksum is wrong");
+            }
+            return body.apply(in.limit(end));
+        } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException | Refusal e) {
+            throw new MalformedAnswerException("it is cut short or damaged", e);
+        }
+    }
+
+    static Answer readSummary(ByteBuffer in, Rows rows) {
+        Counts counts = new Counts(in.getInt(), in.getInt(), in.getInt(), in.getInt());
+        double expectedMatches = in.getDouble();
+        long sentAtMillis = in.getLong();
+        boolean complete = in.get() != 0;
+        List<Area.Box> missing = new ArrayList<>();
+        for (int left = readCount(in, 4 * Double.BYTES); left > 0; left--) {
+            missing.add(new Area.Box(in.getDouble(), in.getDouble(), in.getDouble(), in.getDouble()));
+        }
+        byte[] cursor = new byte[readCount(in, 1)];
+        in.get(cursor);
+        String next = cursor.length == 0 ? null : new String(cursor, StandardCharsets.UTF_8);
+        return new Answer(counts, expectedMatches, rows, complete, missing, next, sentAtMillis);
+    }
+
+    /** Reads a count that the remaining bytes can hold, so that a bad one allocates nothing. */
+    static int readCount(ByteBuffer in, int minBytesEach) {
+        return Objects.checkIndex(in.getInt(), in.remaining() / minBytesEach + 1);
+    }
+}
