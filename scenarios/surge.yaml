@@ -1,9 +1,9 @@
-# Six times the usual traffic for 20 s, on a small city. Run it on a capped network or few cores.
+# Ever larger surges on a small city. Three servers of one core each carry about four times the usual traffic.
 name: surge
 seed: 11
 start: "Tue 08:00"
 history: 1d
-duration: 40s
+duration: 62s
 city:
   sensors: 100000
   gateways: 20
@@ -12,7 +12,7 @@ city:
   mix: {parking-bay: 0.70, bike-dock: 0.10, air-monitor: 0.15, river-gauge: 0.05}
 radio: {median_ms: 120, p99_ms: 900, loss: 0.03, dead_sensors: 0.005, gateway_reads_per_s: 50}
 traffic:
-  queries_per_s: 800
+  queries_per_s: 3000
   clients: 20000
   place_skew: 1.1
   queries:
@@ -27,4 +27,7 @@ traffic:
     - {share: 0.00995, kind: air-monitor, max: [12], mode: count}
     - {share: 0.00005, kind: air-monitor, max: [12], mode: reliable, wait_ms: 0}
 events:
-  - {at: 5s, surge: {times: 6, lasts: 20s}}
+  - {at: 1s, surge: {times: 3, lasts: 8s}}
+  - {at: 12s, surge: {times: 5, lasts: 8s}}
+  - {at: 25s, surge: {times: 12, lasts: 12s}}
+  - {at: 43s, surge: {times: 40, lasts: 12s}}

@@ -40,6 +40,7 @@ public final class Judge implements Witness {
     private final QueryBook queries = new QueryBook(faults);
 
     private final List<SurgeBook> surges;
+    private final StallBook stalls;
     private final List<ChoreBook> chores;
     private final List<Reduction.Digest> digests = new ArrayList<>();
 
@@ -55,8 +56,10 @@ public final class Judge implements Witness {
         chores = world.scenario().events().stream()
                 .flatMap(event -> ChoreBook.of(event, timeline).stream())
                 .toList();
-        surges = world.scenario().events(Event.Surge.class).stream()
-                .map(surge -> new SurgeBook(surge, timeline))
+        stalls = new StallBook(timeline);
+        List<Event.Surge> allSurges = world.scenario().events(Event.Surge.class);
+        surges = allSurges.stream()
+                .map(surge -> new SurgeBook(surge, allSurges, timeline))
                 .toList();
     }
 
@@ -83,6 +86,7 @@ public final class Judge implements Witness {
         if (isMeasured(outcome.plannedMillis())) {
             conveyor.add(() -> {
                 queries.add(outcome);
+                stalls.add(outcome);
                 surges.forEach(surge -> surge.add(outcome));
                 chores.forEach(chore -> chore.add(outcome));
             });
@@ -151,6 +155,7 @@ public final class Judge implements Witness {
                 queries.totals(),
                 queries.latencies(),
                 surges.stream().map(SurgeBook::effect).toList(),
+                stalls.stalls(),
                 chores.stream().map(ChoreBook::effect).toList(),
                 queries.faultEffects(timeline.originUnixMillis()));
     }

@@ -21,6 +21,7 @@ public record Report(
         QueryBook.Totals queries,
         Map<String, Latency> latencies,
         List<SurgeBook.Effect> surges,
+        List<StallBook.Stall> stalls,
         List<ChoreBook.Effect> chores,
         List<QueryBook.FaultEffect> faults) {
     private static final int LEAST_CASES = 100;

@@ -57,6 +57,7 @@ public final class ReportFiles {
         put("latency_ms", report.latencies());
         put("queries", report.queries());
         put("queries.per_s", report.queries().sent() * 1e3 / report.scenario().durationMillis());
+        put("stalls", report.stalls());
         put("surges", report.surges());
         put("chores", report.chores());
         put("faults", report.faults());

@@ -1,5 +1,6 @@
 package org.harbinger.lab.report;
 
+import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.world.Timeline;
@@ -25,13 +26,19 @@ public final class SurgeBook {
     private final Event.Surge surge;
     private final long fromMillis;
     private final long toMillis;
+    private final long aftermathMillis;
     private final Histogram noWait = Latency.newHistogram();
     private final Histogram failed = Latency.newHistogram();
     private long sent;
     private long whole;
     private long wholeAgainMillis;
 
-    SurgeBook(Event.Surge surge, Timeline timeline) {
+    SurgeBook(Event.Surge surge, List<Event.Surge> all, Timeline timeline) {
+        // What the next surge does is its own, and it reaches back to the requests that are still waiting.
+        this.aftermathMillis = all.stream()
+                .mapToLong(next -> next.atMillis() - surge.atMillis() - surge.lastsMillis() - 1_000)
+                .filter(gap -> gap > 0)
+                .reduce(AFTERMATH_MILLIS, Math::min);
         this.surge = surge;
         this.fromMillis = timeline.unixMillis(surge.atMillis() + Math.min(SETTLING_MILLIS, surge.lastsMillis() / 2));
         this.toMillis = timeline.unixMillis(surge.atMillis() + surge.lastsMillis());
@@ -40,7 +47,7 @@ public final class SurgeBook {
     void add(Outcome outcome) {
         long afterMillis = outcome.plannedMillis() - toMillis;
         if (afterMillis >= 0) {
-            if (afterMillis < AFTERMATH_MILLIS && !outcome.isWhole()) {
+            if (afterMillis < aftermathMillis && !outcome.isWhole()) {
                 wholeAgainMillis = Math.max(wholeAgainMillis, afterMillis);
             }
         } else if (outcome.plannedMillis() >= fromMillis) {
