@@ -63,7 +63,22 @@ export interface Answer {
 }
 
 /** As `GET /v1/sensors/{id}/estimate` gives it. */
-export type Estimate = Record<string, unknown>;
+export interface Estimate {
+  id: string;
+  kind: string;
+  unit: string;
+  /** This and the other numbers are null if nothing has been read or imported. For two states, the chance of 1. */
+  expected: number | null;
+  /** The value lies from this to `high` with a chance of at least `coverage`. */
+  low: number | null;
+  high: number | null;
+  coverage: number;
+  age_s: number | null;
+  /** Of the range, if one was given. */
+  probability: number | null;
+  /** Why a search would not go by this forecast. */
+  doubt: "out-of-service" | "no-evidence" | "silent" | "stuck" | "old-evidence" | null;
+}
 
 export interface Kind {
   name: string;

@@ -123,6 +123,21 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PastHour"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sensors/{id}/estimate:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      tags: [Sensors]
+      summary: What a sensor probably reads now
+      description: It contacts no sensor. With a range, it gives that range's probability too.
+      security: [{}, {key: []}, {operator: []}]
+      parameters:
+        - {name: gte, in: query, schema: {type: number}}
+        - {name: gt, in: query, schema: {type: number}}
+        - {name: lte, in: query, schema: {type: number}}
+        - {name: lt, in: query, schema: {type: number}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Estimate"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sensors/{id}/model:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
@@ -194,6 +209,46 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      tags: [Kinds and gateways]
+      summary: Change some of a kind's fields
+      description: A narrower range forgets the readings outside it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {unit: {type: string}, min: {type: number}, max: {type: number}, max_age_s: {type: integer}, fault_codes: {type: array, items: {type: number}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Kinds and gateways]
+      summary: Delete a kind that has no sensors
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/kinds/{kind}/expected:
+    parameters: [{$ref: "#/components/parameters/kind"}]
+    post:
+      tags: [Kinds and gateways]
+      summary: Divide a kind's shards ahead of a bulk load
+      description: The load is then quicker, and disturbs queries less. Shards are never joined again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sensors, lats, lons]
+              properties:
+                sensors: {type: integer, description: "How many will be registered"}
+                lats: {type: array, maxItems: 20000, items: {type: number}, description: "With lons, a uniform sample of their places"}
+                lons: {type: array, maxItems: 20000, items: {type: number}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, properties: {shards: {type: integer}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/gateways:
     get:
@@ -404,7 +459,7 @@ paths:
   /readyz:
     get:
       tags: [Cluster]
-      summary: Whether the server has joined its cluster
+      summary: Whether the server has joined its cluster, and is not cut off from most others
       security: []
       parameters:
         - {name: caught_up, in: query, schema: {type: boolean}, description: "Also require that every replica here is up to date"}
@@ -565,6 +620,21 @@ components:
         stuck: {type: boolean, description: "It has kept to one value far longer than its habits allow, and is unchecked in answers"}
         model_version: {type: integer}
         model: {type: string, contentEncoding: base64}
+    Estimate:
+      type: object
+      description: The numbers are null if nothing has been read or imported.
+      required: [id, kind, unit, expected, low, high, coverage, age_s, probability, doubt]
+      properties:
+        id: {type: string}
+        kind: {type: string}
+        unit: {type: string}
+        expected: {type: [number, "null"], description: "For two states, the chance of 1"}
+        low: {type: [number, "null"]}
+        high: {type: [number, "null"]}
+        coverage: {type: number, description: "The least chance that the value is from low to high"}
+        age_s: {type: [integer, "null"], description: "Of its newest reading, history included"}
+        probability: {type: [number, "null"], description: "Of the range, if one was given"}
+        doubt: {enum: [out-of-service, no-evidence, silent, stuck, old-evidence, null], description: "Why a search would not go by this forecast"}
     SensorPage:
       type: object
       description: A page before the last may be empty.

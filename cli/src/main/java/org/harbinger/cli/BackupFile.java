@@ -55,16 +55,10 @@ final class BackupFile {
             return new Lines(Json.lines(sensors), sensors.size());
         }
 
-        /** The highest number of a reading. It reads every line, and so finds one that is no sensor. */
-        long highestSeq() {
+        List<SensorState> parse() {
             try (MappingIterator<SensorState> sensors =
                     Json.MAPPER.readerFor(SensorState.class).readValues(json)) {
-                long highest = 0;
-                while (sensors.hasNextValue()) {
-                    SensorState.LastReading reading = sensors.nextValue().reading();
-                    highest = reading == null ? highest : Math.max(highest, reading.seq());
-                }
-                return highest;
+                return sensors.readAll();
             }
         }
     }

@@ -16,9 +16,12 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.cli.BackupFile.Catalog;
 import org.harbinger.client.Operator;
+import org.harbinger.transfer.Arrivals;
 import org.harbinger.transfer.Pipeline;
+import org.harbinger.transfer.RemoteRegistry;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Model;
+import org.harbinger.wire.SensorState;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -64,11 +67,24 @@ final class RestoreCommand implements Runnable {
     static long restore(Operator operator, Path file) {
         boolean resumed = mark(operator, "PUT");
         AtomicLong highestSeq = new AtomicLong();
+        Arrivals arrivals = new Arrivals();
         Catalog saved;
         try (Pipeline pipeline = new Pipeline()) {
             saved = BackupFile.read(
                     file,
-                    batch -> pipeline.submit(batch::highestSeq, seq -> highestSeq.accumulateAndGet(seq, Math::max)));
+                    batch -> pipeline.submit(batch::parse, states -> {
+                        for (SensorState state : states) {
+                            arrivals.add(
+                                    state.sensor().kind(),
+                                    state.sensor().lat(),
+                                    state.sensor().lon());
+                            highestSeq.accumulateAndGet(
+                                    state.reading() == null
+                                            ? 0
+                                            : state.reading().seq(),
+                                    Math::max);
+                        }
+                    }));
             pipeline.finish();
         } catch (IOException | CompletionException e) {
             if (!resumed) {
@@ -80,6 +96,7 @@ final class RestoreCommand implements Runnable {
         restoreCatalog(operator, saved);
         operator.call("POST", "/v1/restores", Map.of("highest_seq", highestSeq.get()))
                 .join();
+        arrivals.announce(new RemoteRegistry(operator));
         long added = restoreSensors(operator, file);
         mark(operator, "DELETE");
         return added;

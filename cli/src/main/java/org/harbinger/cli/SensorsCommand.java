@@ -3,6 +3,9 @@ package org.harbinger.cli;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.transfer.Pages;
 import org.harbinger.wire.Json;
@@ -25,6 +28,23 @@ final class SensorsCommand {
     @Command(description = "Shows a sensor, its last reading and its budget.", footer = "  harbinger sensors show d17")
     void show(@Parameters(paramLabel = "ID") String id) {
         Table.ofFields(cluster.call("GET", pathOf(id), null)).print();
+    }
+
+    @Command(
+            description = "Shows what a sensor probably reads now, and contacts none.",
+            footer = "  harbinger sensors estimate d17 --gte 5")
+    void estimate(
+            @Parameters(paramLabel = "ID") String id,
+            @Option(names = "--gte", paramLabel = "VALUE", description = "Adds the probability of at least this.")
+                    @Nullable
+                    Double min,
+            @Option(names = "--lte", paramLabel = "VALUE", description = "Or of at most this, or of both.") @Nullable
+                    Double max) {
+        StringJoiner range = new StringJoiner("&", "?", "").setEmptyValue("");
+        Optional.ofNullable(min).ifPresent(value -> range.add("gte=" + value));
+        Optional.ofNullable(max).ifPresent(value -> range.add("lte=" + value));
+        Table.ofFields(cluster.call("GET", pathOf(id) + "/estimate" + range, null))
+                .print();
     }
 
     @Command(
@@ -90,6 +110,14 @@ final class SensorsCommand {
     @Command(name = "in-service", description = "Undoes out-of-service.", footer = "  harbinger sensors in-service d17")
     void inService(@Parameters(paramLabel = "ID") String id) {
         report(cluster.call("PATCH", pathOf(id), Map.of("out_of_service", false)));
+    }
+
+    @Command(
+            description = "Says whether a sensor can be armed. Turning it off forgives one that broke an arm.",
+            footer = "  harbinger sensors reports d17 off")
+    void reports(@Parameters(paramLabel = "ID") String id, @Parameters(paramLabel = "on|off") String state) {
+        Refusal.require(state.equals("on") || state.equals("off"), "reports", "must be on or off");
+        report(cluster.call("PATCH", pathOf(id), Map.of("reports", state.equals("on"))));
     }
 
     @Command(description = "Sets a sensor's reads an hour, from 1 to 30.", footer = "  harbinger sensors budget d17 6")

@@ -15,6 +15,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.harbinger.api.Range;
+import org.harbinger.api.SensorEstimate;
+import org.harbinger.client.HarbingerClient;
 import org.harbinger.server.ClusterFolder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,7 +51,13 @@ class OperatorCommandsTest {
             run(0, "gateways put north --reads-per-s 5 --address " + freeAddress());
             run(0, "sensors put n1 --kind noise --gateway north --lat 48.8566 --lon 2.3522");
             run(0, "sensors pause n1");
-            assertThat(run(0, "sensors show n1")).containsPattern("paused +true");
+            run(0, "sensors attributes n1 zone=A");
+            assertThat(run(0, "sensors show n1"))
+                    .containsPattern("paused +true")
+                    .containsPattern("zone.*A");
+            assertThat(run(0, "kinds change noise --max 160")).containsPattern("max +160");
+            assertThat(run(1, "kinds remove noise")).contains("in use");
+            run(0, "kinds remove river-gauge");
 
             importsAndExports();
             verifiesARealDevice();
@@ -120,6 +129,13 @@ class OperatorCommandsTest {
             assertThat(run(0, "search --kind bike-dock --gte 5 --confidence 1 --wait-ms 4000"))
                     .contains("verified-match");
             assertThat(run(0, "sensors contacts d1")).contains("reading");
+            assertThat(run(0, "sensors estimate d1 --gte 5")).containsPattern("probability +0\\.9");
+            try (HarbingerClient client =
+                    HarbingerClient.to(environment.get("HARBINGER_URL")).build()) {
+                SensorEstimate estimate = client.estimate("d1", Range.atMost(2)).join();
+                assertThat(estimate.low()).isBetween(5.0, 7.0);
+                assertThat(estimate.probability()).isLessThan(0.1);
+            }
         } finally {
             gateway.destroyForcibly().waitFor();
             device.stop(0);

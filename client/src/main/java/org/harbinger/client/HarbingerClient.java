@@ -12,10 +12,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.client.transport.HttpTransport;
+import org.harbinger.client.transport.Line;
 import org.harbinger.client.transport.Transport;
 import org.harbinger.wire.Format;
+import org.harbinger.wire.Json;
+import org.harbinger.wire.SearchUrl;
+import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +76,22 @@ public final class HarbingerClient implements AutoCloseable {
     /** Searches in the client's own session, which uses one thread. A busy process makes a session for each user. */
     public CompletableFuture<Answer> search(Query query) {
         return defaultSession.search(query);
+    }
+
+    /** What one sensor probably reads now, and how likely it is to be in {@code range}. It contacts no sensor. */
+    public CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range) {
+        String target = "/v1/sensors/" + Url.encode(id) + "/estimate"
+                + (range == null ? "" : "?" + SearchUrl.bounds(range).substring(1));
+        Request<SensorEstimate> request = new Request<>(
+                Request.Kind.READ,
+                spentNanos -> new Line.Message("GET", target, searchHeaders, new byte[0]),
+                0,
+                (reply, server, sentNanos) ->
+                        Json.MAPPER.readValue(reply.body(), 0, reply.length(), SensorEstimate.class),
+                reply -> true,
+                null);
+        ClientLane lane = nextLane();
+        return lane.submit(() -> lane.call(request));
     }
 
     /** Relabels, in place, the verified rows of a kept answer that have run out, by time or by a suspend. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.SensorWrite;
@@ -102,6 +103,18 @@ public final class Operator {
 
     public CompletableFuture<Kind> putKind(Kind kind) {
         return call("PUT", "/v1/kinds/" + kind.name(), kind, Kind.class);
+    }
+
+    /** Call it before registering tens of thousands of sensors. Gives the number of shards that the kind then has. */
+    public CompletableFuture<Integer> expect(String kind, Expected expected) {
+        return call("POST", "/v1/kinds/" + Url.encode(kind) + "/expected", expected)
+                .thenApply(reply -> reply.path("shards").asInt());
+    }
+
+    /** Deletes a kind that has no sensors, and says whether there was one. */
+    public CompletableFuture<Boolean> deleteKind(String kind) {
+        return call("DELETE", "/v1/kinds/" + Url.encode(kind), null)
+                .thenApply(reply -> reply.path("existed").asBoolean());
     }
 
     public CompletableFuture<List<Kind>> kinds() {

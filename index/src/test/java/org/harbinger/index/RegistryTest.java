@@ -2,6 +2,7 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 import static org.harbinger.index.TestCluster.KIND;
 
 import com.google.protobuf.ByteString;
@@ -17,9 +18,12 @@ import org.harbinger.api.Attributes;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
 import org.harbinger.api.Refusal.Code;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
+import org.harbinger.api.SensorEstimate;
+import org.harbinger.api.SensorEstimate.Doubt;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.Change;
@@ -103,6 +107,31 @@ class RegistryTest {
             }
             assertThat(listed).containsExactlyInAnyOrderElementsOf(sensors);
         }
+    }
+
+    @Test
+    void shouldEstimateASensorAsASearchDoesAndSayWhenItIsInDoubt() {
+        Range five = Range.atLeast(5);
+        assertThat(cluster.refusal(registry.estimate("dock", five)).code()).isEqualTo(Code.NOT_FOUND);
+        cluster.await(registry.put(DOCK));
+        SensorEstimate unread = cluster.await(registry.estimate("dock", five));
+        assertThat(unread.doubt()).isEqualTo(Doubt.NO_EVIDENCE);
+        assertThat(unread.expected()).isNull();
+
+        double value = cluster.demand(DOCK).rows().reading(0).value();
+        cluster.await(registry.put(new Sensor("dock", KIND, "north", 51.5, -0.12, "", 0, 30, true)));
+        cluster.runSeconds(60);
+        SensorEstimate read = cluster.await(registry.estimate("dock", five));
+        assertThat(read.doubt()).isNull();
+        assertThat(read.ageSeconds()).isBetween(60L, 65L);
+        assertThat(read.expected()).isBetween(read.low(), read.high()).isCloseTo(value, within(1.0));
+        assertThat(read.probability())
+                .isCloseTo(cluster.search("s1", TestCluster.everything()).rows().probability(0), within(0.01));
+        assertThat(cluster.await(registry.estimate("dock", null)).probability()).isNull();
+
+        cluster.await(cluster.admin().changeKind(KIND, kind -> kind.withMaxAgeSeconds(30)));
+        cluster.runSeconds(3);
+        assertThat(cluster.await(registry.estimate("dock", five)).doubt()).isEqualTo(Doubt.OLD_EVIDENCE);
     }
 
     @Test

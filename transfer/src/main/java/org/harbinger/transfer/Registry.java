@@ -2,6 +2,8 @@ package org.harbinger.transfer;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Expected;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public interface Registry {
     /** Those of {@code ids} that are registered, by id. */
     Map<String, Sensor> find(List<String> ids);
+
+    /** Does not block. */
+    CompletableFuture<?> expect(String kind, Expected expected);
 
     BulkReport putSensors(List<? extends SensorWrite> sensors, boolean dryRun);
 

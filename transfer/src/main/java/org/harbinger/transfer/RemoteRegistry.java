@@ -3,6 +3,8 @@ package org.harbinger.transfer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Expected;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
@@ -26,6 +28,11 @@ public record RemoteRegistry(Operator operator) implements Registry {
                     .forEach(state -> found.put(state.sensor().id(), state.sensor()));
         }
         return found;
+    }
+
+    @Override
+    public CompletableFuture<?> expect(String kind, Expected expected) {
+        return operator.expect(kind, expected);
     }
 
     @Override

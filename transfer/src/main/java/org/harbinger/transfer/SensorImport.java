@@ -69,6 +69,7 @@ public final class SensorImport {
     private final DoubleSummaryStatistics lats = new DoubleSummaryStatistics();
     private final DoubleSummaryStatistics lons = new DoubleSummaryStatistics();
     private final ExtraColumns extras;
+    private final Arrivals arrivals = new Arrivals();
     private final Crowd crowd = new Crowd();
     private final List<String> firstSwapped = new ArrayList<>();
     private long swapped;
@@ -85,6 +86,9 @@ public final class SensorImport {
 
     public void run(Source source) throws IOException {
         survey(source).describe(report);
+        if (!options.dryRun()) {
+            arrivals.announce(registry);
+        }
         try (Pipeline pipeline = new Pipeline()) {
             source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
                 take(row);
@@ -122,6 +126,7 @@ public final class SensorImport {
             progress.at("Checking", ++rows, 0);
             try {
                 SensorDraft draft = Drafts.of(row, null, options);
+                arrivals.add(draft.kind(), draft.lat(), draft.lon());
                 crowd.add(draft.lat(), draft.lon());
                 if (sample.size() < Operator.BATCH_ROWS) {
                     sample.add(draft);

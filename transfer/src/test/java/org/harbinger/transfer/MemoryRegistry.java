@@ -5,7 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.harbinger.api.Expected;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
@@ -21,11 +23,18 @@ final class MemoryRegistry implements Registry {
 
     final TreeMap<String, Sensor> sensors = new TreeMap<>();
     final Map<String, byte[]> models = new LinkedHashMap<>();
+    final Map<String, Expected> expected = new TreeMap<>();
     int writesLeft = Integer.MAX_VALUE;
 
     @Override
     public synchronized Map<String, Sensor> find(List<String> ids) {
         return ids.stream().filter(sensors::containsKey).collect(Collectors.toMap(id -> id, sensors::get));
+    }
+
+    @Override
+    public CompletableFuture<?> expect(String kind, Expected sample) {
+        expected.put(kind, sample);
+        return CompletableFuture.completedFuture(1);
     }
 
     @Override

@@ -246,12 +246,14 @@ class SensorImportTest {
         assertThatThrownBy(() -> desk.load(rows(20_000))).hasMessageContaining("no leader");
         desk.registry.writesLeft = 2;
         assertThat(desk.load(rows(20_000)).summary()).contains("10,000 created, 0 updated, 10,000 unchanged");
+        assertThat(desk.registry.expected.get("bike-dock").sensors()).isEqualTo(20_000);
     }
 
     @Test
     void aDryRunChangesNothing() throws IOException {
         desk.options = new SensorImport.Options("bike-dock", "g", false, false, SensorImport.Swapped.REFUSE, true);
-        assertThat(desk.load(rows(3)).summary()).contains("3 created");
+        assertThat(desk.load(rows(10_000)).summary()).contains("10,000 created");
+        assertThat(desk.registry.expected).isEmpty();
         assertThat(desk.registry.sensors).isEmpty();
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.index.directory.BackedUp;
@@ -72,6 +73,15 @@ public interface Admin {
      * @param highestSeq the highest sequence number in the backup
      */
     CompletableFuture<Void> beginRestore(long highestSeq);
+
+    /** Changes a kind that exists, in anything but its name and family. */
+    CompletableFuture<Kind> changeKind(String name, UnaryOperator<Kind> change);
+
+    /** Divides a kind's shards for sensors that are about to be registered, and gives the number that it then has. */
+    CompletableFuture<Integer> expect(String kind, Expected expected);
+
+    /** Deletes a kind that has no sensors, with its shared model, and says whether there was one. */
+    CompletableFuture<Boolean> deleteKind(String name);
 
     /** Says whether a restore is under way, during which no answer is complete. Gives whether one was before. */
     CompletableFuture<Boolean> markRestore(boolean underWay);

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
@@ -37,6 +38,7 @@ import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.placement.Layout;
+import org.harbinger.index.placement.Presplit;
 import org.harbinger.index.placement.Reporter;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.SplitReply;
@@ -91,6 +93,24 @@ public final class MapAdmin implements Admin {
                 .thenApply(reports -> reports.stream().map(Heartbeat::getServer).toList())
                 .thenCompose(alive -> map.edit(patience, topology -> kindEntries(topology, kind, alive)))
                 .thenCompose(_ -> awaitNone(unready, "the kind's first shard is not created yet", patience)));
+    }
+
+    @Override
+    public CompletableFuture<Kind> changeKind(String name, UnaryOperator<Kind> change) {
+        return map.serve(patience -> map.edit(
+                        patience,
+                        topology -> kindEntries(topology, change.apply(topology.requireKind(name)), List.of()))
+                .thenApply(topology -> topology.requireKind(name)));
+    }
+
+    @Override
+    public CompletableFuture<Integer> expect(String kind, Expected expected) {
+        return map.serve(patience -> new Presplit(map, kind, expected).run(patience));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deleteKind(String name) {
+        return map.serve(patience -> new KindRemoval(map, shards, directory, name, patience).run());
     }
 
     @Override
@@ -237,6 +257,7 @@ public final class MapAdmin implements Admin {
 
     private static List<Entry> kindEntries(Topology topology, Kind kind, List<String> alive) {
         List<Entry> entries = new ArrayList<>(List.of(Entries.of(kind)));
+        entries.addAll(KindRemoval.reopening(topology, kind.name()));
         Kind old = topology.kind(kind.name());
         if (old == null) {
             Refusal.require(topology.kinds().size() < MAX_KINDS, "kind", "cannot be added: the limit is " + MAX_KINDS);
@@ -244,7 +265,7 @@ public final class MapAdmin implements Admin {
             layout.addKind(kind);
             entries.addAll(layout.changes());
         } else if (old.family() != kind.family()) {
-            throw conflict("the family of " + kind.name() + " is fixed; add a new kind, and move sensors to it");
+            throw conflict("the family of " + kind.name() + " is fixed; delete the kind first, or add another");
         }
         return entries;
     }

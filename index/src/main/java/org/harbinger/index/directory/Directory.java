@@ -12,8 +12,10 @@ import java.util.stream.Stream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Names;
+import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
@@ -22,6 +24,7 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.BulkRows.Outcome;
 import org.harbinger.index.directory.Resolver.Found;
+import org.harbinger.index.directory.wire.KindFence;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.directory.wire.ShardReply;
@@ -56,7 +59,7 @@ public final class Directory implements Registry {
         this.partitions = new DirectoryCalls(rpc, replicas, map, host.background());
         Handover handover = new Handover(partitions, shards, map);
         this.resolver = new Resolver(partitions, shards, handover);
-        this.sensors = new SensorWriter(partitions, resolver, handover);
+        this.sensors = new SensorWriter(partitions, resolver, handover, map);
         this.models = new ModelWriter(resolver, shards, map);
         this.reconciler = new Reconciler(host, partitions, shards, handover, map);
         new IntentSweeper(host, replicas, handover).start();
@@ -109,6 +112,36 @@ public final class Directory implements Registry {
             ids.forEach(id -> Names.requireId("id", id));
             return registered(ids, withModels, patience);
         });
+    }
+
+    @Override
+    public CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range) {
+        return map.serve(patience -> {
+            Names.requireId("id", id);
+            return patience.retry(() -> resolver.resolve(List.of(id), false, patience)
+                    .thenCompose(found -> estimate(found.getFirst(), range)));
+        });
+    }
+
+    private CompletableFuture<SensorEstimate> estimate(Found found, @Nullable Range range) {
+        String id = found.row().getId();
+        if (found.sensor() == null) {
+            throw Resolver.noSuchSensor(id);
+        }
+        Topology topology = map.topology();
+        Kind kind = topology.requireKind(found.row().getHome().getKind());
+        ShardRead.Builder read = ShardRead.newBuilder()
+                .setEstimate(Estimates.ask(id, range, host.clock().wallMillis()));
+        return shards.read(
+                        topology.shardAt(kind.name(), found.row().getHome().getCell())
+                                .group(),
+                        read)
+                .thenApply(reply -> {
+                    if (!reply.hasEstimate()) {
+                        throw Patience.notYet("the sensor is moving, or its shard is being split");
+                    }
+                    return Estimates.read(id, kind, range != null, reply.getEstimate());
+                });
     }
 
     @Override
@@ -212,6 +245,12 @@ public final class Directory implements Registry {
         });
     }
 
+    /** Keeps writers with an older map from adding sensors to a kind, and says whether it has none. */
+    public CompletableFuture<Boolean> fence(String kind, long mapVersion, Patience patience) {
+        return partitions.fence(
+                KindFence.newBuilder().setKind(kind).setMapVersion(mapVersion).build(), patience);
+    }
+
     /** Makes the directory and the shards agree again, after either may have lost entries. Gives the rows relearnt. */
     public CompletableFuture<Integer> reconcile() {
         return reconciler.run();
@@ -261,7 +300,10 @@ public final class Directory implements Registry {
     /** The cached map, unless it lacks a kind or gateway of {@code rows}, which may have just been added elsewhere. */
     private CompletableFuture<Topology> topologyFor(List<? extends SensorWrite> rows, Patience patience) {
         Topology cached = map.topology();
-        return rows.stream().allMatch(row -> cached.kind(row.kind()) != null && cached.gateway(row.gateway()) != null)
+        return rows.stream()
+                        .allMatch(row -> cached.kind(row.kind()) != null
+                                && !cached.cluster().containsClosedKinds(row.kind())
+                                && cached.gateway(row.gateway()) != null)
                 ? CompletableFuture.completedFuture(cached)
                 : patience.retry(map::refresh);
     }

@@ -1,6 +1,5 @@
 package org.harbinger.index.directory;
 
-import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.wire.DirectoryCommand;
 import org.harbinger.index.directory.wire.DirectoryRead;
 import org.harbinger.index.directory.wire.DirectoryResult;
+import org.harbinger.index.directory.wire.KindFence;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Rows;
 import org.harbinger.index.map.MapCache;
@@ -68,22 +68,46 @@ final class DirectoryCalls {
 
     /** Commits {@code step} for each row, and says for which it took effect. */
     CompletableFuture<List<Boolean>> commit(DirectoryCommand.Step step, List<Row> rows, Patience patience) {
-        if (step == DirectoryCommand.Step.STEP_INTEND && !rows.stream().allMatch(Row::hasHome)) {
+        return commit(DirectoryCommand.newBuilder().setStep(step).build(), rows, patience);
+    }
+
+    /** Records each row's intent, whose kind was open in that version of the map. */
+    CompletableFuture<List<Boolean>> intend(List<Row> rows, long mapVersion, Patience patience) {
+        if (!rows.stream().allMatch(Row::hasHome)) {
             requireRoom();
         }
-        return scatter(rows, Row::getId, patience, (partition, batch) -> {
-            GroupEntry group = groupOf(partition);
-            ByteString command = DirectoryCommand.newBuilder()
-                    .setStep(step)
-                    .addAllRows(batch)
-                    .build()
-                    .toByteString();
-            return replicas.submit(group.getId(), group.getMembersList(), command, TIMEOUT)
-                    .thenApplyAsync(
-                            result -> Futures.parse(DirectoryResult.parser(), result)
-                                    .getAppliedList(),
-                            background);
-        });
+        DirectoryCommand.Builder command = DirectoryCommand.newBuilder().setStep(DirectoryCommand.Step.STEP_INTEND);
+        return commit(command.setMapVersion(mapVersion).build(), rows, patience);
+    }
+
+    /** Raises a fence in every partition, and says whether the kind is unused in all. */
+    CompletableFuture<Boolean> fence(KindFence fence, Patience patience) {
+        DirectoryCommand command = DirectoryCommand.newBuilder()
+                .setStep(DirectoryCommand.Step.STEP_FENCE)
+                .addRows(Row.newBuilder().setFence(fence))
+                .build();
+        return Futures.gather(
+                        map.topology().directoryGroups(),
+                        group -> patience.retry(() -> submit(group.getDirectoryPartition(), command)))
+                .thenApply(unused -> !unused.contains(false));
+    }
+
+    private CompletableFuture<List<Boolean>> commit(DirectoryCommand step, List<Row> rows, Patience patience) {
+        return scatter(
+                rows,
+                Row::getId,
+                patience,
+                (partition, batch) ->
+                        submit(partition, step.toBuilder().addAllRows(batch).build()));
+    }
+
+    private CompletableFuture<List<Boolean>> submit(int partition, DirectoryCommand command) {
+        GroupEntry group = groupOf(partition);
+        return replicas.submit(group.getId(), group.getMembersList(), command.toByteString(), TIMEOUT)
+                .thenApplyAsync(
+                        result ->
+                                Futures.parse(DirectoryResult.parser(), result).getAppliedList(),
+                        background);
     }
 
     private void requireRoom() {

@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.wire.DirectoryCommand;
 import org.harbinger.index.directory.wire.DirectoryRead;
 import org.harbinger.index.directory.wire.DirectoryResult;
+import org.harbinger.index.directory.wire.KindFence;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Rows;
 
@@ -25,6 +28,7 @@ public final class DirectoryMachine implements StateMachine {
     private static final int FORMAT = 1;
 
     private DirectoryTable table = new DirectoryTable();
+    private final Map<String, KindFence> fences = new TreeMap<>();
 
     @Override
     public ByteString apply(long index, ByteString bytes) {
@@ -34,7 +38,8 @@ public final class DirectoryMachine implements StateMachine {
             Row row = table.get(asked.getId());
             result.addApplied(
                     switch (command.getStep()) {
-                        case STEP_INTEND -> intend(row, asked);
+                        case STEP_INTEND -> !isFenced(asked, command.getMapVersion()) && intend(row, asked);
+                        case STEP_FENCE -> fence(asked.getFence());
                         case STEP_KEEP -> keep(row, asked);
                         case STEP_FINISH -> finish(row, asked);
                         case STEP_RELEARN -> relearn(row, asked);
@@ -48,8 +53,12 @@ public final class DirectoryMachine implements StateMachine {
     @Override
     public Snapshot snapshot() {
         DirectoryTable.View rows = table.copy();
+        List<KindFence> fenced = List.copyOf(fences.values());
         return out -> {
             out.write(FORMAT);
+            for (KindFence fence : fenced) {
+                Row.newBuilder().setFence(fence).build().writeDelimitedTo(out);
+            }
             for (int number = 0; number < rows.size(); number++) {
                 rows.row(number).writeDelimitedTo(out);
             }
@@ -62,8 +71,13 @@ public final class DirectoryMachine implements StateMachine {
             throw new IOException("a directory snapshot from a later version of Harbinger");
         }
         table = new DirectoryTable();
+        fences.clear();
         for (Row row = Row.parseDelimitedFrom(in); row != null; row = Row.parseDelimitedFrom(in)) {
-            table.put(row);
+            if (row.hasFence()) {
+                fences.put(row.getFence().getKind(), row.getFence());
+            } else {
+                table.put(row);
+            }
         }
     }
 
@@ -80,6 +94,16 @@ public final class DirectoryMachine implements StateMachine {
 
     List<Row> unfinished(int limit) {
         return table.unfinished(limit);
+    }
+
+    private boolean fence(KindFence fence) {
+        fences.merge(fence.getKind(), fence, (old, _) -> old.getMapVersion() > fence.getMapVersion() ? old : fence);
+        return !table.uses(fence.getKind());
+    }
+
+    private boolean isFenced(Row asked, long mapVersion) {
+        KindFence fence = fences.get(asked.getIntent().getTarget().getKind());
+        return fence != null && mapVersion < fence.getMapVersion();
     }
 
     private boolean intend(Row row, Row asked) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.harbinger.core.table.IdColumn;
 import org.harbinger.core.table.IdIndex;
 import org.harbinger.core.table.NarrowColumn;
@@ -124,6 +125,14 @@ final class DirectoryTable {
     /** Up to {@code limit} rows whose change has begun and not finished, the oldest ids first. */
     List<Row> unfinished(int limit) {
         return intents.keySet().stream().sorted().limit(limit).map(view()::row).toList();
+    }
+
+    /** Whether any row is of a kind, or is about to be. */
+    boolean uses(String kind) {
+        int code = kindNames.indexOf(kind) + 1;
+        return (code != NO_HOME && IntStream.range(0, ids.size()).anyMatch(number -> kinds.get(number) == code))
+                || intents.values().stream()
+                        .anyMatch(intent -> intent.getTarget().getKind().equals(kind));
     }
 
     private void makeRoom() {

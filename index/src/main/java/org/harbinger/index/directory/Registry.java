@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.harbinger.api.Range;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -102,6 +104,9 @@ public interface Registry {
 
     /** Those of {@code ids} that are registered, in the same order. */
     CompletableFuture<List<Registered>> getAll(List<String> ids, boolean withModels);
+
+    /** What a sensor probably reads now, and how likely it is to be in {@code range}; or {@code NOT_FOUND}. */
+    CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range);
 
     /** An id's charges, which outlast its removal. */
     CompletableFuture<Charges> charges(String id);

@@ -18,9 +18,10 @@ import org.harbinger.index.directory.Registry.Change;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.Registry.Saved;
 import org.harbinger.index.directory.Resolver.Found;
-import org.harbinger.index.directory.wire.DirectoryCommand.Step;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Topology;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ final class SensorWriter {
     private final DirectoryCalls directory;
     private final Resolver resolver;
     private final Handover handover;
+    private final MapCache map;
 
     /** What will have become of a row once its intent, if it needs one, is carried out. */
     private record Plan(Outcome outcome, @Nullable Intent intent) {
@@ -42,9 +44,22 @@ final class SensorWriter {
                     intent == null ? Change.UNCHANGED : found.sensor() == null ? Change.CREATED : Change.UPDATED;
             return new Plan(Outcome.of(new Saved(change, found.row().getEpoch() + (intent == null ? 0L : 1L))), intent);
         }
+
+        /** This plan, or a refusal if its kind is being deleted or is gone. */
+        Plan in(Topology topology) {
+            String kind = intent == null ? null : intent.getTarget().getKind();
+            return kind == null
+                            || (topology.kind(kind) != null
+                                    && !topology.cluster().containsClosedKinds(kind))
+                    ? this
+                    : new Plan(
+                            Outcome.of(Refusal.invalid("kind", kind + " is being deleted; put it again to use it")),
+                            null);
+        }
     }
 
-    SensorWriter(DirectoryCalls directory, Resolver resolver, Handover handover) {
+    SensorWriter(DirectoryCalls directory, Resolver resolver, Handover handover, MapCache map) {
+        this.map = map;
         this.directory = directory;
         this.resolver = resolver;
         this.handover = handover;
@@ -102,7 +117,7 @@ final class SensorWriter {
                     existed.compareAndSet(false, found.sensor() != null);
                     List<Row> intents =
                             found.row().hasHome() ? List.of(withIntent(found, Intent.getDefaultInstance())) : List.of();
-                    return carryOut(intents, patience).thenApply(overtaken -> {
+                    return carryOut(intents, 0, patience).thenApply(overtaken -> {
                         if (!overtaken.isEmpty()) {
                             throw Patience.notYet(CONTENDED);
                         }
@@ -113,25 +128,28 @@ final class SensorWriter {
 
     /** Carries out the plan for each row that was found; gives no result where that has changed since. */
     private CompletableFuture<List<Optional<Outcome>>> tryAll(List<Found> found, List<Plan> plans, Patience patience) {
+        Topology topology = map.topology();
         List<Row> intents = new ArrayList<>();
+        List<Outcome> outcomes = new ArrayList<>();
         for (int i = 0; i < found.size(); i++) {
-            Intent intent = plans.get(i).intent;
-            if (intent != null) {
-                intents.add(withIntent(found.get(i), intent));
+            Plan plan = plans.get(i).in(topology);
+            outcomes.add(plan.outcome);
+            if (plan.intent != null) {
+                intents.add(withIntent(found.get(i), plan.intent));
             }
         }
-        return carryOut(intents, patience)
+        return carryOut(intents, topology.version(), patience)
                 .thenApply(overtaken -> IntStream.range(0, found.size())
-                        .mapToObj(i -> Optional.of(plans.get(i).outcome)
+                        .mapToObj(i -> Optional.of(outcomes.get(i))
                                 .filter(_ ->
                                         !overtaken.contains(found.get(i).row().getId())))
                         .toList());
     }
 
     /** Records and finishes each row's intent, and gives the ids of those rows that had changed first. */
-    private CompletableFuture<Set<String>> carryOut(List<Row> rows, Patience patience) {
+    private CompletableFuture<Set<String>> carryOut(List<Row> rows, long mapVersion, Patience patience) {
         patience.requireStillWanted();
-        return directory.commit(Step.STEP_INTEND, rows, patience).thenCompose(applied -> {
+        return directory.intend(rows, mapVersion, patience).thenCompose(applied -> {
             List<Row> recorded = new ArrayList<>();
             Set<String> overtaken = new HashSet<>();
             for (int i = 0; i < rows.size(); i++) {

@@ -4,17 +4,17 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import org.harbinger.cluster.StateMachine;
+import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.directory.wire.ShardReply;
+import org.harbinger.index.placement.Split;
+import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.SensorDetail;
 
 /** Answers a {@link ShardRead} from a replica, on its loop. */
 final class ShardInspector {
-    /** The part that is split off travels as one command, which has a size limit. */
-    private static final int MOST_SPLIT_OFF = 30_000;
-
     private ShardInspector() {}
 
     static ShardReply answer(StateMachine machine, ByteString request) {
@@ -34,6 +34,13 @@ final class ShardInspector {
         if (read.getKindModel()) {
             reply.setKindModel(shard.kindModel());
         }
+        Contents contents = shard.contents();
+        if (read.hasEstimate() && contents != null) {
+            int slot = contents.table().slotOf(read.getEstimate().getId());
+            if (slot != SensorTable.NO_SLOT) {
+                reply.setEstimate(Estimates.make(contents, slot, read.getEstimate()));
+            }
+        }
         if (read.getCut()) {
             reply.setCut(cut(shard.cells()));
         }
@@ -43,7 +50,7 @@ final class ShardInspector {
     /** The cell nearest above the middle that leaves sensors on both sides; 0 if they are all in one cell. */
     static long cut(long[] cells) {
         Arrays.sort(cells);
-        for (int rank = Math.max(cells.length / 2, cells.length - MOST_SPLIT_OFF); rank < cells.length; rank++) {
+        for (int rank = Math.max(cells.length / 2, cells.length - Split.MOST_SPLIT_OFF); rank < cells.length; rank++) {
             if (cells[rank] > cells[0]) {
                 return cells[rank];
             }

@@ -41,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * Every step is safe to repeat, so an interrupted split is simply run again.
  */
 public final class Split {
+    /** The part that is split off travels as one command, which has a size limit. */
+    public static final int MOST_SPLIT_OFF = 30_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Split.class);
 
     private static final long POLL_NANOS = 25_000_000;
@@ -83,7 +86,7 @@ public final class Split {
         }
         return shards.read(parent.getId(), ShardRead.newBuilder().setCut(true)).thenCompose(reply -> {
             long toCell = parent.getShard().getToCell();
-            long cut = cutOf(reply, toCell);
+            long cut = cutOf(reply, toCell, child.getShard().getFromCell());
             GroupEntry.Builder ready = child.toBuilder().setCreated(true);
             ready.getShardBuilder().setFromCell(cut).setToCell(toCell);
             return cut == 0
@@ -136,10 +139,15 @@ public final class Split {
         });
     }
 
-    /** A parent that is sealed already, for a child that was then lost with all its replicas, keeps that cut. */
-    private static long cutOf(ShardReply parent, long toCell) {
+    /** A parent that is sealed already, for a child that was then lost with all its replicas, keeps that cut. A cut that
+     * {@link Presplit} asked for is taken unless it could split off more than one command holds. */
+    private static long cutOf(ShardReply parent, long toCell, long asked) {
         ShardInfo info = parent.getInfo();
-        return info.getWritableToCell() < toCell ? info.getWritableToCell() : parent.getCut();
+        if (info.getWritableToCell() < toCell) {
+            return info.getWritableToCell();
+        }
+        boolean fits = info.getFromCell() < asked && asked < toCell && info.getSensors() <= MOST_SPLIT_OFF;
+        return fits ? asked : parent.getCut();
     }
 
     private Command.Builder fill(GroupEntry child, Applied atParent) {

@@ -286,7 +286,8 @@ public final class ShardMachine implements StateMachine {
     /** Housekeeping, once a second. */
     private void tend() {
         ShardState current = state;
-        if (current == null) {
+        // A shard of a deleted kind lingers for a few seconds, while another kind may take its name.
+        if (current == null || isDeleted(shards.topology(), current)) {
             return;
         }
         current.contents.movers().forgetOld(clock.monotonicNanos());
@@ -302,6 +303,11 @@ public final class ShardMachine implements StateMachine {
         if (leading) {
             followKind(current, shards.topology());
         }
+    }
+
+    private boolean isDeleted(Topology map, ShardState current) {
+        return map.kind(current.kindSpec.getName()) == null
+                || (map.group(group.id()) == null && map.hasKnownGroup(group.id()));
     }
 
     /** Brings a change of the kind's range or fault codes from the map into the log. */

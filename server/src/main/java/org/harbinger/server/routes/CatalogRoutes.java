@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
@@ -41,6 +43,13 @@ public final class CatalogRoutes {
                 Route.of("GET /v1/kinds", APP, _ -> kinds()),
                 Route.of("GET /v1/kinds/{kind}", APP, this::kind),
                 Route.of("PUT /v1/kinds/{kind}", OPERATOR, this::putKind),
+                Route.of("PATCH /v1/kinds/{kind}", OPERATOR, this::changeKind),
+                Route.of(
+                        "DELETE /v1/kinds/{kind}",
+                        OPERATOR,
+                        request -> new Removal(request.write(() -> admin.deleteKind(request.pathValue())))),
+                Route.of("POST /v1/kinds/{kind}/expected", OPERATOR, this::expect)
+                        .withBodyUpTo(MAX_BODY_BYTES),
                 Route.of("GET /v1/kinds/{kind}/model", OPERATOR, this::kindModel),
                 Route.of("PUT /v1/kinds/{kind}/model", OPERATOR, this::putKindModel)
                         .withBodyUpTo(MAX_BODY_BYTES),
@@ -77,6 +86,33 @@ public final class CatalogRoutes {
         Kind kind = Bodies.kind(request.fields(), request.pathValue());
         request.write(() -> admin.putKind(kind));
         return inForce(kind, map());
+    }
+
+    private Kind changeKind(Request request) {
+        Fields fields = request.fields().allowOnly(List.of("unit", "min", "max", "max_age_s", "fault_codes"));
+        String name = kind(request).name();
+        UnaryOperator<Kind> change = old -> new Kind(
+                name,
+                fields.text("unit", old.unit()),
+                old.family(),
+                fields.number("min", old.min()),
+                fields.number("max", old.max()),
+                fields.has("max_age_s") ? (Integer) fields.integer("max_age_s", 0) : old.maxAgeSeconds(),
+                fields.has("fault_codes") ? fields.numbers("fault_codes") : codesToKeep(old));
+        return inForce(request.write(() -> admin.changeKind(name, change)), map());
+    }
+
+    /** Null if the kind has just the usual codes, of which a wider range takes in more. */
+    private static @Nullable List<Double> codesToKeep(Kind kind) {
+        Kind usual = new Kind(kind.name(), kind.unit(), kind.family(), kind.min(), kind.max());
+        return kind.faultCodes().equals(usual.faultCodes()) ? null : kind.faultCodes();
+    }
+
+    private Map<String, Integer> expect(Request request) {
+        Fields fields = request.fields().allowOnly(List.of("sensors", "lats", "lons"));
+        Expected expected = new Expected(fields.wholeNumber("sensors"), fields.numbers("lats"), fields.numbers("lons"));
+        String kind = kind(request).name();
+        return Map.of("shards", request.write(() -> admin.expect(kind, expected)));
     }
 
     private Model kindModel(Request request) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Names;
 import org.harbinger.api.Purpose;
@@ -17,6 +18,7 @@ import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
+import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.WireNames;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.Contact;
@@ -29,6 +31,7 @@ import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Fields;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.Parameters;
+import org.harbinger.wire.SearchUrl;
 import org.harbinger.wire.SensorState;
 import org.harbinger.wire.Written;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +77,7 @@ public final class SensorRoutes {
                         "DELETE /v1/sensors/{id}",
                         OPERATOR,
                         request -> new Removal(request.write(() -> registry.delete(idIn(request))))),
+                Route.of("GET /v1/sensors/{id}/estimate", APP, this::estimate).taking("gte", "gt", "lte", "lt"),
                 Route.of("GET /v1/sensors/{id}/contacts", OPERATOR, this::contacts),
                 Route.of("GET /v1/sensors/{id}/model", APP, this::model),
                 Route.of("PUT /v1/sensors/{id}/model", OPERATOR, this::putModel),
@@ -162,6 +166,13 @@ public final class SensorRoutes {
                         Double.isNaN(contact.value()) ? null : contact.value()))
                 .toList();
         return new PastHour(contacts, history.complete());
+    }
+
+    private SensorEstimate estimate(Request request) {
+        Parameters given = request.parameters();
+        boolean ranged = Stream.of("gte", "gt", "lte", "lt").anyMatch(given::has);
+        return registry.estimate(idIn(request), ranged ? SearchUrl.range(given) : null)
+                .join();
     }
 
     private Model model(Request request) {

@@ -3,11 +3,15 @@ package org.harbinger.lab.load;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
@@ -57,12 +61,37 @@ public final class CityLoader {
         for (Kind kind : CityModels.kindsOf(world)) {
             call(() -> cluster.putKind(kind));
         }
+        announce();
         inBatches((from, to) -> {
             List<Sensor> sensors = IntStream.range(from, to)
                     .mapToObj(sensor -> registration(world, sensor, home(world.city(), sensor)))
                     .toList();
             return () -> cluster.putSensors(sensors);
         });
+    }
+
+    /** Tells the cluster of every kind at once, by one sensor from each stretch of the city. */
+    private void announce() {
+        City city = world.city();
+        int sensors = city.initialSensors();
+        int step = Math.max(1, Math.ceilDiv(sensors, Expected.MOST_PLACES));
+        SplittableRandom random = new SplittableRandom(1);
+        IntStream.range(0, sensors / step)
+                .map(stretch -> stretch * step + random.nextInt(step))
+                .boxed()
+                .collect(Collectors.groupingBy(city::kindName, TreeMap::new, Collectors.toList()))
+                .entrySet()
+                .stream()
+                .map(kind -> {
+                    List<Integer> sample = kind.getValue();
+                    Expected expected = new Expected(
+                            (long) step * sample.size(),
+                            sample.stream().map(city::lat).toList(),
+                            sample.stream().map(city::lon).toList());
+                    return cluster.expect(kind.getKey(), expected).handle((_, _) -> true); // It only saves time.
+                })
+                .toList()
+                .forEach(cluster::await);
     }
 
     public void uploadModels(ModelCache models) {

@@ -3,6 +3,7 @@ package org.harbinger.lab.load;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Query;
@@ -49,6 +50,11 @@ public interface ClusterUnderTest {
     CompletableFuture<?> putKindModel(String kind, byte[] model);
 
     CompletableFuture<?> putGateways(List<Gateway> gateways);
+
+    /** Announces a load, as an import does. A simulated cluster is not told, so that its shards split as they fill. */
+    default CompletableFuture<?> expect(String kind, Expected expected) {
+        return CompletableFuture.completedFuture(null);
+    }
 
     CompletableFuture<?> putSensors(List<Sensor> sensors);
 

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Query;
@@ -152,6 +153,11 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     @Override
     public CompletableFuture<?> putGateways(List<Gateway> gateways) {
         return operator.putGateways(gateways);
+    }
+
+    @Override
+    public CompletableFuture<?> expect(String kind, Expected expected) {
+        return operator.expect(kind, expected);
     }
 
     @Override

@@ -1,0 +1,35 @@
+package org.harbinger.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one sensor probably reads now, by its forecast. The numbers are null if nothing has been read or imported.
+ *
+ * @param expected for two states, the chance of 1
+ * @param low the value lies from this to {@code high} with a chance of at least {@code coverage}
+ * @param ageSeconds of its newest reading, history included
+ * @param probability that it matches the range asked about, if one was
+ * @param doubt why a search would not go by this forecast; null if it would
+ */
+public record SensorEstimate(
+        String id,
+        String kind,
+        String unit,
+        @Nullable Double expected,
+        @Nullable Double low,
+        @Nullable Double high,
+        double coverage,
+        @Nullable Long ageSeconds,
+        @Nullable Double probability,
+        @Nullable Doubt doubt) {
+
+    /** Where several hold, the first is given. */
+    public enum Doubt {
+        OUT_OF_SERVICE,
+        NO_EVIDENCE,
+        SILENT,
+        STUCK,
+        /** Older than its kind's {@code max_age_s}. */
+        OLD_EVIDENCE
+    }
+}

@@ -1,0 +1,80 @@
+package org.harbinger.index.directory;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+import org.harbinger.api.SensorEstimate;
+import org.harbinger.api.SensorEstimate.Doubt;
+import org.harbinger.core.forecast.Estimate;
+import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.directory.wire.AskEstimate;
+import org.harbinger.index.directory.wire.EstimateReply;
+import org.harbinger.index.shard.Contents;
+import org.jspecify.annotations.Nullable;
+
+/** One sensor's estimate: as a replica makes it, and as an app gets it. */
+final class Estimates {
+    private static final Range ANY = new Range(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+    private static final MathContext SHOWN_DIGITS = new MathContext(6);
+
+    private Estimates() {}
+
+    static AskEstimate ask(String id, @Nullable Range range, long nowMillis) {
+        Range asked = range == null ? ANY : range;
+        return AskEstimate.newBuilder()
+                .setId(id)
+                .setAtMs(nowMillis)
+                .setMin(asked.min())
+                .setMax(asked.max())
+                .build();
+    }
+
+    static EstimateReply make(Contents shard, int slot, AskEstimate ask) {
+        Range range = new Range(ask.getMin(), ask.getMax());
+        EvidenceAge evidence = shard.search().evidence();
+        long ageMillis = evidence.ageMillis(slot, ask.getAtMs());
+        Estimate estimate = shard.forecaster().estimate(slot, ask.getAtMs());
+        boolean out = shard.table().has(slot, SensorTable.OUT_OF_SERVICE);
+        EstimateReply.Builder reply = EstimateReply.newBuilder();
+        if (estimate != null && ageMillis != EvidenceAge.UNKNOWN_MILLIS) {
+            reply.setAgeMs(ageMillis)
+                    .setExpected(estimate.expected())
+                    .setLow(estimate.low())
+                    .setHigh(estimate.high())
+                    .setProbability(out ? 0 : shard.forecaster().probability(slot, range, ask.getAtMs()));
+        }
+        if (out) {
+            reply.setDoubt(Doubt.OUT_OF_SERVICE.ordinal());
+        } else if (!reply.hasAgeMs()) {
+            reply.setDoubt(Doubt.NO_EVIDENCE.ordinal());
+        } else if (EvidenceAge.isSilent(shard.table(), slot)) {
+            reply.setDoubt(Doubt.SILENT.ordinal());
+        } else if (evidence.isStuck(slot)) {
+            reply.setDoubt(Doubt.STUCK.ordinal());
+        } else if (ageMillis > (range.equals(ANY) ? evidence.maxAgeMillis() : evidence.limitMillis(slot, range))) {
+            reply.setDoubt(Doubt.OLD_EVIDENCE.ordinal());
+        }
+        return reply.build();
+    }
+
+    static SensorEstimate read(String id, Kind kind, boolean withProbability, EstimateReply reply) {
+        boolean known = reply.hasAgeMs();
+        return new SensorEstimate(
+                id,
+                kind.name(),
+                kind.unit(),
+                known ? shown(reply.getExpected()) : null,
+                known ? shown(reply.getLow()) : null,
+                known ? shown(reply.getHigh()) : null,
+                Estimate.COVERAGE,
+                known ? reply.getAgeMs() / 1000 : null,
+                known && withProbability ? shown(reply.getProbability()) : null,
+                reply.hasDoubt() ? Doubt.values()[reply.getDoubt()] : null);
+    }
+
+    private static double shown(double value) {
+        return new BigDecimal(value, SHOWN_DIGITS).doubleValue();
+    }
+}

@@ -1,0 +1,104 @@
+package org.harbinger.index.placement;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.harbinger.api.Expected;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.ShardRange;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
+
+/**
+ * Splits a kind's shards ahead of a bulk load, at cells chosen from a sample of it. A {@link Split} holds up every write to
+ * its range and copies the shard, and with nothing in the shard both take next to no time.
+ *
+ * <p>Only the expected sensors count, and not those already there, since they may be the same ones. So it is safe to repeat.
+ */
+public final class Presplit {
+    /** A cut that rests on fewer places would be mostly chance. It also bounds the shards that one call can make. */
+    private static final int FEWEST_PLACES = 10;
+
+    private final MapCache map;
+    private final String kind;
+    private final long[] cells;
+    private final double sensorsPerPlace;
+
+    public Presplit(MapCache map, String kind, Expected expected) {
+        this.map = map;
+        this.kind = kind;
+        this.cells = IntStream.range(0, expected.lats().size())
+                .mapToLong(i -> Cells.of(expected.lats().get(i), expected.lons().get(i)))
+                .sorted()
+                .toArray();
+        this.sensorsPerPlace = (double) expected.sensors() / Math.max(1, cells.length);
+    }
+
+    /** Gives the number of shards that the kind then has. */
+    public CompletableFuture<Integer> run(Patience patience) {
+        return patience.retry(() -> map.edit(this::nextSplits).thenApply(topology -> {
+            if (!splitting(topology).isEmpty()) {
+                throw Patience.notYet("the shards are still being split");
+            }
+            return topology.shardsOf(kind).size();
+        }));
+    }
+
+    private List<Entry> nextSplits(Topology topology) {
+        topology.requireKind(kind);
+        Layout layout = new Layout(topology, Map.of(), _ -> true);
+        Set<Long> splitting = splitting(topology);
+        for (ShardRange shard : topology.shardsOf(kind)) {
+            GroupEntry group = topology.group(shard.group());
+            long cut = cutOf(shard, topology);
+            if (cut != 0 && group != null && group.getCreated() && !splitting.contains(shard.group())) {
+                layout.add(GroupEntry.newBuilder()
+                        .setShard(ShardEntry.newBuilder()
+                                .setKind(kind)
+                                .setParent(shard.group())
+                                .setFromCell(cut)));
+            }
+        }
+        return layout.changes();
+    }
+
+    /** A cell with a whole number of usual shards on each side, or 0 if the shard will not outgrow its range. */
+    private long cutOf(ShardRange shard, Topology topology) {
+        int from = rankOf(shard.fromCell());
+        int places = rankOf(shard.toCell()) - from;
+        double usualShards = places * sensorsPerPlace / topology.settings().shardSensors();
+        long parts = Math.min(Math.round(usualShards), places / FEWEST_PLACES);
+        if (parts < 2) {
+            return 0;
+        }
+        return Arrays.stream(cells, from + (int) (places * (parts / 2) / parts), from + places)
+                .filter(cell -> cell > cells[from])
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** The number of sampled cells below {@code cell}. */
+    private int rankOf(long cell) {
+        int rank = Arrays.binarySearch(cells, cell);
+        while (rank > 0 && cells[rank - 1] == cell) {
+            rank--;
+        }
+        return rank < 0 ? -rank - 1 : rank;
+    }
+
+    private Set<Long> splitting(Topology topology) {
+        return topology.groups().stream()
+                .map(GroupEntry::getShard)
+                .filter(shard -> shard.getKind().equals(kind) && shard.getParent() != 0)
+                .map(ShardEntry::getParent)
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,84 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Area;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Refusal.Code;
+import org.harbinger.api.Sensor;
+import org.junit.jupiter.api.Test;
+
+/** Correcting and deleting kinds, on a simulated cluster. */
+class KindsTest {
+    private static final Kind NOISE = new Kind("noise", "dB", Family.CONTINUOUS, 0, 1);
+    private static final Sensor METER = Sensor.of("meter", "noise", "north", 51.5, -0.12);
+
+    @Test
+    void shouldTakeReadingsOnceARangeThatWasTooNarrowIsCorrected() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.await(cluster.admin().putKind(NOISE));
+        cluster.await(cluster.registry().put(METER));
+        assertThat(cluster.demand(METER).rows().label(0)).isEqualTo(Label.UNCHECKED);
+
+        cluster.await(cluster.admin().changeKind("noise", _ -> new Kind("noise", "dB", Family.CONTINUOUS, 0, 140)));
+        cluster.runSeconds(600);
+        assertThat(cluster.demand(METER).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    @Test
+    void shouldDeleteOnlyAnUnusedKindAndLetAnotherTakeItsName() {
+        TestCluster cluster = new TestCluster(2, 3);
+        int groups = cluster.settle().groups().size();
+        cluster.await(cluster.admin().putKind(NOISE));
+        cluster.await(cluster.registry().put(METER));
+        assertThat(cluster.refusal(cluster.admin().deleteKind("noise")).code()).isEqualTo(Code.CONFLICT);
+
+        cluster.await(cluster.registry().delete(METER.id()));
+        assertThat(cluster.await(cluster.admin().deleteKind("noise"))).isTrue();
+        assertThat(cluster.await(cluster.admin().deleteKind("noise"))).isFalse();
+        assertThat(cluster.refusal(cluster.registry().put(METER)).code()).isEqualTo(Code.INVALID);
+
+        cluster.await(cluster.admin().putKind(new Kind("noise", "events", Family.COUNT, 0, 99)));
+        cluster.await(cluster.registry().put(METER));
+        cluster.runSeconds(30);
+        assertThat(cluster.settle().groups()).hasSize(groups + 1);
+        assertThat(found(cluster)).containsExactly("meter");
+    }
+
+    @Test
+    void shouldNeverBothDeleteAKindAndAcknowledgeASensorOfIt() {
+        TestCluster cluster = new TestCluster(3, 4);
+        int deletions = 0;
+        int rounds = 40;
+        for (int round = 0; round < rounds; round++) {
+            cluster.await(cluster.admin().putKind(NOISE));
+            cluster.runSeconds(1);
+            CompletableFuture<Boolean> deleted =
+                    cluster.node("s0").admin().deleteKind("noise").handle((_, failure) -> failure == null);
+            cluster.sim.runFor(Duration.ofNanos(round * 500_000L));
+            CompletableFuture<Boolean> saved =
+                    cluster.node("s3").registry().put(METER).handle((_, failure) -> failure == null);
+            assertThat(cluster.await(deleted)).isNotEqualTo(cluster.await(saved));
+            deletions += deleted.join() ? 1 : 0;
+            if (saved.join()) {
+                assertThat(found(cluster)).containsExactly("meter");
+            }
+            assertThat(cluster.await(cluster.registry().delete(METER.id()))).isEqualTo(saved.join());
+        }
+        assertThat(deletions).isStrictlyBetween(0, rounds);
+    }
+
+    private static List<String> found(TestCluster cluster) {
+        Query all = Query.of("noise", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE)
+                .withWaitMillis(0);
+        return TestCluster.ids(cluster.search("s2", all));
+    }
+}
