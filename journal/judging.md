@@ -23,7 +23,8 @@ time a target of 10 s, and the error flatters us. Judging every query that touch
 queries. So the traffic adds those that reach it in the 30 s after the jump, and in the minute after `max_age_s` has run out.
 
 Listings and `top` are followed apart. With one record for both, a right listing would end each spell, and a sensor that `top`
-always left out would pass. A jumped value still follows its trace a little, or it would be taken for a stuck sensor.
+always left out would pass. Our first version charged two river gauges 43 and 65 minutes, where the rest took under 15. The only `top` queries for rivers are the
+rare ones with `confidence=1`, whose unverified matches are unchecked by definition, and a question first asked late was charged from the jump. A jumped value still follows its trace a little, or it would be taken for a stuck sensor.
 
 ## Baselines under `max_age_s`
 
@@ -49,3 +50,22 @@ side. Keeping the same sensors while leaving kinds out would have needed a case 
 with the same places and rates needed none.
 
 In the scorer, a third of the time was cache misses in the traces. It now keeps each value until the next change.
+
+## A check for 1,000 machines
+
+The one run at that size ended without a verdict, because one process could not check 650 MB of logs in time. Two ways to share it:
+
+- **Send the contact log to every load.** Each could then run the whole check unchanged, but tens of megabytes would go to each
+  of 100 machines, and every one would parse them all. We did not build it.
+- **Check at the load what needs no contacts,** which is completeness, order and the score, and pass on only the rows that must be
+  joined: verified ones, and the first to show each reading. The price is that a silent sensor just back from a gap is no longer excused.
+
+On made-up logs of `harborline-spread` (400 fields, 100 loads, 3.7 million contacts, 62,000 listings), one run each on a busy machine:
+
+| | Travels | On each machine | At the centre |
+|---|--:|--:|--:|
+| All logs in one place | 827 MB | | 183 s |
+| Reduced first | 254 MB: 2.1 from a load, 0.1 from a field | 7 s | 16 s |
+
+Both gave the same counts of cases. We had hoped for less to travel, but with 100 loads each sees most readings only once or twice.
+Joining only a sample of the plain readings would shrink it, and weaken the check.

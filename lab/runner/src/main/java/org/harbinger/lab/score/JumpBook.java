@@ -2,6 +2,7 @@ package org.harbinger.lab.score;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +20,8 @@ import org.harbinger.lab.evidence.Sensors;
  * How long answers were wrong about the sensors that jumped. Not thread-safe.
  *
  * <p>Each range is followed apart, in listings and in {@code top}. A spell runs to its last wrong answer, from the jump
- * or, after a right answer, from its first wrong one. An unchecked sensor is wrong, whatever its probability.
+ * or, once its range has had a right answer, from its first wrong one. An unchecked sensor is wrong whatever its
+ * probability, except with {@code confidence=1}, where that is the label of all that is not verified.
  */
 public final class JumpBook {
     /**
@@ -46,6 +48,7 @@ public final class JumpBook {
     private static final class Followed {
         final Jump jump;
         final Map<Question, Long> wrongSinceMillis = new HashMap<>();
+        final Set<Range> everRight = new HashSet<>();
         boolean seen;
         long firstWrongMillis;
         long longestWrongMillis;
@@ -56,7 +59,11 @@ public final class JumpBook {
 
         void note(Question question, long sentMillis, boolean right) {
             seen |= question.range().contains(jump.calm()) != question.range().contains(jump.level());
-            long since = wrongSinceMillis.getOrDefault(question, jump.atMillis());
+            long since = wrongSinceMillis.getOrDefault(
+                    question, everRight.contains(question.range()) ? RIGHT : jump.atMillis());
+            if (right) {
+                everRight.add(question.range());
+            }
             since = since == RIGHT ? sentMillis : since;
             wrongSinceMillis.put(question, right ? RIGHT : since);
             if (!right) {
@@ -87,7 +94,9 @@ public final class JumpBook {
                 int entry = statement.entryOf(sensor);
                 long sentMillis = statement.sentMillis(entry);
                 if (entry != Statement.ABSENT || (top && isWithinReach(sensor, query, statement))) {
-                    boolean unchecked = entry != Statement.ABSENT && statement.label(entry) == Label.UNCHECKED;
+                    boolean unchecked = entry != Statement.ABSENT
+                            && statement.label(entry) == Label.UNCHECKED
+                            && query.confidence() < 1;
                     boolean matching = query.range().contains(truth.value(sensor, sentMillis));
                     followed.note(
                             new Question(query.range(), top),
