@@ -187,7 +187,7 @@ describe("the map page", { timeout: 300_000 }, () => {
     await assertAccessible();
   });
 
-  it("shows markup in an id as text, and a refusal in words", async () => {
+  it("shows markup in an id or a name as text, and a refusal in words", async () => {
     const [lat, lon] = [Number(await page.inputValue("#lat")), Number(await page.inputValue("#lon"))];
     await operate("PUT", `/v1/sensors/${encodeURIComponent(MARKUP_ID)}`, {
       kind: "bike-dock",
@@ -197,6 +197,9 @@ describe("the map page", { timeout: 300_000 }, () => {
     });
     await page.locator("#sensors button", { hasText: MARKUP_ID }).click();
     await sees(".leaflet-popup", MARKUP_ID);
+    const named = { kind: "bike-dock", gateway: "g0", lat, lon, name: "<b>Quay</b>" };
+    await operate("PUT", `/v1/sensors/${encodeURIComponent(MARKUP_ID)}`, named);
+    await sees("#sensors li", named.name);
     await page.getByLabel("At most").fill("2");
     await page.getByLabel("At most").press("Enter");
     await sees("#warning", "Nothing can match");

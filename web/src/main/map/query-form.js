@@ -3,6 +3,9 @@ import { byId, element, setText } from "./dom.js";
 
 const FIELDS = ["kind", "gte", "lte", "radius", "mode", "count", "lat", "lon"];
 
+/** @type {Query["fields"]} */
+const SHOWN = ["id", "name", "label", "reason", "probability", "age_s", "lat", "lon", "distance_m", "reading"];
+
 /** @type {Record<string, {gte?: number, lte?: number}>} A first question for each built-in kind. */
 const USUAL_RANGE = {
   "parking-bay": { gte: 1 },
@@ -110,7 +113,16 @@ export class QueryForm {
     const lte = optionalNumber("lte");
     const gte = optionalNumber("gte") ?? (lte === undefined ? this.kind.min : undefined);
     const [lat, lon, radius, limit] = ["lat", "lon", "radius", "count"].map((id) => Number(field(id).value));
-    const range = { kind: this.kind.name, lat, lon, radius, gte, lte };
+    const range = {
+      kind: this.kind.name,
+      lat,
+      lon,
+      radius,
+      gte,
+      lte,
+      fields: SHOWN,
+      rejected: /** @type {const} */ ("count"),
+    };
     if (field("mode").value === "all") return { ...range, limit: 5000 };
     return { ...range, mode: "top", limit, ...(this.verifies && { confidence: 1, wait_ms: 3000 }) };
   }

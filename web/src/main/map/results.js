@@ -51,7 +51,7 @@ export class Results {
       "span",
       { className: "sensor" },
       symbol(sensor),
-      element("span", {}, element("b", {}, sensor.name ?? sensor.id), ` · ${distance(sensor.distance_m ?? 0)} `),
+      element("span", {}, element("b", {}, sensor.name || sensor.id), ` · ${distance(sensor.distance_m ?? 0)} `),
       element("span", { className: "chance" }, `${LABELS[sensor.label]} ${likelihood} `),
       element("span", { className: "quiet" }, evidence(sensor, this.kind, serverUnixMs)),
     );
