@@ -26,21 +26,21 @@ import org.harbinger.index.placement.wire.Heartbeat;
  * burden, so rounds reach a fixed point and noise in the load moves nothing.
  */
 final class Balancer {
-    /** The most copies that one server sends and receives at once: the limit on the rate of rebuilding. */
-    static final int MAX_TRANSFERS = 3;
-
     private static final double SPLIT_SIZE_FACTOR = 1.4;
     /** Halving a shard smaller than this part of the usual size mostly makes each query touch more shards. */
     private static final double SMALLEST_BUSY_SPLIT = 0.25;
 
     private static final double TOLERANCE = 0.1;
     private static final int MAX_LEADER_MOVES = 8;
+    private static final int MAX_MOVES = 100;
     /** If nothing suits a zone's few lightest servers, nothing suits the rest, and each try scans every group. */
     private static final int MAX_MISSES = 3;
 
     private final Layout layout;
     /** Groups that are splitting or being split off, whose servers are left alone unless they fail. */
     private final Set<Long> splitting = new HashSet<>();
+
+    private boolean restoring;
 
     Balancer(Layout layout) {
         this.layout = layout;
@@ -66,6 +66,7 @@ final class Balancer {
     void repair(Set<Long> uncuttable) {
         layout.groups().forEach(this::startAgainIfStuck);
         layout.groups().forEach(this::restoreCopies);
+        restoring = !layout.changes().isEmpty();
         layout.groups().stream()
                 .filter(group -> !uncuttable.contains(group.getId()) && shouldSplit(group))
                 .forEach(this::split);
@@ -73,9 +74,10 @@ final class Balancer {
 
     /** Makes the moves that can wait. */
     void evenOut() {
-        if (layout.groups().stream().anyMatch(this::isBeingSplit)
+        if (restoring
+                || layout.groups().stream().anyMatch(this::isBeingSplit)
                 || layout.available().isEmpty()) {
-            return; // Sizes are changing fast, as in a bulk load; moves made now would be undone.
+            return; // Burdens are changing fast, as in a bulk load; moves made now would be undone.
         }
         layout.groups().forEach(this::spreadOverZones);
         evenOutReplicas();
@@ -189,7 +191,7 @@ final class Balancer {
         long mates = layout.zoneMates(crowded, servers);
         if (mates > 0 && isHealthy(group)) {
             servers.remove(crowded);
-            if (layout.bestAddition(servers, layout.available())
+            if (layout.bestAddition(servers)
                     .filter(server -> layout.zoneMates(server, servers) < mates)
                     .isPresent()) {
                 addBest(group, servers);
@@ -199,64 +201,44 @@ final class Balancer {
 
     /** Has {@code group} on {@code servers} and one more, unless that would pass the limit on transfers. */
     private void addBest(GroupEntry group, List<String> servers) {
-        List<String> free = layout.available().stream().filter(this::hasRoom).toList();
-        layout.bestAddition(servers, layout.available())
-                .ifPresent(ideal -> layout.bestAddition(servers, free)
-                        .filter(server -> layout.zoneMates(server, servers) == layout.zoneMates(ideal, servers))
-                        .filter(_ -> canSend(group))
-                        .ifPresent(server -> {
-                            servers.add(server);
-                            layout.want(group, servers);
-                        }));
+        layout.bestAddition(servers)
+                .filter(server -> layout.hasRoom(server) && canSend(group))
+                .ifPresent(server -> {
+                    servers.add(server);
+                    layout.want(group, servers);
+                });
     }
 
     /** Gives each light server one replica from a heavy one. */
     private void evenOutReplicas() {
         List<String> lightestFirst = new ArrayList<>(layout.available());
         lightestFirst.sort(Comparator.comparingDouble(layout::burden));
-        double average =
-                lightestFirst.stream().mapToDouble(layout::burden).average().orElse(0);
+        Moves moves = new Moves(layout, TOLERANCE * layout.averageBurden());
         List<GroupEntry> movable = new ArrayList<>(
                 layout.groups().stream().filter(this::mayEvenOut).toList());
         Map<String, Integer> missesByZone = new HashMap<>();
+        Set<String> served = new HashSet<>();
         for (String target : lightestFirst) {
             String zone = layout.zoneOf(target);
-            if (hasRoom(target)
-                    && missesByZone.getOrDefault(zone, 0) < MAX_MISSES
-                    && !moveOneTo(target, movable, TOLERANCE * average)) {
-                missesByZone.merge(zone, 1, Integer::sum);
+            if (served.size() < MAX_MOVES
+                    && !served.contains(target)
+                    && layout.hasRoom(target)
+                    && missesByZone.getOrDefault(zone, 0) < MAX_MISSES) {
+                movable.removeIf(group -> !canSend(group));
+                moves.bestTo(target, movable)
+                        .ifPresentOrElse(
+                                move -> {
+                                    movable.remove(move.group());
+                                    move.servers().stream()
+                                            .filter(server -> !move.group()
+                                                    .getWantedList()
+                                                    .contains(server))
+                                            .forEach(served::add);
+                                    layout.want(move.group(), move.servers());
+                                },
+                                () -> missesByZone.merge(zone, 1, Integer::sum));
             }
         }
-    }
-
-    private boolean moveOneTo(String target, List<GroupEntry> movable, double tolerance) {
-        GroupEntry best = null;
-        List<String> bestServers = List.of();
-        double bestGain = 0;
-        for (GroupEntry group : movable) {
-            List<String> servers = group.getWantedList();
-            for (String source : servers) {
-                double weight = layout.weight(group);
-                double spare = layout.burden(source) - layout.burden(target) - weight;
-                // The fall in the sum of squared burdens.
-                double gain = weight * spare;
-                if (spare > tolerance && gain > bestGain && !servers.contains(target) && canSend(group)) {
-                    List<String> moved = new ArrayList<>(servers);
-                    moved.remove(source);
-                    moved.add(target);
-                    if (layout.zoneMates(target, moved) <= layout.zoneMates(source, servers)) {
-                        best = group;
-                        bestServers = moved;
-                        bestGain = gain;
-                    }
-                }
-            }
-        }
-        if (best != null) {
-            movable.remove(best);
-            layout.want(best, bestServers);
-        }
-        return best != null;
     }
 
     private void evenOutLeaders() {
@@ -283,13 +265,9 @@ final class Balancer {
         return group.getId() != Topology.MAP_GROUP && isHealthy(group);
     }
 
-    private boolean hasRoom(String server) {
-        return layout.transfers(server) < MAX_TRANSFERS;
-    }
-
     private boolean canSend(GroupEntry group) {
         GroupLoad load = layout.load(group);
-        return load.hasLeader() && hasRoom(load.leader());
+        return load.hasLeader() && layout.hasRoom(load.leader());
     }
 
     static boolean isSettled(GroupEntry group) {

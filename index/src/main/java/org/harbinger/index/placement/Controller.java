@@ -170,7 +170,7 @@ public final class Controller {
             if (newcomers.isEmpty()
                     || load.voters().size() > Layout.COPIES
                     || newcomers.stream().anyMatch(heard::isAlive)) {
-                run(id, () -> tasks.place(id));
+                run(id, () -> tasks.place(id, load));
             }
         } else if (load.hasLeader()
                 && !load.leader().equals(group.getWanted(0))

@@ -1,6 +1,8 @@
 package org.harbinger.index.placement;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Kind;
@@ -57,31 +59,45 @@ public final class GroupTasks {
         return replicas.create(group.getId(), GroupRole.of(group).descriptor(), group.getWantedList(), TIMEOUT);
     }
 
-    /** Moves a group to its wanted servers. The map is read afresh, since a deposed leader's copy may be stale. */
-    CompletableFuture<Void> place(long id) {
+    /** Moves a group toward its wanted servers. The map is read afresh, since a deposed leader's copy may be stale. */
+    CompletableFuture<Void> place(long id, GroupLoad load) {
         return map.refresh().thenCompose(seen -> {
             GroupEntry group = seen.group(id);
             if (group == null) {
                 return Futures.done();
             }
-            List<String> wanted = group.getWantedList();
-            return replicas.place(id, group.getMembersList(), wanted, TIMEOUT)
-                    .thenCompose(_ -> Balancer.isSettled(group) ? Futures.done() : record(seen, group));
+            List<String> next = nextStep(group, load);
+            return replicas.place(id, group.getMembersList(), next, TIMEOUT)
+                    .thenCompose(_ -> Balancer.isSettled(group) ? Futures.done() : record(seen, group, next));
         });
+    }
+
+    /** A sound group changes one server at a time, its leader last, so that a map a step behind still finds it. */
+    private static List<String> nextStep(GroupEntry group, GroupLoad load) {
+        List<String> members = new ArrayList<>(group.getMembersList());
+        List<String> newcomers = new ArrayList<>(group.getWantedList());
+        newcomers.removeAll(members);
+        if (newcomers.size() < 2 || members.size() != Layout.COPIES) {
+            return group.getWantedList();
+        }
+        members.remove(members.stream()
+                .filter(server -> !group.getWantedList().contains(server))
+                .min(Comparator.<String, Boolean>comparing(load.copies()::contains)
+                        .thenComparing(load.leader()::equals))
+                .orElseThrow());
+        members.add(newcomers.getFirst());
+        return members;
     }
 
     CompletableFuture<Void> moveLeader(GroupEntry group) {
         return replicas.moveLeader(group.getId(), group.getMembersList(), group.getWanted(0), TIMEOUT);
     }
 
-    private CompletableFuture<Void> record(Topology seen, GroupEntry group) {
+    private CompletableFuture<Void> record(Topology seen, GroupEntry group, List<String> servers) {
         return map.write(
                         seen,
-                        List.of(Entries.of(group.toBuilder().clearMembers().addAllMembers(group.getWantedList()))))
-                .thenRun(() -> LOG.info(
-                        "Group {} has moved from {} to {}",
-                        group.getId(),
-                        group.getMembersList(),
-                        group.getWantedList()));
+                        List.of(Entries.of(group.toBuilder().clearMembers().addAllMembers(servers))))
+                .thenRun(() ->
+                        LOG.info("Group {} has moved from {} to {}", group.getId(), group.getMembersList(), servers));
     }
 }

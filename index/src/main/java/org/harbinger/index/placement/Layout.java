@@ -1,7 +1,7 @@
 package org.harbinger.index.placement;
 
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +16,7 @@ import org.harbinger.core.geo.Cells;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.Server;
+import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.GroupEntry;
@@ -37,6 +38,20 @@ public final class Layout {
     /** Below this a shard's queries are noise, and should move nothing. */
     private static final double NOTICEABLE_QUERIES_PER_SECOND = 20;
 
+    /** The most copies that one server sends and receives at once: the limit on the rate of rebuilding. */
+    static final int MAX_TRANSFERS = 3;
+
+    /** With two, four servers share the work of one that fails. */
+    private static final int COPYSETS_A_SERVER = 2;
+
+    /** How far above the average a server may go for the sake of a copyset or of neighbours. */
+    private static final double SLACK = 0.15;
+
+    /** A split may go further, so that sensors loaded district by district make runs of several shards. */
+    private static final double SPLIT_SLACK = 0.25;
+
+    private static final double MOST_SPLIT_SLACK_SHARDS = 5;
+
     private final Topology topology;
     private final Map<Long, GroupLoad> loads;
     private final double usualQueriesPerSecond;
@@ -45,7 +60,9 @@ public final class Layout {
     private final Map<String, Double> burdens = new HashMap<>();
     private final Map<String, Double> leadBurdens = new HashMap<>();
     private final Map<String, Integer> transfers = new HashMap<>();
+    private final Copysets copysets = new Copysets();
     private final List<String> available;
+    private double totalBurden;
     private long nextId = Topology.MAP_GROUP;
 
     /** Starts from the map. Only servers that are {@code alive} are given anything new. */
@@ -74,7 +91,7 @@ public final class Layout {
         return List.copyOf(changed.values());
     }
 
-    /** Adds a group that is yet to be created, on the least burdened servers, and gives its id. */
+    /** Adds a group that is yet to be created, and gives its id. Half of a shard stays with the other, if there is room. */
     public long add(GroupEntry.Builder group) {
         if (available.isEmpty()) {
             throw Patience.notYet("no server can take a new group");
@@ -82,10 +99,9 @@ public final class Layout {
         while (topology.hasKnownGroup(nextId)) {
             nextId++;
         }
-        List<String> servers = new ArrayList<>();
-        for (int copy = 0; copy < Math.min(COPIES, available.size()); copy++) {
-            servers.add(bestAddition(servers, available).orElseThrow());
-        }
+        GroupEntry parent = groups.get(group.getShard().getParent());
+        List<String> servers = new ArrayList<>(
+                parent != null && canGrow(parent.getWantedList()) ? parent.getWantedList() : lightestCopyset());
         servers.sort(Comparator.comparingDouble(this::leadBurden));
         put(group.setId(nextId).addAllMembers(servers).addAllWanted(servers).build());
         return nextId++;
@@ -130,12 +146,100 @@ public final class Layout {
                 .build());
     }
 
-    /** The one of {@code candidates} that best joins {@code servers}: in another zone if possible, then least burdened. */
-    Optional<String> bestAddition(List<String> servers, Collection<String> candidates) {
-        return candidates.stream()
+    /**
+     * The server that best joins {@code servers}: in another zone if possible, then one that completes a copyset in use and
+     * has room, then the least burdened.
+     */
+    Optional<String> bestAddition(List<String> servers) {
+        return available.stream()
                 .filter(candidate -> !servers.contains(candidate))
                 .min(Comparator.<String>comparingLong(candidate -> zoneMates(candidate, servers))
+                        .thenComparing(candidate -> !(hasSlack(candidate) && copysets.joins(candidate, servers)))
+                        .thenComparing(candidate -> !hasRoom(candidate))
                         .thenComparingDouble(this::burden));
+    }
+
+    List<List<String>> usableCopysetsOf(String server) {
+        return copysets.of(server).stream().filter(this::isUsable).toList();
+    }
+
+    /** A server and the light ones that best suit it: in other zones, in few copysets, and new to each other. */
+    List<String> newCopyset(String first) {
+        List<String> servers = new ArrayList<>(List.of(first));
+        while (servers.size() < Math.min(COPIES, available.size())) {
+            servers.add(available.stream()
+                    .filter(candidate -> !servers.contains(candidate))
+                    .min(Comparator.<String>comparingLong(candidate -> zoneMates(candidate, servers))
+                            .thenComparing(candidate -> !hasSlack(candidate))
+                            .thenComparing(candidate -> copysets.countOf(candidate) >= COPYSETS_A_SERVER)
+                            .thenComparing(candidate ->
+                                    servers.stream().anyMatch(server -> copysets.joins(candidate, List.of(server))))
+                            .thenComparingDouble(this::burden))
+                    .orElseThrow());
+        }
+        return servers;
+    }
+
+    private List<String> lightestCopyset() {
+        String lightest = Collections.min(available, Comparator.comparingDouble(this::burden));
+        List<List<String>> inUse = usableCopysetsOf(lightest);
+        List<String> fresh = newCopyset(lightest);
+        return inUse.stream()
+                .filter(copyset -> inUse.size() >= COPYSETS_A_SERVER
+                        && zoneSharing(copyset) <= zoneSharing(fresh)
+                        && copyset.stream().allMatch(this::hasSlack))
+                .min(Comparator.comparingDouble(
+                        copyset -> copyset.stream().mapToDouble(this::burden).sum()))
+                .orElse(fresh);
+    }
+
+    private boolean canGrow(List<String> copyset) {
+        double limit = (1 + SLACK) * averageBurden() + Math.min(SPLIT_SLACK * averageBurden(), MOST_SPLIT_SLACK_SHARDS);
+        return isUsable(copyset) && copyset.stream().allMatch(server -> burden(server) <= limit);
+    }
+
+    private boolean isUsable(List<String> copyset) {
+        return copyset.size() == Math.min(COPIES, available.size()) && available.containsAll(copyset);
+    }
+
+    /** Whether a server may take one more shard though others are lighter. */
+    private boolean hasSlack(String server) {
+        return burden(server) <= (1 + SLACK) * averageBurden();
+    }
+
+    double averageBurden() {
+        return totalBurden / Math.max(1, available.size());
+    }
+
+    /**
+     * How many of {@code servers} would lack the shard before {@code group}, and how many the one after. A query that
+     * spans such a seam needs a second server.
+     */
+    int seams(GroupEntry group, List<String> servers) {
+        if (!group.hasShard()) {
+            return 0;
+        }
+        List<ShardRange> shards = topology.shardsOf(group.getShard().getKind());
+        int index = topology.shardIndexOf(
+                group.getShard().getKind(), group.getShard().getFromCell());
+        int seams = 0;
+        for (int side = Math.max(0, index - 1); side < Math.min(shards.size(), index + 2); side++) {
+            GroupEntry neighbour = groups.get(shards.get(side).group());
+            if (side != index && neighbour != null) {
+                for (String server : servers) {
+                    seams += neighbour.getWantedList().contains(server) ? 0 : 1;
+                }
+            }
+        }
+        return seams;
+    }
+
+    long zoneSharing(List<String> servers) {
+        long mates = 0;
+        for (String server : servers) {
+            mates += zoneMates(server, servers);
+        }
+        return mates;
     }
 
     /** How many others of {@code servers} are in {@code server}'s zone. */
@@ -191,9 +295,9 @@ public final class Layout {
         return leadBurdens.getOrDefault(server, 0.0);
     }
 
-    /** How many copies a server is sending or receiving. */
-    int transfers(String server) {
-        return transfers.getOrDefault(server, 0);
+    /** Whether a server may send or receive one more copy. */
+    boolean hasRoom(String server) {
+        return transfers.getOrDefault(server, 0) < MAX_TRANSFERS;
     }
 
     String zoneOf(String name) {
@@ -215,7 +319,9 @@ public final class Layout {
         // A move that is stuck must not hold up others, nor its own new plan.
         boolean copying =
                 load(group).hasLeader() && group.getWantedList().stream().noneMatch(topology::isDown);
+        copysets.count(group.getWantedList(), sign);
         for (String server : group.getWantedList()) {
+            totalBurden += weight;
             burdens.merge(server, weight, Double::sum);
             if (copying && !load(group).voters().contains(server)) {
                 transfers.merge(server, sign, Integer::sum);

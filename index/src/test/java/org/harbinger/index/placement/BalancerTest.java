@@ -19,6 +19,8 @@ import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.ShardEntry;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs rounds of placement on a map alone, with every move finishing before the next round. */
 class BalancerTest {
@@ -71,7 +73,7 @@ class BalancerTest {
         settle();
         write(List.of(Entries.of(new Server("s1", "", "zone1", "", false, true))));
 
-        assertThat(round()).isBetween(1, 4 * Balancer.MAX_TRANSFERS / 2);
+        assertThat(round()).isBetween(1, 4 * Layout.MAX_TRANSFERS / 2);
         settle();
 
         assertThat(topology.groups())
@@ -101,6 +103,23 @@ class BalancerTest {
         addServers(6, 3);
         settle();
         assertThat(parents()).containsExactly(FIRST_SHARD, FIRST_SHARD + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepNeighboursTogetherOnFewCopysetsAsACityGrows(boolean loadedInOrder) {
+        ModelCity city = new ModelCity(2, 10, 0);
+
+        city.load(6_000_000, loadedInOrder);
+        city.startTraffic();
+        city.addServers(10);
+        city.settle();
+
+        // Scattered over 20 servers, over a quarter would cross, and nearly every pair would share a group.
+        assertThat(city.crossing(280, false)).isLessThan(0.2);
+        assertThat(city.partners()).isLessThan(10);
+        assertThat(city.peak()).isLessThan(1.2);
+        assertThat(city.copies).isLessThan(2 * city.topology().groups().size());
     }
 
     private List<Long> parents() {

@@ -1,0 +1,225 @@
+package org.harbinger.index.placement;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Delta;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
+
+/**
+ * Placement on a map alone, with each split and move finished before the next round. Sensors of one kind lie in
+ * clumps over a city, queries follow them unevenly, and one point stands for {@link #SENSORS_A_POINT} sensors.
+ */
+final class ModelCity {
+    private static final String KIND = "bike-dock";
+    private static final int SENSORS_A_POINT = 500;
+
+    private final Random random;
+    private final int zones;
+    private final List<double[]> places = new ArrayList<>();
+    private final TreeMap<Long, Double> queriesByCell = new TreeMap<>();
+    private Topology topology = Topology.EMPTY;
+
+    /** Replicas copied so far by moves, and rounds that changed something. */
+    int copies;
+
+    int rounds;
+
+    ModelCity(long seed, int servers, int zones) {
+        this.random = new Random(seed);
+        this.zones = zones;
+        addServers(servers);
+        Layout layout = layout();
+        layout.add(GroupEntry.newBuilder());
+        layout.add(GroupEntry.newBuilder()
+                .setShard(ShardEntry.newBuilder().setKind(KIND).setToCell(Cells.END)));
+        finish(layout.changes());
+    }
+
+    void addServers(int count) {
+        int first = topology.servers().size();
+        write(IntStream.range(first, first + count)
+                .mapToObj(n -> Entries.of(new Server("s" + n, "", zones == 0 ? "" : "z" + n % zones, "", false, false)))
+                .toList());
+    }
+
+    void kill(String server) {
+        write(List.of(Entries.of(topology.requireServer(server).withDown(true))));
+    }
+
+    /** Registers sensors in fifty batches, in random order or from one side of the city to the other. */
+    void load(int sensors, boolean inOrder) {
+        for (int point = 0; point < sensors / SENSORS_A_POINT; point++) {
+            Random district = new Random(random.nextInt(40));
+            district.nextDouble();
+            double spread = random.nextBoolean() ? 0.02 : 0.1;
+            places.add(new double[] {
+                51.3 + district.nextDouble(0.4) + spread * random.nextGaussian(),
+                -0.4 + district.nextDouble(0.6) + spread * random.nextGaussian(),
+                district.nextExponential()
+            });
+        }
+        if (inOrder) {
+            places.sort((a, b) -> Long.compare(Cells.of(a[0], a[1]), Cells.of(b[0], b[1])));
+        }
+        for (int point = 0; point < places.size(); point++) {
+            queriesByCell.put(Cells.of(places.get(point)[0], places.get(point)[1]), 0.0);
+            if (point % (places.size() / 50) == 0) {
+                while (round(false)) {
+                    // Only splits, as in a bulk load.
+                }
+            }
+        }
+        settle();
+    }
+
+    void startTraffic() {
+        places.forEach(place -> queriesByCell.put(Cells.of(place[0], place[1]), 2 * place[2]));
+        settle();
+    }
+
+    void settle() {
+        for (int first = rounds; round(true); ) {
+            if (++rounds - first > 1_000) {
+                throw new AssertionError("the rounds reach no fixed point");
+            }
+        }
+    }
+
+    /** The greatest burden over the average. */
+    double peak() {
+        Layout layout = layout();
+        var burdens = layout.available().stream().mapToDouble(layout::burden).summaryStatistics();
+        return burdens.getMax() / burdens.getAverage();
+    }
+
+    /** How many other servers share a group with a server, on average. */
+    double partners() {
+        Set<String> pairs = new HashSet<>();
+        for (GroupEntry group : topology.groups()) {
+            group.getWantedList().forEach(one -> group.getWantedList().forEach(other -> pairs.add(one + " " + other)));
+        }
+        return (double) pairs.size() / layout().available().size() - 1;
+    }
+
+    /**
+     * The share of queries, of about {@code sensors} each, that a holder of their centre cannot answer alone, or with
+     * {@code anyHolder} that none of the three can.
+     */
+    double crossing(int sensors, boolean anyHolder) {
+        Random sample = new Random(1);
+        int crossing = 0;
+        for (int query = 0; query < 1_000; query++) {
+            double[] centre = places.get(sample.nextInt(places.size()));
+            double[] distances = places.stream()
+                    .mapToDouble(place -> Math.hypot(place[0] - centre[0], 0.62 * (place[1] - centre[1])))
+                    .sorted()
+                    .toArray();
+            double radius = distances[20] * Math.sqrt(sensors / (20.0 * SENSORS_A_POINT));
+            List<String> holders = new ArrayList<>(holdersAt(centre[0], centre[1]));
+            holders = anyHolder ? holders : new ArrayList<>(List.of(holders.get(sample.nextInt(3))));
+            for (double angle = 0; angle < 2 * Math.PI; angle += Math.PI / 8) {
+                holders.retainAll(
+                        holdersAt(centre[0] + radius * Math.sin(angle), centre[1] + radius * Math.cos(angle) / 0.62));
+            }
+            crossing += holders.isEmpty() ? 1 : 0;
+        }
+        return crossing / 1_000.0;
+    }
+
+    Topology topology() {
+        return topology;
+    }
+
+    private List<String> holdersAt(double lat, double lon) {
+        return topology.shardAt(KIND, Cells.of(lat, lon)).members();
+    }
+
+    private boolean round(boolean evenOut) {
+        Layout layout = layout();
+        Balancer balancer = new Balancer(layout);
+        balancer.repair(Set.of());
+        if (evenOut) {
+            balancer.evenOut();
+        }
+        finish(layout.changes());
+        return !layout.changes().isEmpty();
+    }
+
+    private void finish(List<Entry> changes) {
+        Map<Long, GroupEntry> done = new TreeMap<>();
+        for (Entry change : changes) {
+            GroupEntry group = change.getGroup();
+            List<String> wanted = group.getWantedList();
+            copies += (int) wanted.stream()
+                    .filter(server -> !group.getMembersList().contains(server))
+                    .count();
+            done.put(
+                    group.getId(),
+                    group.toBuilder()
+                            .setCreated(true)
+                            .clearMembers()
+                            .addAllMembers(wanted)
+                            .build());
+        }
+        for (GroupEntry child : List.copyOf(done.values())) {
+            long id = child.getShard().getParent();
+            if (id != 0) {
+                GroupEntry parent = done.getOrDefault(id, topology.group(id));
+                Long[] cells = pointsOf(parent).keySet().toArray(Long[]::new);
+                GroupEntry.Builder cut = child.toBuilder();
+                cut.getShardBuilder()
+                        .setFromCell(cells[cells.length / 2])
+                        .setToCell(parent.getShard().getToCell());
+                Split.afterHandOver(parent, cut.build()).forEach(group -> done.put(group.getId(), group));
+            }
+        }
+        write(done.values().stream().map(group -> Entries.of(group.toBuilder())).toList());
+    }
+
+    private Map<Long, Double> pointsOf(GroupEntry group) {
+        return queriesByCell.subMap(
+                group.getShard().getFromCell(), group.getShard().getToCell());
+    }
+
+    private Layout layout() {
+        Map<Long, GroupLoad> loads = new HashMap<>();
+        for (GroupEntry group : topology.groups()) {
+            List<String> live = group.getMembersList().stream()
+                    .filter(name -> !topology.isDown(name))
+                    .toList();
+            Map<Long, Double> points = pointsOf(group);
+            double queries = points.values().stream().mapToDouble(rate -> rate).sum();
+            loads.put(
+                    group.getId(),
+                    new GroupLoad(
+                            live.getFirst(),
+                            live,
+                            List.of(),
+                            live,
+                            points.size() * SENSORS_A_POINT,
+                            group.getShard().getToCell(),
+                            queries));
+        }
+        return new Layout(topology, loads, _ -> true);
+    }
+
+    private void write(List<Entry> entries) {
+        topology = topology.with(Delta.newBuilder()
+                .setVersion(topology.version() + 1)
+                .addAllEntries(entries)
+                .build());
+    }
+}
