@@ -30,6 +30,7 @@ final class Faults {
         FULL_DISK,
         FAILING_SYNCS,
         BUSY_CPU,
+        STALLED_LOOP,
         WIPE,
         OLD_DISK,
         DAMAGE,
@@ -98,6 +99,9 @@ final class Faults {
                         () -> machine.disk().setFailingSyncs(true),
                         () -> machine.disk().setFailingSyncs(false));
             case BUSY_CPU -> during(() -> machine.lag(Duration.ofMillis(20)), () -> machine.lag(Duration.ZERO));
+            case STALLED_LOOP ->
+                machine.stallLastLoop(
+                        Duration.ofMillis(random.nextLong(longest().toMillis())));
             case WIPE -> spoil(name, machine.disk()::wipe);
             case OLD_DISK -> spoil(name, () -> machine.disk().restore(anyImage(name)));
             case DAMAGE -> spoil(name, machine.disk()::damage);

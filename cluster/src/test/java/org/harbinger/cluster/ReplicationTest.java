@@ -180,4 +180,28 @@ class ReplicationTest {
         assertThat(cluster.read("d", GROUP)).isEqualTo(written);
         assertThat(cluster.register("d", GROUP).history).isEqualTo(cluster.register("a", GROUP).history);
     }
+
+    /** Servers b and d have two loops, of which the second runs this group. */
+    @Test
+    void aStalledLoopCausesNoElectionUnlessItStaysStalled() {
+        TestCluster busy = new TestCluster(5);
+        busy.create(1, "b", "d", "a");
+        busy.simulation.runFor(Duration.ofSeconds(1));
+        int term = busy.replica("b", 1).status().term();
+
+        busy.machine("b").stallLastLoop(Duration.ofSeconds(4));
+        busy.simulation.runFor(Duration.ofSeconds(2));
+        busy.await(busy.replica("a", 1).confirmRead());
+        busy.simulation.runFor(Duration.ofSeconds(3));
+        busy.crash("a");
+        busy.machine("d").stallLastLoop(Duration.ofSeconds(4));
+        busy.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(busy.replica("b", 1).status().term()).isEqualTo(term);
+        assertThat(busy.leader(1)).contains("b");
+
+        busy.boot("a");
+        busy.place("b", 1, "a", "b", "d");
+        busy.machine("b").stallLastLoop(Duration.ofMinutes(5));
+        busy.runUntil(() -> !busy.leader(1).orElse("b").equals("b"));
+    }
 }

@@ -105,6 +105,7 @@ public final class LocalReplicas implements Replicas {
             return onLane(request.getGroup(), lane -> Takeover.serve(lane, request))
                     .thenApply(Envelope::toByteString);
         });
+        new StandIn(host, rpc, lanes, directory).start();
         return onEveryLane(_ -> {});
     }
 

@@ -102,6 +102,11 @@ final class ReadConfirmer {
         return isStalled(published) ? replica.server.nowNanos() - progressNanos : 0;
     }
 
+    /** Thread-safe. */
+    ReadState published() {
+        return published;
+    }
+
     private boolean isStalled(ReadState now) {
         return !now.readable() || !latestCallers.isDone();
     }

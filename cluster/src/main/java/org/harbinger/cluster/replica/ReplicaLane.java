@@ -36,6 +36,7 @@ final class ReplicaLane {
     private final Queue<Waiter> waiters =
             new PriorityQueue<>(Comparator.comparingLong(Waiter::ticket).thenComparingLong(Waiter::order));
     private long tick;
+    private volatile long lastTickNanos;
     private long durableTicket;
     private long lastWaiter;
     private boolean awaitingDisk;
@@ -48,6 +49,7 @@ final class ReplicaLane {
         this.server = server;
         this.loop = loop;
         this.directory = directory;
+        this.lastTickNanos = server.nowNanos();
         this.random = server.host().newRandom();
         this.outbox = new Outbox(loop, server.rpc(), Services.BATCH);
         // Servers that start together would otherwise time out together, and split every vote.
@@ -57,6 +59,7 @@ final class ReplicaLane {
     private void onTick() {
         if (!closed) {
             tick++;
+            lastTickNanos = server.nowNanos();
             replicas.values().forEach(replica -> replica.step(replica::tick));
             loop.schedule(TICK_NANOS, this::onTick);
         }
@@ -65,6 +68,11 @@ final class ReplicaLane {
     /** How many ticks have run. This falls behind the clock while the loop is stalled. */
     long tick() {
         return tick;
+    }
+
+    /** Thread-safe. */
+    long lastTickNanos() {
+        return lastTickNanos;
     }
 
     @Nullable

@@ -257,7 +257,7 @@ public final class NetworkRpc implements Rpc {
         if (frame.getKind() == Frame.Kind.REPLY) {
             call.reply.complete(frame.getPayload());
         } else {
-            Reason reason = Reason.values()[Math.clamp(frame.getReason(), 0, Reason.FAILED.ordinal())];
+            Reason reason = Reason.values()[Math.clamp(frame.getReason(), 0, Reason.values().length - 1)];
             call.reply.completeExceptionally(
                     new ClusterException(reason, frame.getPayload().toStringUtf8()));
         }

@@ -97,6 +97,13 @@ public final class Machine {
         maxLagNanos = maxLag.toNanos();
     }
 
+    /** Holds up the process's last loop, as one long task would, while the others run. */
+    public void stallLastLoop(Duration length) {
+        if (process != null) {
+            ((SimLoop) process.loops().getLast()).stalledUntilNanos = simulation.nowNanos() + length.toNanos();
+        }
+    }
+
     /** Sets the heap that the process is told that it has. */
     public void setHeapBytes(long bytes) {
         heapBytes = bytes;

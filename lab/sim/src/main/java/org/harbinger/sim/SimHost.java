@@ -139,8 +139,10 @@ final class SimHost implements Host, Clock, Network {
         if (state == State.PAUSED && (event.cause != Event.Cause.FRAME || backlogFrames++ < MAX_BACKLOG_FRAMES)) {
             backlog.add(event);
         }
-        long earlyNanos = event.dueAwakeNanos - machine.clock().awakeNanos();
-        if (state == State.RUNNING && earlyNanos > 0) { // A suspend has put the timer off.
+        long earlyNanos = Math.max(
+                event.dueAwakeNanos - machine.clock().awakeNanos(),
+                event.loop.stalledUntilNanos - simulation.nowNanos());
+        if (state == State.RUNNING && earlyNanos > 0) { // A suspend has put the timer off, or the loop is stalled.
             simulation.enqueue(simulation.nowNanos() + earlyNanos, event);
             return false;
         }

@@ -13,6 +13,9 @@ final class SimLoop implements Loop {
     /** When the last task added will run. Later ones wait for it, so that lag never reorders them. */
     private long lastTaskNanos;
 
+    /** Nothing runs on this loop before then. */
+    long stalledUntilNanos;
+
     SimLoop(Simulation simulation, SimHost host) {
         this.simulation = simulation;
         this.host = host;
