@@ -69,7 +69,7 @@ public enum Baseline {
 
     /** The levels of demand from which it arms a sensor. Its knob is tuned for each. */
     public List<Double> levels() {
-        return this == REPORT_DEMAND ? List.of(1e-6, 1e-5, 1e-4, 1e-3, 1e-2) : List.of(0.0);
+        return this == REPORT_DEMAND ? List.of(1e-5, 1e-4, 3e-4, 1e-3, 2e-3, 4e-3) : List.of(0.0);
     }
 
     /** Whether it answers from the product's forecasts. */

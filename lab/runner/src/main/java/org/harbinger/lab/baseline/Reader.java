@@ -34,6 +34,7 @@ final class Reader {
     private final boolean[] inFlight;
     private final boolean[] arming;
     private final Arms arms;
+    private long longestBackOffMillis = LONGEST_BACK_OFF_MILLIS;
     private final int[] contacts;
     private final int[] freeAtSeconds;
     private final int[] weakGapMillis;
@@ -75,6 +76,10 @@ final class Reader {
 
     Surroundings world() {
         return world;
+    }
+
+    void stretchBackOff(double factor) {
+        longestBackOffMillis = (long) (factor * LONGEST_BACK_OFF_MILLIS);
     }
 
     Arms arms() {
@@ -144,7 +149,7 @@ final class Reader {
 
     private boolean isBackingOff(int sensor) {
         int doublings = Math.min(8, misses[sensor] - MISSES_OF_A_SILENT_SENSOR);
-        return doublings >= 0 && sinceTriedMillis(sensor) < Math.min(LONGEST_BACK_OFF_MILLIS, PACE_MILLIS << doublings);
+        return doublings >= 0 && sinceTriedMillis(sensor) < Math.min(longestBackOffMillis, PACE_MILLIS << doublings);
     }
 
     /** Like {@link #readUnlessBackingOff}, but no sooner than 121 s after the last attempt. */

@@ -7,12 +7,16 @@ final class ReportRule extends DemandCacheRule {
     /** An arm is kept until demand falls to this part of the level, so that noise does not make it come and go. */
     private static final float KEPT_DOWN_TO = 0.1f;
 
+    /** Above this price, silent sensors are retried less often too. In an armed fleet they are much of the cost. */
+    private static final double PRICE_OF_A_RETRY = 0.1;
+
     private final float level;
     private final Demand demand;
 
     /** {@code level} is in queries a second, each counted by the sensor's share of it. At 0, every sensor is armed. */
     ReportRule(Reader reader, Past past, double price, double level) {
         super(reader, past, price);
+        reader.stretchBackOff(Math.max(1, Math.sqrt(Math.sqrt(price / PRICE_OF_A_RETRY))));
         this.level = (float) level;
         this.demand = new Demand(reader.world());
         Sweep.start(reader.world(), this::armIfWanted);

@@ -134,9 +134,12 @@ class ScorerTest implements GroundTruth {
         timing.add(exchange(top, 150_000, predicted(0)));
         timing.add(exchange(first(3, Mode.RELIABLE), 200_000, predicted(0), predicted(1), predicted(2)));
         timing.add(exchange(top, 300_000, predicted(2)));
+        timing.add(exchange(first(3, Mode.RELIABLE), 400_000, predicted(0), predicted(1), predicted(2)));
+        timing.add(exchange(top, 500_000, predicted(2)));
+        timing.add(exchange(top.withThresholds(1, 0.1), 550_000, unchecked(2, 0.9)));
         assertThat(timing.score().jumps())
                 .extracting(JumpBook.Verdict::longestWrongS)
-                .containsExactly(290.01, 90.01);
+                .containsExactly(250.0, 90.01);
     }
 
     @Override
