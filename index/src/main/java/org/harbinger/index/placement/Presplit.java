@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.Expected;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.ShardRange;
@@ -27,6 +28,8 @@ public final class Presplit {
     /** A cut that rests on fewer places would be mostly chance. It also bounds the shards that one call can make. */
     private static final int FEWEST_PLACES = 10;
 
+    private static final long POLL_NANOS = 50_000_000;
+
     private final MapCache map;
     private final String kind;
     private final long[] cells;
@@ -44,12 +47,11 @@ public final class Presplit {
 
     /** Gives the number of shards that the kind then has. */
     public CompletableFuture<Integer> run(Patience patience) {
-        return patience.retry(() -> map.edit(this::nextSplits).thenApply(topology -> {
-            if (!splitting(topology).isEmpty()) {
-                throw Patience.notYet("the shards are still being split");
-            }
-            return topology.shardsOf(kind).size();
-        }));
+        return map.edit(patience, this::nextSplits)
+                .thenCompose(topology -> splitting(topology).isEmpty()
+                        ? CompletableFuture.completedFuture(
+                                topology.shardsOf(kind).size())
+                        : Futures.after(map.loop(), POLL_NANOS).thenCompose(_ -> run(patience)));
     }
 
     private List<Entry> nextSplits(Topology topology) {

@@ -163,6 +163,7 @@ public final class Trial {
                 () -> {
                     var seen = Map.of("queries", book.totals(), "latency_ms", book.latencies());
                     findings.add(files -> files.put("while_loading", seen));
+                    progress.accept("While loading: " + seen);
                 },
                 http.loop()));
     }
