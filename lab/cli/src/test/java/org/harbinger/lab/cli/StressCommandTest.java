@@ -75,4 +75,38 @@ class StressCommandTest {
                 .isFalse();
         assertThat(exit).isOne();
     }
+
+    @Test
+    void judgesAnOutageAgainstATwinWithoutTheGreedyAppOnEverySeed() throws IOException {
+        String rough = SCENARIO.substring(0, SCENARIO.indexOf("events:")).replace("share: 1,", "share: 0.5,") + """
+                    - {share: 0.5, kind: bike-dock, radius_m: [500], min: [5], max_age_s: 1, app: greedy}
+                events:
+                  - {at: 30s, fault: {do: kill, target: all-index, lasts: 30s}}
+                """;
+        Path scenario = Files.writeString(folder.resolve("scenario.yaml"), rough);
+        PrintWriter console = new PrintWriter(new StringWriter());
+
+        int exit = LabMain.commandLine()
+                .setOut(console)
+                .setErr(console)
+                .execute(
+                        "judge",
+                        scenario.toString(),
+                        "--seeds=1,2",
+                        "--effort=quick",
+                        "--servers=1",
+                        "--warm-up=30s",
+                        "--out=" + folder);
+
+        JsonNode run = ReportFiles.JSON.readTree(folder.resolve("seed-2/report.json"));
+        JsonNode twin = ReportFiles.JSON.readTree(folder.resolve("seed-2/twin/report.json"));
+        JsonNode verdict = ReportFiles.JSON.readTree(folder.resolve("report.json"));
+        assertThat(run.at("/queries/failed").asInt()).isPositive();
+        assertThat(twin.at("/queries/failed").asInt()).isZero();
+        assertThat(twin.at("/queries/per_s").asDouble()).isBetween(0.7, 1.3);
+        assertThat(run.at("/targets/0/name").asString()).contains("over the twin's");
+        assertThat(verdict.at("/seeds/1/per_sensor_hour")).isEqualTo(run.at("/contacts/per_sensor_hour"));
+        assertThat(verdict.at("/gate_failures/verification/0").asString()).contains("too few cases");
+        assertThat(exit).isOne();
+    }
 }

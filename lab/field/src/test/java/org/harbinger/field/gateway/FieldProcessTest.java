@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.field.Scenarios;
 import org.harbinger.field.world.Contact;
@@ -157,5 +158,18 @@ class FieldProcessTest {
         start();
 
         assertThat(folder.resolve("field-origin")).hasContent(Long.toString(origin));
+    }
+
+    @Test
+    void logsTheProbesThatItWasOfferedAndRefused() throws IOException {
+        Report status = ask(1).getFirst();
+        ask(1, IntStream.rangeClosed(1, 300).mapToObj(seq -> probe(status, seq)).toArray(Probe[]::new));
+        process.close();
+        List<Integer> offers = new ArrayList<>();
+        OfferLog.play(
+                folder.resolve(OfferLog.FOLDER).resolve(logFile().getFileName()), (gateway, _) -> offers.add(gateway));
+
+        assertThat(offers).hasSize(300).containsOnly(1);
+        assertThat(command("contacts s3")).isEqualTo("ok 100");
     }
 }

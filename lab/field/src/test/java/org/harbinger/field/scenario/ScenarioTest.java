@@ -2,13 +2,16 @@ package org.harbinger.field.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.harbinger.field.Scenarios;
+import org.harbinger.field.world.City;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,5 +75,18 @@ class ScenarioTest {
                 .isThrownBy(() -> Scenario.parse(Scenarios.SMALL.replace(good, bad), "small.yaml"))
                 .withMessageStartingWith("small.yaml")
                 .withMessageContaining(complaint);
+    }
+
+    @Test
+    void aCityOfOneKindKeepsItsPlacesAndItsRates() {
+        Scenario whole = Scenario.read(SHIPPED.resolve("harborline-day.yaml"));
+        Scenario rivers = whole.only(List.of("river-gauge"));
+
+        assertThat(rivers.city().sensors()).isEqualTo(2000);
+        assertThat(rivers.traffic().queriesPerSecond()).isCloseTo(6, within(1e-9));
+        assertThat(new City(rivers).places())
+                .extracting(City.Spot::lat)
+                .isEqualTo(new City(whole).places().stream().map(City.Spot::lat).toList());
+        assertThatIllegalArgumentException().isThrownBy(() -> whole.only(List.of("rivers")));
     }
 }

@@ -87,4 +87,13 @@ class TrafficTest {
         assertThat(odd).allMatch(r -> r.client() % 2 == 1 && r.client() < 10);
         assertThat(even.size() + odd.size()).isCloseTo(ALL.size(), withinPercentage(2));
     }
+
+    @Test
+    void theLengthOfTheWarmUpChangesNoMeasuredQuery() {
+        assertThat(drain(Traffic.of(SCENARIO, CITY, 7_001, 0.2)).stream()
+                        .filter(request -> request.atNanos() >= 0)
+                        .toList()
+                        .equals(ALL))
+                .isTrue();
+    }
 }
