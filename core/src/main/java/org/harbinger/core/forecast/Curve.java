@@ -43,6 +43,13 @@ final class Curve {
     /** The size of a usual movement, which scales are relative to. */
     float unit;
 
+    /** The logarithm of the factor by which the weather last widened it. */
+    float widening;
+    /** Roughly the middle of the changes at the age last summarised, and how far about it most of them lie. */
+    float centre;
+
+    float spread;
+
     private final float[][] knotSlopes;
     private final float[] weights = new float[PARTS];
 
@@ -80,6 +87,76 @@ final class Curve {
         for (int i = 0; i < parameters.length; i++) {
             parameters[i] = Maths.limit(parameters[i] + outputs[i], LARGEST);
         }
+    }
+
+    /** Leans the curve upward by {@code drift}, and multiplies its hazards or spreads by the exponential of {@code spread}. */
+    void tilt(double last, float drift, float spread) {
+        widening = spread * spreadOnScales();
+        for (int knot = 0; knot < KNOTS; knot++) {
+            int at = knot * width;
+            parameters[at] += drift * driftOnStaying(last) + spread * spreadOnStaying();
+            for (int part = 0; width > 1 && part < PARTS; part++) {
+                parameters[at + SCALE + part] += spread * spreadOnScales();
+                parameters[at + CENTRE + part] += drift * driftOnCentres(knot);
+            }
+        }
+    }
+
+    /** The slope of the log loss in {@link #tilt}'s drift, from its slopes in the parameters. */
+    float driftSlope(double last, float[] slopes) {
+        float sum = 0;
+        for (int knot = 0; knot < KNOTS; knot++) {
+            sum += slopes[knot * width] * driftOnStaying(last)
+                    + sumOfParts(slopes, knot, CENTRE) * driftOnCentres(knot);
+        }
+        return sum;
+    }
+
+    float spreadSlope(float[] slopes) {
+        float sum = 0;
+        for (int knot = 0; knot < KNOTS; knot++) {
+            sum += slopes[knot * width] * spreadOnStaying() + sumOfParts(slopes, knot, SCALE) * spreadOnScales();
+        }
+        return sum;
+    }
+
+    private float sumOfParts(float[] slopes, int knot, int first) {
+        int at = knot * width + first;
+        return width == 1 ? 0 : slopes[at] + slopes[at + 1] + slopes[at + 2];
+    }
+
+    private float driftOnStaying(double last) {
+        return width > 1 ? 0 : last > 0 ? 0.5f : -0.5f;
+    }
+
+    /** A steady drift outgrows a sensor's own wandering as the root of the time, until it has run its course. */
+    private float driftOnCentres(int knot) {
+        return Maths.sqrt(Math.min(1, (float) ageMillisAt(knot) / STRIDE_MILLIS));
+    }
+
+    private float spreadOnStaying() {
+        return kind.family() == Family.CONTINUOUS ? 0 : -1;
+    }
+
+    private float spreadOnScales() {
+        return kind.family() == Family.CONTINUOUS ? 1 : 0.5f;
+    }
+
+    /** Sets {@link #centre} and {@link #spread} for an age. Not for two states. */
+    void summarise(long ageMillis) {
+        int knot = knotBefore(ageMillis) + 1;
+        int at = knot * width;
+        weigh(at, weights);
+        float logScale = 0;
+        float scales = 0;
+        for (int part = 0; part < PARTS; part++) {
+            logScale += weights[part] * parameters[at + SCALE + part];
+            scales += weights[part] * parameters[at + CENTRE + part];
+        }
+        float elapsed = Math.min(1, (float) ageMillis / ageMillisAt(knot));
+        float scale = unit * Maths.exp(logScale);
+        centre = Maths.limit(scales, 3) * scale * elapsed * Maths.sigmoid(-parameters[at]);
+        spread = 1.5f * scale * Maths.sqrt(elapsed);
     }
 
     /** The chance that a value which was {@code last} is at least {@code edge} at an age. */
@@ -123,12 +200,12 @@ final class Curve {
     }
 
     /** The distance in units beyond which a knot's tails fall as a power. */
-    float tailAt(int knot) {
+    private float tailAt(int knot) {
         return TAIL_UNITS * Maths.sqrt((float) (ageMillisAt(knot) + Profile.STEP_MILLIS) / (2 * Profile.STEP_MILLIS));
     }
 
     /** Gives the parts' weights at the knot whose parameters start {@code at}. */
-    void weigh(int at, float[] weights) {
+    private void weigh(int at, float[] weights) {
         float sum = 0;
         for (int part = 0; part < PARTS; part++) {
             weights[part] = Maths.exp(parameters[at + WEIGHT + part]);

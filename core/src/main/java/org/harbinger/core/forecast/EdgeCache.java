@@ -17,7 +17,7 @@ final class EdgeCache {
     /** Returned by {@link #chance} when the entry does not cover the moment. */
     static final float MISS = -1;
 
-    private static final int MOST_EDGES = 8;
+    static final int MOST_EDGES = 8;
     private static final long IDLE_MILLIS = 120_000;
     private static final int CLOCK_MASK = (1 << 26) - 1;
     private static final int UNKNOWN = (1 << 14) - 1;
@@ -82,6 +82,16 @@ final class EdgeCache {
         columns = Arrays.stream(columns)
                 .map(old -> new Column(old.edge, slots, old.usedMillis))
                 .toArray(Column[]::new);
+    }
+
+    /** Fills {@code out} with the edges at which a slot has been asked about since it was forgotten, and counts them. */
+    int edgesAsked(int slot, double[] out) {
+        int count = 0;
+        for (Column column : columns) {
+            out[count] = column.edge;
+            count += get(column.entries, slot) == 0 ? 0 : 1;
+        }
+        return count;
     }
 
     void forget(int slot) {

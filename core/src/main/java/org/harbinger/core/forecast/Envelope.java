@@ -7,22 +7,24 @@ import org.harbinger.api.Refusal;
 
 /** The frame of each stored forecast format: a letter, a version, the family, the content, and a CRC32C of those. */
 enum Envelope {
-    /** In version 2, a last reading that came from history had been narrowed to a float. */
-    SENSOR_MODEL('S', 3, "model"),
-    /** Version 2 added the rhythm, and inputs to the network. */
-    KIND_MODEL('K', 2, "kind model"),
-    /** Version 2 added the start and the rim of a storm, and version 3 holds a kind model of version 2. */
-    SHARED_STATE('F', 3, "forecast state");
+    /** Version 2 lacked the time of the anchor, and had narrowed a last reading from history to a float. */
+    SENSOR_MODEL('S', 2, 3, "model"),
+    KIND_MODEL('K', 2, 2, "kind model"),
+    /** Version 3 had one liveliness and a watch for storms in place of what neighbours share. */
+    SHARED_STATE('F', 3, 4, "forecast state");
 
     private static final int HEADER_BYTES = 3;
 
     private final byte letter;
-    /** The one that is written. Earlier ones are still read. */
-    final byte version;
+    /** The oldest version that is read, and the one that is written. */
+    private final int oldest;
+
+    private final byte version;
 
     private final String title;
 
-    Envelope(char letter, int version, String title) {
+    Envelope(char letter, int oldest, int version, String title) {
+        this.oldest = oldest;
         this.letter = (byte) letter;
         this.version = (byte) version;
         this.title = title;
@@ -45,7 +47,7 @@ enum Envelope {
     ByteBuffer open(Family family, byte[] bytes) {
         int contentBytes = bytes.length - HEADER_BYTES - Integer.BYTES;
         require(contentBytes >= 0 && bytes[0] == letter, "is not in Harbinger's format for it");
-        if (bytes[1] < 1 || bytes[1] > version) {
+        if (bytes[1] < oldest || bytes[1] > version) {
             throw Refusal.invalid(title, "has format version " + bytes[1] + ", and this server reads " + version);
         }
         ByteBuffer in = ByteBuffer.wrap(bytes);

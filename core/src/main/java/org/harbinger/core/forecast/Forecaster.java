@@ -21,26 +21,30 @@ public final class Forecaster implements ShardSearch.Odds {
     /** No forecast is nearer than this to 0 or 1. It is the last digit that an answer shows. */
     public static final float LEAST_DOUBT = 1e-4f;
 
-    /** What is known of a storm changes fast, so forecasts under one are kept only this long. */
-    private static final int STORM_LINE_SECONDS = 3;
+    /** A cached forecast is kept this long at most: as its district turns, once that has moved, and for the weather's sake. */
+    private static final int CHANGING_SECONDS = 4;
+
+    private static final int MOVED_SECONDS = 60;
+    private static final int CALM_SECONDS = 240;
 
     private final Kind kind;
     private final SensorTable table;
     private final ModelRows rows;
     private final EdgeCache cache = new EdgeCache();
     private final Latest latest = new Latest();
+    private final Tails tails = new Tails();
     private final Learner learner;
-    private final StormWatch watch;
-    private final Sentinels sentinels;
+    private final Neighbours neighbours;
+    private final double[] askedEdges = new double[EdgeCache.MOST_EDGES];
+    private final float[] askedChances = new float[EdgeCache.MOST_EDGES];
     private int slots;
 
     public Forecaster(Kind kind, SensorTable table) {
         this.kind = kind;
         this.table = table;
-        rows = new ModelRows(kind);
+        neighbours = new Neighbours(kind, table, this::forgetLines);
+        rows = new ModelRows(kind, neighbours.scale);
         learner = new Learner(kind);
-        watch = new StormWatch(kind, table);
-        sentinels = new Sentinels(table, rows, watch);
     }
 
     /** Throws a {@link org.harbinger.api.Refusal} unless the bytes are a model of a sensor of this kind. */
@@ -57,7 +61,7 @@ public final class Forecaster implements ShardSearch.Odds {
     public void add(int slot) {
         rows.reserve(slot);
         cache.reserve(slot);
-        watch.districts().add(slot, table.lat(slot), table.lon(slot));
+        neighbours.districts.add(slot);
         slots = Math.max(slots, slot + 1);
         Desk desk = rows.deskOf(slot);
         synchronized (desk) {
@@ -68,7 +72,7 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** Ends a slot's part in what the shard learns. It keeps its forecast, for listings that began earlier. */
     public void remove(int slot) {
-        watch.districts().remove(slot);
+        neighbours.districts.remove(slot);
     }
 
     /** Takes in a committed reading, which the kind must accept. Silence needs no call: the forecast goes on ageing. */
@@ -76,25 +80,50 @@ public final class Forecaster implements ShardSearch.Odds {
         Desk desk = rows.deskOf(slot);
         synchronized (desk) {
             desk.load(slot);
-            long ageMillis = timeMillis - desk.track.lastMillis;
-            Storm storm = null;
-            if (!desk.track.isEmpty() && ageMillis >= 1000) {
-                desk.predictor.predict(learner.model(), Curve.strideAt(ageMillis));
-                storm = watch.note(slot, new Testimony(desk.model, desk.curve, value, timeMillis));
-                if (storm == null || watch.spared(storm, desk.model, timeMillis)) {
-                    learner.learn(desk.predictor, value, ageMillis);
-                }
-            }
-            if (storm != null) {
-                desk.model.observe(value, timeMillis, storm, watch.shiftOf(storm));
-            } else if (inStorm(slot)) {
-                desk.model.observe(value, timeMillis);
-            } else {
+            if (desk.track.isEmpty() || timeMillis - desk.track.lastMillis < 1000 || !table.isLive(slot)) {
                 desk.model.learn(value, timeMillis, learner.model().rhythm());
+            } else {
+                learnWithNeighbours(desk, slot, value, timeMillis);
             }
             store(desk, slot, desk.model);
         }
-        watch.districts().drainAlarms(this::forgetLines);
+        neighbours.forgetChanged();
+    }
+
+    private void learnWithNeighbours(Desk desk, int slot, double value, long timeMillis) {
+        Track track = desk.track;
+        long ageMillis = track.ageMillis(timeMillis);
+        int asked = cache.edgesAsked(slot, askedEdges);
+        Outlook outlook = asked == 0 ? Outlook.CALM : load(desk, slot, timeMillis);
+        for (int i = 0; i < asked; i++) {
+            askedChances[i] = uncorrected(desk, outlook, askedEdges[i], timeMillis);
+        }
+        desk.predictor.predict(learner.model(), Curve.strideAt(ageMillis));
+        neighbours.tilt(slot, desk.curve, track.value, timeMillis);
+        neighbours.learnScale(track.value, desk.curve.unit);
+        desk.follower.standAt(neighbours.districts.drawn(slot), table.lat(slot), table.lon(slot));
+        desk.follower.lookAt(timeMillis);
+        Course course = neighbours.learnMoves(slot, desk.follower, value);
+        boolean keepsAnchor = desk.follower.wasMoved(course);
+        float anchorValue = track.anchorValue;
+        float anchorSeconds = track.anchorSeconds;
+        if (desk.follower.isMoved(course, value)) {
+            desk.model.follow(value, timeMillis, neighbours.scale.isLogarithmic());
+        } else if (keepsAnchor && course.share() > 0.5f) {
+            desk.model.observe(value, timeMillis);
+        } else {
+            for (int i = 0; i < asked; i++) {
+                tails.learn(askedChances[i], value >= askedEdges[i], timeMillis);
+            }
+            if (learner.learn(desk.predictor, value, ageMillis)) {
+                neighbours.learnWeather(slot, desk.curve, track.value, learner.slopes, timeMillis);
+            }
+            desk.model.learn(value, timeMillis, learner.model().rhythm());
+        }
+        if (keepsAnchor) {
+            track.anchorValue = anchorValue;
+            track.anchorSeconds += anchorSeconds;
+        }
     }
 
     /** As {@link #learn}, for a reading whose coming depended on its value, and which must therefore teach nothing. */
@@ -113,12 +142,9 @@ public final class Forecaster implements ShardSearch.Odds {
         }
     }
 
-    /**
-     * On the leader, a few times a second: fills {@code out} with sensors to read now for a storm's sake, and returns
-     * how many. In calm they only patrol districts that nobody reads; a storm takes at most 20 a second.
-     */
+    /** None: a sentinel is a read with a high {@link #sharedWorth}. */
     public int sentinels(long nowMillis, int[] out) {
-        return sentinels.choose(nowMillis, out);
+        return 0;
     }
 
     private void store(Desk desk, int slot, SensorModel model) {
@@ -174,16 +200,18 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** All state that belongs to no one sensor. */
     public byte[] exportShared() {
-        ByteBuffer out = Envelope.SHARED_STATE.begin(kind.family(), learner.bytes() + watch.bytes());
+        ByteBuffer out = Envelope.SHARED_STATE.begin(kind.family(), learner.bytes() + neighbours.bytes());
         learner.write(out);
-        watch.write(out);
+        neighbours.write(out);
         return Envelope.seal(out);
     }
 
     public void importShared(byte[] shared) {
         ByteBuffer in = Envelope.SHARED_STATE.open(kind.family(), shared);
         learner.read(in, Envelope.versionOf(shared));
-        watch.read(in, Envelope.versionOf(shared));
+        if (Envelope.versionOf(shared) > 3) {
+            neighbours.read(in);
+        }
         forgetCurves();
     }
 
@@ -239,44 +267,47 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** The straight part of a forecast from now on. */
     private long lineAt(Desk desk, int slot, double edge, long nowMillis) {
-        desk.loadCurve(slot, nowMillis, learner.model());
+        Outlook outlook = load(desk, slot, nowMillis);
         long ageMillis = desk.track.ageMillis(nowMillis);
-        if (stormOver(desk, slot) != null) {
-            float chance = atLeast(desk, slot, edge, ageMillis + STORM_LINE_SECONDS * 500);
-            return EdgeCache.line(nowMillis, STORM_LINE_SECONDS, chance, chance);
+        float first = atLeast(desk, slot, outlook, edge, nowMillis);
+        if (neighbours.districts.of(slot).outlook.isChanging(nowMillis)) {
+            return EdgeCache.line(nowMillis, CHANGING_SECONDS, first, first);
         }
         long straightMillis = desk.curve.ageMillisAt(desk.curve.knotBefore(ageMillis) + 1) - ageMillis;
         int seconds = nowMillis < desk.track.lastMillis ? 1 : (int) Math.ceilDiv(straightMillis, 1000);
+        seconds = Math.min(seconds, outlook.courses().isEmpty() ? CALM_SECONDS : MOVED_SECONDS);
         return EdgeCache.line(
-                nowMillis,
-                seconds,
-                atLeast(desk, slot, edge, ageMillis),
-                atLeast(desk, slot, edge, ageMillis + seconds * 1000L));
+                nowMillis, seconds, first, atLeast(desk, slot, outlook, edge, nowMillis + seconds * 1000L));
     }
 
-    private float atLeast(Desk desk, int slot, double edge, long ageMillis) {
-        int capacity = kind.family() == Family.COUNT ? table.capacity(slot) : 0;
-        boolean overCapacity = capacity > 0 && edge > capacity && desk.track.value <= capacity;
-        if (overCapacity) {
-            return 0;
-        }
-        Storm storm = stormOver(desk, slot);
-        if (storm == null) {
-            return desk.curve.atLeast(desk.track.value, edge, ageMillis);
+    /** After {@link Desk#loadLast}, loads what a forecast needs, and returns the outlook that bears on it. */
+    private Outlook load(Desk desk, int slot, long atMillis) {
+        desk.loadCurve(slot, atMillis, learner.model());
+        neighbours.tilt(slot, desk.curve, desk.track.value, atMillis);
+        Outlook outlook = neighbours.districts.of(slot).outlook;
+        if (!outlook.concerns(desk.track.lastMillis)) {
+            return Outlook.CALM;
         }
         desk.load(slot);
-        return desk.outlook.atLeast(storm, watch.shiftOf(storm), watch.cover(slot, storm), edge, ageMillis);
+        desk.follower.standAt(neighbours.districts.of(slot), table.lat(slot), table.lon(slot));
+        return outlook;
     }
 
-    private @Nullable Storm stormOver(Desk desk, int slot) {
-        long lastMillis = desk.track.lastMillis;
-        Storm storm = watch.districts().of(slot).stormSince(lastMillis);
-        return storm != null && Outlook.matters(storm, watch.shiftOf(storm), lastMillis) ? storm : null;
+    private float atLeast(Desk desk, int slot, Outlook outlook, double edge, long atMillis) {
+        int capacity = kind.family() == Family.COUNT ? table.capacity(slot) : 0;
+        if (capacity > 0 && edge > capacity && desk.track.value <= capacity) {
+            return 0;
+        }
+        return tails.correct(uncorrected(desk, outlook, edge, atMillis));
     }
 
-    private float inRange(Desk desk, int slot, Range range, long ageMillis) {
-        float fromLow = atLeast(desk, slot, lowEdge(range), ageMillis);
-        return doubted(fromLow - atLeast(desk, slot, highEdge(range), ageMillis));
+    private float uncorrected(Desk desk, Outlook outlook, double edge, long atMillis) {
+        float chance = desk.curve.atLeast(desk.track.value, edge, desk.track.ageMillis(atMillis));
+        if (!outlook.courses().isEmpty() && edge > kind.min() && edge <= kind.max()) {
+            desk.follower.lookAt(atMillis);
+            chance = desk.follower.atLeast(outlook.courses(), edge, chance);
+        }
+        return chance;
     }
 
     /** The least value in the range. */
@@ -296,8 +327,9 @@ public final class Forecaster implements ShardSearch.Odds {
             if (!desk.loadLast(slot)) {
                 return Float.NaN;
             }
-            desk.loadCurve(slot, atMillis, learner.model());
-            return inRange(desk, slot, range, desk.track.ageMillis(atMillis));
+            Outlook outlook = load(desk, slot, atMillis);
+            float fromLow = atLeast(desk, slot, outlook, lowEdge(range), atMillis);
+            return doubted(fromLow - atLeast(desk, slot, outlook, highEdge(range), atMillis));
         }
     }
 
@@ -308,8 +340,8 @@ public final class Forecaster implements ShardSearch.Odds {
             if (!desk.loadLast(slot)) {
                 return null;
             }
-            desk.loadCurve(slot, atMillis, learner.model());
-            return Estimate.of(kind, desk.track, edge -> atLeast(desk, slot, edge, desk.track.ageMillis(atMillis)));
+            Outlook outlook = load(desk, slot, atMillis);
+            return Estimate.of(kind, desk.track, edge -> atLeast(desk, slot, outlook, edge, atMillis));
         }
     }
 
@@ -339,24 +371,12 @@ public final class Forecaster implements ShardSearch.Odds {
 
     /** What a reading of this sensor would teach about others, as the number of their reads that it is worth. */
     public float sharedWorth(int slot, long nowMillis) {
-        return 0;
+        District district = neighbours.districts.of(slot);
+        return district.outlook.worth(nowMillis, lastReadMillis(slot)) * district.slots.size();
     }
 
-    /** From 0 to 1: how far what neighbours share has moved or widened the forecasts around a sensor. */
+    /** From 0 in calm to 1 when most of a sensor's district has just moved together. */
     public float disturbance(int slot) {
-        return inStorm(slot) ? 1 : surprise(slot);
-    }
-
-    /** Whether a confirmed storm is over the sensor's district, or left it within the last few minutes. */
-    public boolean inStorm(int slot) {
-        return watch.covers(slot);
-    }
-
-    /** From 0 in calm to 1 when the sensor's district has raised an alarm and its shift is not yet known. */
-    public float surprise(int slot) {
-        Storm storm = watch.districts().of(slot).storm;
-        return storm == null || (storm.arrival().confirmed() && !watch.needsSamples(storm))
-                ? 0
-                : storm.arrival().chance();
+        return neighbours.districts.of(slot).outlook.disturbance();
     }
 }

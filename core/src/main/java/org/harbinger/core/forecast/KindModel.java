@@ -11,17 +11,15 @@ record KindModel(NeuralNet network, Rhythm rhythm, boolean trained) {
         return new KindModel(Predictor.untrained(kind, 0), Rhythm.NONE, false);
     }
 
-    /** Refuses bytes that are damaged, or are no model of this kind. One of version 1 forecasts as it always did. */
+    /** Refuses bytes that are damaged, or are no model of this kind. */
     static KindModel decode(Kind kind, byte[] bytes) {
         Envelope envelope = Envelope.KIND_MODEL;
         ByteBuffer in = envelope.open(kind.family(), bytes);
-        boolean first = Envelope.versionOf(bytes) == 1;
-        NeuralNet network = new NeuralNet(first ? Predictor.firstWidths(kind) : Predictor.widths(kind));
-        envelope.require(in.remaining() == 1 + network.bytes() + (first ? 0 : Rhythm.BYTES), "has the wrong length");
+        NeuralNet network = new NeuralNet(Predictor.widths(kind));
+        envelope.require(in.remaining() == 1 + network.bytes() + Rhythm.BYTES, "has the wrong length");
         boolean trained = in.get() != 0;
         envelope.require(network.read(in) <= LARGEST_WEIGHT, "holds an impossible number");
-        Rhythm rhythm = first ? Rhythm.NONE : Rhythm.read(in, envelope);
-        return new KindModel(network.widenedTo(Predictor.widths(kind)), rhythm, trained);
+        return new KindModel(network, Rhythm.read(in, envelope), trained);
     }
 
     byte[] encode(Kind kind) {

@@ -18,16 +18,16 @@ final class Learner {
 
     private static final int SETTLED_READINGS = 100 * YOUNG_READINGS;
 
-    private final float[] slopes;
+    /** Of the last log loss, in each parameter of its curve. */
+    final float[] slopes;
+
     private final Kind kind;
     private Trainer trainer;
-    private Liveliness liveliness;
     private int readings;
     private volatile KindModel published;
 
     Learner(Kind kind) {
         this.kind = kind;
-        liveliness = new Liveliness(kind);
         slopes = new float[new Curve(kind).parameters.length];
         published = KindModel.untrained(kind);
         trainer = new Trainer(published.network().copy(), 0);
@@ -40,51 +40,54 @@ final class Learner {
 
     void adopt(KindModel model) {
         trainer = new Trainer(model.network().copy(), 0);
-        liveliness = new Liveliness(kind);
         readings = model.trained() ? SETTLED_READINGS : 0;
         published = model;
     }
 
-    /** Learns from the reading that follows the curve which {@code predictor} has just made. */
-    void learn(Predictor predictor, double value, long ageMillis) {
+    /** Learns from the reading that follows the curve which {@code predictor} has just made, unless it is absurd. */
+    boolean learn(Predictor predictor, double value, long ageMillis) {
         Arrays.fill(slopes, 0);
         predictor.curve.likelihood(predictor.model.track.value, value, ageMillis, slopes);
         for (float slope : slopes) {
             if (Float.isNaN(slope)) {
-                return; // One sensor's absurd model must not spoil the whole kind's.
+                return false; // One sensor's absurd model must not spoil the whole kind's.
             }
         }
         readings = Math.min(readings + 1, SETTLED_READINGS);
         float rate = Math.max(SETTLED_RATE, FIRST_RATE * YOUNG_READINGS / (YOUNG_READINGS + readings));
-        liveliness.note(slopes);
         if (trainer.add(predictor.units, slopes, rate)) {
-            liveliness.settle(predictor.model.track.lastMillis + ageMillis);
             publish(published.rhythm());
         }
+        return true;
     }
 
     private void publish(Rhythm rhythm) {
-        published = new KindModel(liveliness.applyTo(trainer.network()), rhythm, readings == SETTLED_READINGS);
+        published = new KindModel(trainer.network().copy(), rhythm, readings == SETTLED_READINGS);
     }
 
     int bytes() {
-        return Integer.BYTES + Liveliness.BYTES + trainer.bytes() + Rhythm.BYTES;
+        return Integer.BYTES + trainer.bytes() + Rhythm.BYTES;
     }
 
     void write(ByteBuffer out) {
         trainer.write(out.putInt(readings));
-        liveliness.write(out);
         published.rhythm().write(out);
     }
 
-    /** Reads a version of {@link Envelope#SHARED_STATE}. Of an earlier one's training, only the weights go on. */
+    /** Reads a version of {@link Envelope#SHARED_STATE}. */
     void read(ByteBuffer in, int version) {
-        boolean earlier = version < 3;
         readings = in.getInt();
-        Trainer stored = new Trainer(new NeuralNet(earlier ? Predictor.firstWidths(kind) : Predictor.widths(kind)), 0);
-        stored.read(in);
-        trainer = earlier ? new Trainer(stored.network().widenedTo(Predictor.widths(kind)), 0) : stored;
-        liveliness.read(in);
-        publish(earlier ? Rhythm.NONE : Rhythm.read(in, Envelope.SHARED_STATE));
+        trainer.read(in);
+        if (version == 3) {
+            // Its liveliness was a spread that the biases carried, followed by the state of its filter.
+            Curve biases = new Curve(kind);
+            float[] outputBiases = trainer.network().outputBiases();
+            biases.tilt(0, 0, in.getFloat());
+            for (int i = 0; i < outputBiases.length; i++) {
+                outputBiases[i] += biases.parameters[i];
+            }
+            in.position(in.position() + 3 * Float.BYTES + Long.BYTES);
+        }
+        publish(Rhythm.read(in, Envelope.SHARED_STATE));
     }
 }

@@ -39,20 +39,8 @@ final class Maths {
         return 1 / (1 + exp(-x));
     }
 
-    /**
-     * Takes the {@link #sigmoid} of the first values in place, to within 2e-6. It squares a small power five times, since
-     * the JIT does not vectorise a loop that calls {@link #exp}.
-     */
-    static void sigmoids(float[] values, int count) {
-        for (int i = 0; i < count; i++) {
-            float r = Math.max(-20, Math.min(20, values[i])) * (-1f / 32);
-            float power = 1 + r * (1 + r * (1f / 2 + r * (1f / 6 + r * (1f / 24 + r * (1f / 120)))));
-            power *= power;
-            power *= power;
-            power *= power;
-            power *= power;
-            values[i] = 1 / (1 + power * power);
-        }
+    static float square(float x) {
+        return x * x;
     }
 
     static float logit(float p) {

@@ -27,11 +27,11 @@ final class ModelRows {
     private final Desk[] desks = new Desk[DESKS];
     private volatile Page[] pages = {};
 
-    ModelRows(Kind kind) {
+    ModelRows(Kind kind, Scale scale) {
         this.kind = kind;
         modelBytes = SensorModel.bytes(kind);
         rowBytes = modelBytes + new Curve(kind).bytes();
-        Arrays.setAll(desks, _ -> new Desk());
+        Arrays.setAll(desks, _ -> new Desk(scale));
     }
 
     /** Writer thread only. */
@@ -69,14 +69,14 @@ final class ModelRows {
         final Track track;
         final Predictor predictor;
         final Curve curve;
-        final Outlook outlook;
+        final Follower follower;
 
-        private Desk() {
+        private Desk(Scale scale) {
             model = new SensorModel(kind);
             track = model.track;
             predictor = new Predictor(model);
             curve = predictor.curve;
-            outlook = new Outlook(model, curve);
+            follower = Follower.of(model, curve, scale);
         }
 
         private ByteBuffer row(int slot, int offset) {

@@ -93,18 +93,10 @@ final class NeuralNet {
     }
 
     NeuralNet copy() {
-        return widenedTo(widths());
-    }
-
-    /** A copy that takes more inputs, and ignores them until it is trained. */
-    NeuralNet widenedTo(int[] widths) {
-        NeuralNet copy = new NeuralNet(widths);
+        NeuralNet copy = new NeuralNet(widths());
         for (int layer = 0; layer < layers.length; layer++) {
-            float[][] from = layers[layer];
-            float[][] to = copy.layers[layer];
-            for (int row = 0; row < from.length; row++) {
-                boolean biases = row == from.length - 1;
-                System.arraycopy(from[row], 0, to[biases ? to.length - 1 : row], 0, from[row].length);
+            for (int row = 0; row < layers[layer].length; row++) {
+                System.arraycopy(layers[layer][row], 0, copy.layers[layer][row], 0, layers[layer][row].length);
             }
         }
         return copy;

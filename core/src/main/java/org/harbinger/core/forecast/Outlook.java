@@ -1,164 +1,125 @@
 package org.harbinger.core.forecast;
 
-import java.util.Arrays;
-import org.harbinger.api.Family;
-import org.harbinger.api.Kind;
-import org.harbinger.core.forecast.Shift.Pull;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Lays a storm over a sensor's calm forecast.
+ * What a district believed after its last reading, for any thread.
  *
- * <p>The result is a mixture of three cases: no storm, one that is still on, and one that has gone. Each storm case
- * averages a fixed set of scenarios that spread over what is unsure: when each front passed, how fast it acts, and how
- * far it moves this sensor. A sensor that was read during the storm has shown something of its own size, and gives that
- * back. The scenarios do not depend on the edge, so ranges still agree with each other.
+ * @param courses copies of the few that matter, with weights that add up to one
+ * @param doubt from 0 to 1, how much of what the district is doing now another reading would settle
+ * @param turnsPerSecond the chance of a turn that no reading has shown, each second since {@code readMillis}
+ * @param disturbance from 0 to 1, how surely and how lately most of the district has moved
  */
-final class Outlook {
-    private static final int SCENARIOS = Shift.QUANTILES;
-    /** A front is left out of forecasts below this chance. */
-    static final float LEAST_CHANCE = 0.005f;
+record Outlook(List<Course> courses, float doubt, float turnsPerSecond, long readMillis, float disturbance) {
+    static final Outlook CALM = new Outlook(List.of(), 0, 0, 0, 0);
 
-    /** How far a sensor's rise time may be from the shard's, as a share of it. */
-    private static final float RISE_SLACK = 0.04f;
-
-    private static final float[] LUCK_DRAWS = draws(5);
-    private static final float[] RISE_DRAWS = draws(7);
-    private static final float[] ARRIVAL_DRAWS = draws(13);
-    private static final float[] DEPARTURE_DRAWS = draws(19);
-
-    private final Kind kind;
-    private final SensorModel model;
-    private final Track track;
-    private final Curve curve;
-    private final Batch shifted;
-    private final float[] strengthsThen = new float[SCENARIOS];
-    private final float[] strengthsNow = new float[SCENARIOS];
-
-    Outlook(SensorModel model, Curve curve) {
-        this.model = model;
-        this.curve = curve;
-        kind = model.kind;
-        track = model.track;
-        shifted = new Batch(kind, curve, SCENARIOS);
-    }
-
-    /** Whether a storm can change the forecast from a reading. */
-    static boolean matters(Storm storm, Shift shift, long lastMillis) {
-        Front last = storm.departure();
-        boolean gone = last.confirmed() && lastMillis > last.latestMillis() + 2 * shift.riseMillis();
-        return storm.arrival().chance() >= LEAST_CHANCE && !gone;
-    }
+    private static final int MOST_COURSES = 4;
+    private static final int AGES = 8;
+    private static final long RECENT_MILLIS = 300_000;
+    private static final float LEAST_WEIGHT = 0.002f;
+    /** What is known of a district's moves goes stale in about this long, so a later reading would tell it anyway. */
+    private static final float NOTICE_SECONDS = 100;
 
     /**
-     * The chance of being at least {@code edge} at an age, in a district of which the storm covers a share. The whole
-     * model and its curve must be loaded.
+     * @param noise the variance of what one reading says of a distance
+     * @param clarity how far one reading goes toward telling a move from none
      */
-    float atLeast(Storm storm, Shift shift, float cover, double edge, long ageMillis) {
-        float calm = curve.atLeast(track.value, edge, ageMillis);
-        if (edge <= kind.min() || edge > kind.max()) {
-            return calm;
-        }
-        float goneChance = storm.departure().chance() < LEAST_CHANCE
-                ? 0
-                : storm.departure().chance();
-        goneChance = goneChance > 1 - LEAST_CHANCE ? 1 : goneChance;
-        float strength = Shift.strength(storm, track.lastMillis, (float) shift.riseMillis());
-        Displacement own = kind.family() == Family.TWO_STATE || shift.sizes().length == 0
-                ? null
-                : new Displacement(storm.direction(), shift, model, curve.unit);
-        float on = goneChance < 1 ? average(storm, shift, own, false, edge, ageMillis, calm) : 0;
-        float gone = goneChance > 0 ? average(storm, shift, own, true, edge, ageMillis, calm) : 0;
-        float reach = !knowsOwnSize(shift, strength) ? cover : own == null ? 1 : own.reach(strength, cover);
-        return Math.clamp(calm + storm.arrival().chance() * reach * (on + goneChance * (gone - on) - calm), 0, 1);
-    }
-
-    private float average(
-            Storm storm,
-            Shift shift,
-            @Nullable Displacement own,
-            boolean departed,
-            double edge,
-            long ageMillis,
-            float calm) {
-        boolean displaced = model.isDisplaced(storm.direction(), curve.unit);
-        double wall = model.wall(storm.direction());
-        float atWall = wall >= edge ? 1 : 0;
-        float holds = shift.share(Pull.hold(displaced));
-        strengths(storm, shift, departed, track.lastMillis, strengthsThen);
-        strengths(storm, shift, departed, track.lastMillis + ageMillis, strengthsNow);
+    static Outlook of(Courses belief, long nowMillis, float noise, float clarity) {
+        List<Course> all = belief.all();
+        long fromMillis = nowMillis - RECENT_MILLIS;
+        float likeliest = lately(belief.best(), nowMillis);
+        int count = 0;
         float sum = 0;
-        for (int scenario = 0; scenario < SCENARIOS; scenario++) {
-            float then = strengthsThen[scenario];
-            float now = strengthsNow[scenario];
-            if (now == then) {
-                boolean held = now > 0 && track.value == wall;
-                sum += held ? calm + holds * (atWall - calm) : calm;
-            } else if (kind.family() != Family.TWO_STATE) {
-                float size = own != null && knowsOwnSize(shift, then)
-                        ? own.sizeIn(scenario, then, LUCK_DRAWS[scenario])
-                        : size(shift, scenario);
-                askShifted(shift, Profile.sign(storm.direction()) * size * (now - then), edge);
-            } else if (now > then) {
-                sum += calm + shift.share(Pull.ARRIVAL) * (atWall - calm);
+        float doubt = 0;
+        float disturbance = 0;
+        boolean calm = true;
+        for (; count < Math.min(MOST_COURSES, all.size()) && all.get(count).weight > LEAST_WEIGHT; count++) {
+            Course course = all.get(count);
+            float distance = course.distance(fromMillis, nowMillis);
+            float variance = course.variance(fromMillis, nowMillis);
+            float scatter = noise + course.uptake.variety() * distance * distance + Float.MIN_NORMAL;
+            float apart = Maths.square(lately(course, nowMillis) - likeliest);
+            float unsettled = Maths.square(variance / (variance + scatter))
+                    + Maths.square(apart / (apart + clarity * scatter)) * clarity;
+            doubt += course.weight * course.share() * unsettled;
+            if (!course.isCalm()) {
+                float minutes =
+                        Math.abs(nowMillis - Math.min(nowMillis, course.last().lastMillis())) / 60_000f;
+                disturbance += course.weight
+                        * Math.min(1, 2 * Maths.square(course.share()))
+                        / (1 + Maths.square(minutes / (course.level(nowMillis) == 0 ? 5 : 20)));
+            }
+            sum += course.weight;
+            calm &= course.isCalm();
+        }
+        List<Course> courses = new ArrayList<>();
+        for (Course course : calm ? List.<Course>of() : all.subList(0, count)) {
+            Course twin = courses.stream()
+                    .filter(other -> areAlike(course, other, nowMillis, noise * clarity))
+                    .findFirst()
+                    .orElse(null);
+            if (twin == null) {
+                courses.add(course.copy(course.weight / sum));
             } else {
-                sum += track.value == wall ? calm + shift.share(Pull.giveBack(displaced)) * (1 - atWall - calm) : calm;
+                twin.weight += course.weight / sum;
             }
         }
-        return (sum + shifted.drain(ageMillis)) / SCENARIOS;
+        return new Outlook(
+                courses,
+                Math.min(1, doubt),
+                clarity * belief.turnsPerSecond(nowMillis),
+                belief.readMillis(),
+                disturbance);
     }
 
-    private static boolean knowsOwnSize(Shift shift, float strength) {
-        return strength >= 0.5f || strength * (float) shift.riseMillis() >= 60_000;
-    }
-
-    /** Numbers from -1 to 1, by scenario. Each odd {@code stride} gives them all, in an order of its own. */
-    private static float[] draws(int stride) {
-        float[] draws = new float[SCENARIOS];
-        for (int scenario = 0; scenario < SCENARIOS; scenario++) {
-            draws[scenario] = (2f * ((scenario * stride + stride / 2) % SCENARIOS) + 1) / SCENARIOS - 1;
+    /** The mean distance that it gives sensors of several ages, which hardly depends on the very moment of an old step. */
+    private static float lately(Course course, long nowMillis) {
+        float sum = 0;
+        for (int age = 1; age <= AGES; age++) {
+            sum += course.distance(nowMillis - age * RECENT_MILLIS / 2, nowMillis);
         }
-        return draws;
+        return sum / AGES;
     }
 
-    /** Fills {@code out} with the storm's strength at a moment, by scenario. */
-    private static void strengths(Storm storm, Shift shift, boolean departed, long timeMillis, float[] out) {
-        Arrays.fill(out, 0);
-        addRisen(1, storm.arrival(), ARRIVAL_DRAWS, shift, timeMillis, out);
-        if (departed) {
-            addRisen(-1, storm.departure(), DEPARTURE_DRAWS, shift, timeMillis, out);
-        }
-    }
-
-    private static void addRisen(float sign, Front front, float[] draws, Shift shift, long timeMillis, float[] out) {
-        float sinceMillis = (float) (timeMillis - front.middleMillis());
-        float slackMillis = (float) front.slackMillis();
-        float riseMillis = (float) shift.riseMillis();
-        if (sinceMillis - slackMillis > riseMillis * (1 + RISE_SLACK)) {
-            for (int scenario = 0; scenario < SCENARIOS; scenario++) {
-                out[scenario] += sign;
-            }
-        } else if (sinceMillis + slackMillis > 0) {
-            for (int scenario = 0; scenario < SCENARIOS; scenario++) {
-                float ownRiseMillis = riseMillis * (1 + RISE_SLACK * RISE_DRAWS[scenario]);
-                out[scenario] += sign * Shift.risen(sinceMillis - draws[scenario] * slackMillis, ownRiseMillis);
+    /** Whether two courses would forecast much the same for sensors that were read a little, a while and long ago. */
+    private static boolean areAlike(Course one, Course other, long nowMillis, float noise) {
+        for (long ageMillis = RECENT_MILLIS / 10; ageMillis < 10 * RECENT_MILLIS; ageMillis *= 4) {
+            float distance = one.distance(nowMillis - ageMillis, nowMillis);
+            float apart = distance - other.distance(nowMillis - ageMillis, nowMillis);
+            if (100 * apart * apart > noise + distance * distance) {
+                return false;
             }
         }
+        return true;
     }
 
-    /** Until sizes have been seen, they run from one usual movement to fifty. */
-    private float size(Shift shift, int scenario) {
-        float[] sizes = shift.sizes();
-        return sizes.length == 0
-                ? curve.unit * Maths.exp(4f * scenario / SCENARIOS)
-                : sizes[scenario] * shift.scaleFor(model);
-    }
-
-    private void askShifted(Shift shift, float change, double edge) {
-        if (shift.multiplies()) {
-            shifted.add(track.value, edge / Maths.exp(change));
-        } else {
-            shifted.add(track.value + (kind.family() == Family.COUNT ? Math.rint(change) : change), edge);
+    /** Whether any course could change the forecast of a sensor last read at that time. */
+    boolean concerns(long lastMillis) {
+        for (Course course : courses) {
+            if (Follower.concerns(course, lastMillis)) {
+                return true;
+            }
         }
+        return false;
+    }
+
+    /** Whether the next reading may well change forecasts, or time alone bends them. */
+    boolean isChanging(long nowMillis) {
+        float changing = 0;
+        for (Course course : courses) {
+            changing +=
+                    course.isSloping() || course.turnMillis() > nowMillis - Courses.YOUNG_MILLIS ? course.weight : 0;
+        }
+        return changing > 0.05f;
+    }
+
+    /** The share of the district's forecasts that a reading now is expected to put right. */
+    float worth(long nowMillis, long lastMillis) {
+        if (lastMillis == Track.NEVER || Math.abs(nowMillis - lastMillis) < Courses.YOUNG_MILLIS / 2) {
+            return 0; // It has no reading from before a turn to compare with.
+        }
+        float seconds = Math.min(Math.abs(nowMillis - readMillis), Profile.HOUR_MILLIS) / 1000f;
+        return Math.min(1, doubt + turnsPerSecond * seconds * Math.min(1, seconds / NOTICE_SECONDS));
     }
 }

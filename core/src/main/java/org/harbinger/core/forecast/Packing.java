@@ -8,7 +8,7 @@ import org.harbinger.api.Family;
  * is all that a finished curve needs. A number that must follow many small changes keeps more digits than the rest.
  */
 enum Packing {
-    /** For counts, and in version 1 for every family. */
+    /** For counts. */
     PLAIN,
     /** The same, and then the texture. Its profile also holds the spikiness. */
     TEXTURED,
@@ -17,20 +17,20 @@ enum Packing {
 
     private static final int TIME_BITS = 51;
     private static final long VALUE_BIT = 1L << TIME_BITS;
-    private static final long CALM_BIT = VALUE_BIT << 1;
+    private static final long ANCHOR_BIT = VALUE_BIT << 1;
     /** One for each of the last steps, set if it was a change. */
-    private static final long FIRST_STEP_BIT = CALM_BIT << 1;
+    private static final long FIRST_STEP_BIT = ANCHOR_BIT << 1;
 
-    static Packing of(Family family, int version) {
+    static Packing of(Family family) {
         return switch (family) {
-            case TWO_STATE -> version == 1 ? PLAIN : STATES;
+            case TWO_STATE -> STATES;
             case COUNT -> PLAIN;
-            case CONTINUOUS -> version == 1 ? PLAIN : TEXTURED;
+            case CONTINUOUS -> TEXTURED;
         };
     }
 
     int bytes(Family family) {
-        int shorts = Track.LAGS + Track.EARLIER + 3 * Track.SWINGS;
+        int shorts = 1 + Track.LAGS + Track.EARLIER + 3 * Track.SWINGS;
         if (this == STATES) {
             return Long.BYTES + Float.BYTES + (shorts + Track.MEANS) * Short.BYTES;
         }
@@ -48,7 +48,7 @@ enum Packing {
             Floats.writeRoughly(out, track.gapSeconds);
         } else {
             out.putLong(track.lastMillis).putDouble(track.value);
-            out.putFloat(track.calmValue).putFloat(track.heldSeconds);
+            out.putFloat(track.anchorValue).putFloat(track.heldSeconds);
             Floats.write(out, track.aboveMean, track.aboveLow, track.belowHigh);
             Floats.writeRoughly(out, track.gapSeconds, track.steps);
         }
@@ -56,11 +56,12 @@ enum Packing {
         if (this == TEXTURED) {
             Floats.writeRoughly(out, track.texture.numbers);
         }
+        out.putChar((char) Math.min(Math.ceil(track.anchorSeconds), Character.MAX_VALUE));
     }
 
     private static long bitsOf(Track track) {
         long bits = track.isEmpty() ? 0 : (track.lastMillis + 1) & (VALUE_BIT - 1);
-        bits |= (track.value > 0 ? VALUE_BIT : 0) | (track.calmValue > 0 ? CALM_BIT : 0);
+        bits |= (track.value > 0 ? VALUE_BIT : 0) | (track.anchorValue > 0 ? ANCHOR_BIT : 0);
         for (int lag = 0; lag < Track.LAGS; lag++) {
             bits |= track.steps[lag] == 0 ? 0 : FIRST_STEP_BIT << lag;
         }
@@ -84,6 +85,12 @@ enum Packing {
     }
 
     void read(ByteBuffer in, Track track) {
+        readVersion2(in, track);
+        track.anchorSeconds = in.getChar();
+    }
+
+    /** Version 2 ended before the anchor's time. */
+    void readVersion2(ByteBuffer in, Track track) {
         if (this == STATES) {
             readBits(in.getLong(), track);
             track.heldSeconds = in.getFloat();
@@ -93,7 +100,7 @@ enum Packing {
             Floats.readRoughly(in, track.gapSeconds);
         } else {
             readLast(in, track);
-            track.calmValue = in.getFloat();
+            track.anchorValue = in.getFloat();
             track.heldSeconds = in.getFloat();
             Floats.read(in, track.aboveMean, track.aboveLow, track.belowHigh);
             Floats.readRoughly(in, track.gapSeconds, track.steps);
@@ -106,7 +113,7 @@ enum Packing {
 
     private static void readBits(long bits, Track track) {
         readLast(bits, track);
-        track.calmValue = (bits & CALM_BIT) == 0 ? 0 : 1;
+        track.anchorValue = (bits & ANCHOR_BIT) == 0 ? 0 : 1;
         float state = (float) track.value;
         for (int lag = 0; lag < Track.LAGS; lag++) {
             track.steps[lag] = (bits & (FIRST_STEP_BIT << lag)) == 0 ? 0 : 2 * state - 1;

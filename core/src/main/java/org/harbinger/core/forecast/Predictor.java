@@ -49,17 +49,10 @@ final class Predictor {
     }
 
     static int[] widths(Kind kind) {
-        int[] widths = firstWidths(kind);
-        widths[0] += kind.family() == Family.CONTINUOUS ? Texture.INPUTS + Spikiness.INPUTS : 1;
-        return widths;
-    }
-
-    /** Of the networks in version 1 of a kind's model. Inputs are only ever added after theirs. */
-    static int[] firstWidths(Kind kind) {
         int inputs = switch (kind.family()) {
-            case TWO_STATE -> 44;
-            case COUNT -> 58;
-            case CONTINUOUS -> 52;
+            case TWO_STATE -> 45;
+            case COUNT -> 59;
+            case CONTINUOUS -> 52 + Texture.INPUTS + Spikiness.INPUTS;
         };
         return new int[] {inputs, 64, 32, new Curve(kind).parameters.length};
     }

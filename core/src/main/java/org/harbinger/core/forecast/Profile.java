@@ -242,7 +242,7 @@ final class Profile {
         Arrays.fill(exposure, 0);
         Arrays.fill(byPeriod, (byte) 0);
         highest = 0;
-        spikiness.assumeEven(0);
+        spikiness.clear();
     }
 
     void write(ByteBuffer out, Packing layout) {
@@ -265,8 +265,6 @@ final class Profile {
         in.get(byPeriod);
         if (layout == Packing.TEXTURED) {
             spikiness.read(in);
-        } else if (kind.family() == Family.CONTINUOUS) {
-            spikiness.assumeEven(speed());
         }
     }
 

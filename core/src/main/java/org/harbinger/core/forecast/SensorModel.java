@@ -17,19 +17,12 @@ final class SensorModel {
         this.kind = kind;
         this.track = new Track(kind.family());
         this.profile = new Profile(kind);
-        this.layout = layoutOf(kind);
-    }
-
-    private static Packing layoutOf(Kind kind) {
-        return Packing.of(kind.family(), Envelope.SENSOR_MODEL.version);
+        this.layout = Packing.of(kind.family());
     }
 
     /** The length of a packed model. */
     static int bytes(Kind kind) {
-        return bytes(kind, layoutOf(kind));
-    }
-
-    private static int bytes(Kind kind, Packing layout) {
+        Packing layout = Packing.of(kind.family());
         return layout.bytes(kind.family()) + Profile.bytes(layout);
     }
 
@@ -39,8 +32,9 @@ final class SensorModel {
         model.read(bytes);
         Track track = model.track;
         Envelope.SENSOR_MODEL.require(track.isSound() && model.profile.isSound(), "holds an impossible number");
-        Envelope.SENSOR_MODEL.require(
-                track.isEmpty() || kind.accepts(track.value), "holds a reading that the kind cannot have");
+        if (!track.isEmpty() && !kind.accepts(track.value)) {
+            track.clear(); // The kind's range has been narrowed since.
+        }
         return model;
     }
 
@@ -73,32 +67,21 @@ final class SensorModel {
         }
     }
 
-    /** Takes in a reading that may have met a storm, and follows what the sensor would read without it. */
-    void observe(double value, long timeMillis, Storm storm, Shift shift) {
-        float riseMillis = (float) shift.riseMillis();
-        float then = Shift.strength(storm, track.lastMillis, riseMillis);
-        float now = Shift.strength(storm, timeMillis, riseMillis);
-        float before = Maths.narrow(track.value);
-        float after = Maths.narrow(value);
-        float scale = shift.multiplies() && before > 0 && after > 0 ? Math.clamp(after / before, 0.1f, 10) : 1;
-        float calmValue = then == 0 ? before : track.calmValue;
-        // The end of a gradual rise and the start of its fall are seen late, so any change may be the storm's doing.
-        boolean moving = then != now || (riseMillis > 0 && now > 0);
-        if (then == now || kind.family() == Family.TWO_STATE) {
-            track.observe(value, timeMillis, profile);
+    /** Takes in a reading that its neighbours moved with, and keeps that out of its habits and its swing. */
+    void follow(double value, long timeMillis, boolean multiplied) {
+        if (kind.family() == Family.TWO_STATE) {
+            observe(value, timeMillis);
         } else {
-            track.jumpTo(value, timeMillis, scale);
+            boolean scaled = multiplied && track.value > 0 && value > 0;
+            track.jumpTo(value, timeMillis, scaled ? (float) Math.clamp(value / track.value, 0.1, 10) : 1);
         }
-        if (!moving && after != before) {
-            float moved = shift.multiplies() ? calmValue * scale : calmValue + after - before;
-            calmValue = kind.family() == Family.TWO_STATE ? after : Maths.narrow(moved);
-        }
-        track.calmValue = calmValue;
     }
 
     /** Whether its readings have kept to one value far longer than its habits allow. */
     boolean isStuck() {
-        return skippedChanges() > mostSkipped();
+        // A street can be closed for a long weekend.
+        boolean longEnough = kind.family() != Family.TWO_STATE || 1000 * track.heldSeconds > 4 * Profile.DAY_MILLIS;
+        return longEnough && skippedChanges() > mostSkipped();
     }
 
     /** Chance alone would allow far fewer, but streets and docks do fall quiet for a night or a weekend. */
@@ -114,22 +97,6 @@ final class SensorModel {
         return readings == 0 ? 0 : readings * profile.chanceOfChange(track.value, gapMillis);
     }
 
-    /** The end of the kind's range in a direction. */
-    double wall(int direction) {
-        return direction == Profile.UP ? kind.max() : kind.min();
-    }
-
-    /** The most that a count was seen to hold. */
-    float size() {
-        return Math.max(1, Math.max(profile.highest(), Maths.narrow(track.value)));
-    }
-
-    /** Whether a storm has moved it, by clearly more than its usual movement of {@code unit}. */
-    boolean isDisplaced(int direction, float unit) {
-        double displacement = Profile.sign(direction) * (track.value - track.calmValue);
-        return displacement > (kind.family() == Family.TWO_STATE ? 0 : 2 * unit);
-    }
-
     void clear() {
         track.clear();
         profile.clear();
@@ -141,23 +108,24 @@ final class SensorModel {
     }
 
     void read(ByteBuffer in) {
-        read(in, layout);
+        layout.read(in, track);
+        profile.read(in, layout);
     }
 
-    /** Reads a stored model of any version. Refuses one that is damaged, or is for another family. */
+    /** Reads a stored model. Refuses one that is damaged, or is for another family. */
     void read(byte[] bytes) {
         ByteBuffer in = Envelope.SENSOR_MODEL.open(kind.family(), bytes);
-        Packing stored = Packing.of(kind.family(), Envelope.versionOf(bytes));
-        Envelope.SENSOR_MODEL.require(in.remaining() == bytes(kind, stored), "has the wrong length");
+        boolean second = Envelope.versionOf(bytes) == 2;
+        int length = bytes(kind) - (second ? Character.BYTES : 0);
+        Envelope.SENSOR_MODEL.require(in.remaining() == length, "has the wrong length");
         clear();
-        read(in, stored);
-        if (Envelope.versionOf(bytes) < 3) {
+        if (second) {
+            layout.readVersion2(in, track);
+            track.anchorSeconds = track.gapSeconds[0];
             track.value = Precision.asWritten(track.value);
+            profile.read(in, layout);
+        } else {
+            read(in);
         }
-    }
-
-    private void read(ByteBuffer in, Packing stored) {
-        stored.read(in, track);
-        profile.read(in, stored);
     }
 }

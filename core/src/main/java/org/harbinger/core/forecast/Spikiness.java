@@ -22,10 +22,9 @@ final class Spikiness {
         meanRoot += share * (Math.sqrt(speed) - meanRoot);
     }
 
-    /** Becomes that of a value with bell-shaped changes, whose mean speed in each direction is given. */
-    void assumeEven(float speed) {
-        meanSquare = Math.PI * speed * speed;
-        meanRoot = 0.65 * Math.sqrt(speed);
+    void clear() {
+        meanSquare = 0;
+        meanRoot = 0;
     }
 
     /** The share of steps with any movement in a direction is at least this, by the Cauchy-Schwarz inequality. */

@@ -21,8 +21,10 @@ final class Track {
 
     long lastMillis = NEVER;
     double value;
-    /** What it would read but for a storm. In calm this is the reading before, in case a front has just passed. */
-    float calmValue;
+    /** The reading before, or the last from before its district moved, and how long before the last reading that was. */
+    float anchorValue;
+
+    float anchorSeconds;
     /** The times between the last readings, newest first, and zero where there was none. */
     final float[] gapSeconds = new float[LAGS];
     /** The changes over those gaps. */
@@ -101,7 +103,12 @@ final class Track {
             }
             updateSwing(step, gapMillis, timeMillis - gapMillis / 2, profile);
         }
-        calmValue = Maths.narrow(isEmpty() ? next : value);
+        advance(next, timeMillis);
+    }
+
+    private void advance(double next, long timeMillis) {
+        anchorValue = Maths.narrow(isEmpty() ? next : value);
+        anchorSeconds = isEmpty() ? 0 : ageMillis(timeMillis) / 1000f;
         value = next;
         lastMillis = timeMillis;
     }
@@ -135,12 +142,9 @@ final class Track {
                 other.observe(then, millisAt(lag), profile);
             }
         }
-        if (gapSeconds[0] > 0) {
-            other.calmValue = calmValue;
-        }
     }
 
-    /** Takes a reading that a front has moved, which is no part of the sensor's own swing, or has scaled it. */
+    /** Takes a reading that its neighbours moved with, which is no part of the sensor's own swing, or has scaled it. */
     void jumpTo(double next, long timeMillis, float scale) {
         for (float[] field : new float[][] {steps, aboveMean, aboveLow, belowHigh, moved}) {
             for (int i = 0; i < field.length; i++) {
@@ -149,8 +153,7 @@ final class Track {
         }
         texture.scale(scale);
         heldSeconds = 0;
-        value = next;
-        lastMillis = timeMillis;
+        advance(next, timeMillis);
     }
 
     private void updateTimeInState(float gap, boolean changed) {
@@ -181,7 +184,8 @@ final class Track {
     void clear() {
         lastMillis = NEVER;
         value = 0;
-        calmValue = 0;
+        anchorValue = 0;
+        anchorSeconds = 0;
         heldSeconds = 0;
         for (float[] field : fields) {
             Arrays.fill(field, 0);
@@ -200,7 +204,7 @@ final class Track {
                 && areSizes(expected)
                 && texture.isSound()
                 && Float.isFinite(
-                        calmValue + steps[0] + steps[1] + steps[2] + aboveMean[0] + aboveMean[1] + aboveMean[2]);
+                        anchorValue + steps[0] + steps[1] + steps[2] + aboveMean[0] + aboveMean[1] + aboveMean[2]);
     }
 
     /** Whether all could be sizes, or sums of them. */

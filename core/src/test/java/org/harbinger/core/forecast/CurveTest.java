@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -46,34 +45,6 @@ class CurveTest {
             curve.parameters[i] += 0.02f;
             assertThat((double) slopes[i]).isCloseTo((above - below) / 0.04, within(0.005));
         }
-    }
-
-    @Property(seed = "4", tries = 300)
-    void aBatchSumsWhatTheCurveAnswersOneByOne(@ForAll long seed, @ForAll @IntRange(max = 4_000_000) int ageMillis) {
-        SplittableRandom random = new SplittableRandom(seed);
-        for (Kind kind : List.of(Kind.BIKE_DOCK, Kind.AIR_MONITOR)) {
-            Curve curve = randomCurve(kind, seed);
-            curve.unit = Maths.exp(random.nextFloat(-8, 3));
-            Batch batch = new Batch(kind, curve, 32);
-            for (int questions : new int[] {32, 0, 1, 7}) {
-                float expected = 0;
-                for (int question = 0; question < questions; question++) {
-                    double last = random.nextInt(-2, 12);
-                    double edge = random.nextInt(10) == 0 ? kind.max() + 1 : random.nextInt(8);
-                    expected += curve.atLeast(last, edge, ageMillis);
-                    batch.add(last, edge);
-                }
-                assertThat(batch.drain(ageMillis)).isCloseTo(expected, within(3e-6f * questions));
-            }
-        }
-    }
-
-    @Property(seed = "5")
-    void sigmoidsInBulkMatchTheLibrarys(@ForAll @FloatRange(min = -30, max = 30) float x) {
-        float[] values = {x, 1e9f * x};
-        Maths.sigmoids(values, values.length);
-        assertThat((double) values[0]).isCloseTo(1 / (1 + Math.exp(-x)), within(2e-6));
-        assertThat((double) values[1]).isCloseTo(1 / (1 + Math.exp(-1e9 * x)), within(2e-6));
     }
 
     @Property(seed = "3")

@@ -102,8 +102,12 @@ class ForecasterTest {
         SensorModel narrowed = SensorModel.decode(town.kind, fitter.fitSensor(history));
         narrowed.track.value = (float) 35.4;
         byte[] released = narrowed.encode();
-        released[1] = 2;
-        released = Envelope.seal(ByteBuffer.wrap(released).position(released.length - Integer.BYTES));
+        // Version 2 lacks the last two bytes of the track.
+        int end = 3 + Packing.TEXTURED.bytes(town.kind.family());
+        released = Envelope.seal(ByteBuffer.allocate(released.length)
+                .put(released, 0, end - 2)
+                .put(released, end, released.length - end - Integer.BYTES)
+                .put(1, (byte) 2));
         for (byte[] model : List.of(fitter.fitSensor(history), released)) {
             town.forecaster.importModel(0, model);
             assertThat(town.probabilities(Range.atMost(35.4))[0]).isGreaterThan(0.9f);

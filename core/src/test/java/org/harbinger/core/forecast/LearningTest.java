@@ -8,6 +8,7 @@ import static org.harbinger.core.forecast.Town.HOUR;
 import static org.harbinger.core.forecast.Town.MINUTE;
 import static org.harbinger.core.forecast.Town.START;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -72,6 +73,25 @@ class LearningTest {
         }
         assertThat(held).isGreaterThan(town.size * 85 / 100);
         assertThat(width).isBetween(2 * error, 7 * error);
+    }
+
+    @Test
+    void spikesThatHistoryNeverShowedSoonMakeSmallRisksHonest() {
+        Town town = new Town(Kind.AIR_MONITOR, 1000);
+        town.loadHistory(1);
+        town.weather = (slot, calm) -> HashCommon.murmurHash3(town.now / MINUTE * 1000 + slot) % 250 == 0 ? 40 : calm;
+        Range range = Range.atLeast(30);
+        double stated = 0;
+        int wrong = 0;
+        for (int round = 0; round < 60; round++) {
+            town.run(4 * MINUTE, 4);
+            float[] chances = town.probabilities(range);
+            for (int slot = 0; round >= 30 && slot < town.size; slot++) {
+                stated += chances[slot] < 0.01 ? chances[slot] : 0;
+                wrong += chances[slot] < 0.01 && range.contains(town.truth(slot)) ? 1 : 0;
+            }
+        }
+        assertThat((double) wrong).isGreaterThan(50).isLessThan(1.5 * stated);
     }
 
     /** Marks the next two hours. The stated error must be near the real one, and the real one useful. */

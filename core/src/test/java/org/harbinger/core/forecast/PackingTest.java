@@ -21,7 +21,7 @@ class PackingTest {
             packed.read(packed.encode());
             assertThat(packed.track.lastMillis).isEqualTo(millis);
             assertThat(packed.track.value).isEqualTo(value);
-            assertThat(packed.track.calmValue).isEqualTo(exact.track.calmValue);
+            assertThat(packed.track.anchorValue).isEqualTo(exact.track.anchorValue);
             assertThat(packed.track.steps).containsExactly(exact.track.steps);
             assertThat(packed.track.aboveMean).containsExactly(exact.track.aboveMean, within(1e-3f));
         }

@@ -17,14 +17,6 @@ class SpikinessTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
-    void bellShapedChangesLookAsAModelWithoutSpikinessIsAssumedTo() {
-        Profile profile = fitAndLearn(_ -> 0.01 * random.nextGaussian());
-        float[] seen = inputs(profile);
-        profile.spikiness.assumeEven(profile.speed());
-        assertThat(seen).containsExactly(inputs(profile), within(0.1f));
-    }
-
-    @Test
     void aJumpEachDayIsRememberedThroughTheStillHoursAfterIt() {
         float[] even = inputs(fitAndLearn(_ -> 0.001 * random.nextGaussian()));
         float[] jumpy = inputs(fitAndLearn(row -> row % 144 == 1 ? 0.1 : 0.001 * random.nextGaussian()));

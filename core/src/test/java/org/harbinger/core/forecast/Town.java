@@ -18,6 +18,10 @@ final class Town {
     static final long START = 20_000 * DAY;
 
     private static final long TICK = 1000;
+    /** As a planner would, it looks at each sensor now and then, and reads one that is worth a few of its neighbours. */
+    private static final int LOOK_TICKS = 10;
+
+    private static final float SENTINEL_WORTH = 2;
 
     /** Changes what a sensor reads. */
     interface Weather {
@@ -120,20 +124,24 @@ final class Town {
 
     /** Lets time pass, reading each sensor so many times an hour on average, and the sentinels. */
     void run(long millis, double readsPerHour, Forecaster... followers) {
-        int[] due = new int[size];
         double owed = 0;
         for (long end = now + millis; now < end; now += TICK) {
-            int count = forecaster.sentinels(now, due);
-            sentinelReads += count;
-            for (owed += readsPerHour * size * TICK / HOUR; owed >= 1; owed--) {
-                due[count++] = random.nextInt(size);
-            }
-            for (int i = 0; i < count; i++) {
-                read(due[i]);
-                for (Forecaster follower : followers) {
-                    follower.learn(due[i], truth(due[i]), now);
+            for (int slot = (int) (now / TICK % LOOK_TICKS); slot < size; slot += LOOK_TICKS) {
+                if (forecaster.sharedWorth(slot, now) > SENTINEL_WORTH && random.nextBoolean()) {
+                    readWith(followers, slot);
+                    sentinelReads++;
                 }
             }
+            for (owed += readsPerHour * size * TICK / HOUR; owed >= 1; owed--) {
+                readWith(followers, random.nextInt(size));
+            }
+        }
+    }
+
+    private void readWith(Forecaster[] followers, int slot) {
+        read(slot);
+        for (Forecaster follower : followers) {
+            follower.learn(slot, truth(slot), now);
         }
     }
 

@@ -36,7 +36,7 @@ class QualityTest {
         ask(3 * HOUR);
         assertThat(quality(town.leader).warning()).isNull();
 
-        town.changeSeconds = 900;
+        town.changeSeconds = 300;
         double wrong = ask(600);
 
         Quality ruined = quality(town.leader);

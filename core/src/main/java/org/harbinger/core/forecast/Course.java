@@ -1,0 +1,304 @@
+package org.harbinger.core.forecast;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One account of the sudden moves that a district's sensors have lately made together, with the chance that it is the
+ * true one. Calm is the course with no moves. The writer thread changes its own, and publishes copies.
+ */
+final class Course {
+    private static final int MOST_MOVES = 10;
+    /** After this long, every sensor has been read again or has lost its way for reasons of its own. */
+    private static final long MEMORY_MILLIS = 2 * Profile.HOUR_MILLIS;
+
+    private static final Move[] NONE = {};
+
+    float weight;
+    /** In order of their start. The array is replaced, never changed. */
+    private Move[] moves = NONE;
+    /** Between the sizes of the moves, row by row. Also replaced, never changed. */
+    private float[] covariance = {};
+    /** How many readings have borne out its last turn. */
+    private float confirmations;
+
+    final Uptake uptake;
+
+    Course(float weight) {
+        this(weight, new Uptake());
+    }
+
+    private Course(float weight, Uptake uptake) {
+        this.weight = weight;
+        this.uptake = uptake;
+    }
+
+    Course copy(float newWeight) {
+        Course copy = new Course(newWeight, uptake.copy());
+        copy.moves = moves;
+        copy.covariance = covariance;
+        copy.confirmations = confirmations;
+        return copy;
+    }
+
+    /**
+     * This course and then a move, which ends any slope. A move of no size does only that. Where the pace changes there
+     * is also a step of unknown size, which takes up any error in the moment.
+     */
+    Course then(Move move, float newWeight) {
+        Course next = copy(newWeight);
+        next.confirmations = 0;
+        float pace = pace(move.startMillis());
+        if (isSloping()) {
+            next.moves = moves.clone();
+            next.moves[moves.length - 1] = last().endingAt(move.startMillis());
+        }
+        float bend = (move.isStep() ? 0 : move.size()) - pace;
+        if (bend != 0 && (!move.isStep() || move.size() == 0)) {
+            next.append(Move.step(move.startMillis(), 0, bend * uptake.stepStaggerSeconds()));
+        }
+        if (move.size() != 0) {
+            next.append(move);
+        }
+        return next;
+    }
+
+    private void append(Move move) {
+        if (moves.length == MOST_MOVES) {
+            mergeOldest();
+        }
+        int size = moves.length;
+        float[] grown = new float[(size + 1) * (size + 1)];
+        for (int row = 0; row < size; row++) {
+            System.arraycopy(covariance, row * size, grown, row * (size + 1), size);
+        }
+        grown[grown.length - 1] = move.variance();
+        covariance = grown;
+        moves = Arrays.copyOf(moves, size + 1);
+        moves[size] = move;
+    }
+
+    /** The second move takes over the distance of the first. */
+    private void mergeOldest() {
+        float ratio = moves[0].whole() / moves[1].whole();
+        Course rest = part(1, moves.length);
+        rest.moves[0] = moves[1].believed(moves[1].size() + ratio * moves[0].size(), moves[1].variance());
+        moves = rest.moves;
+        covariance = rest.covariance;
+    }
+
+    private Course part(int from, int to) {
+        Course part = copy(weight);
+        int size = to - from;
+        part.moves = Arrays.copyOfRange(moves, from, to);
+        part.covariance = new float[size * size];
+        for (int row = 0; row < size; row++) {
+            System.arraycopy(covariance, (from + row) * moves.length + from, part.covariance, row * size, size);
+        }
+        return part;
+    }
+
+    /** This course with its last turns, if they came close together, taken as one slope. Otherwise null. */
+    @Nullable
+    Course smoothed(long nowMillis, long closeMillis, float newWeight) {
+        int first = moves.length;
+        int turns = 0;
+        for (long next = nowMillis; first > 0 && moves[first - 1].startMillis() > next - closeMillis; first--) {
+            turns += moves[first - 1].startMillis() < next ? 1 : 0;
+            next = moves[first - 1].startMillis();
+        }
+        if (turns < 2 || (first > 0 && moves[first - 1].lastMillis() >= moves[first].startMillis())) {
+            return null;
+        }
+        long startMillis = moves[first].startMillis();
+        float pace = distance(startMillis - 1, nowMillis) * 1000 / Math.max(1000, nowMillis - startMillis);
+        return part(0, first).then(Move.slope(startMillis, pace, pace / 3), newWeight);
+    }
+
+    /** This course as it was before its last move, which is a step. */
+    Course withoutLast() {
+        return part(0, moves.length - 1);
+    }
+
+    /** How far a usual follower is going each second at a moment. */
+    float pace(long millis) {
+        float sum = 0;
+        for (Move move : moves) {
+            sum += move.startMillis() < millis && millis < move.lastMillis() ? move.size() : 0;
+        }
+        return sum;
+    }
+
+    /** The variance between sensors of the {@link #distance} that comes of a slope reaching some sooner than others. */
+    float stagger(long fromMillis, long toMillis) {
+        long reachMillis = (long) (1000 * uptake.staggerSeconds());
+        float sooner = distance(fromMillis + reachMillis, toMillis + reachMillis, false);
+        float later = distance(fromMillis - reachMillis, toMillis - reachMillis, false);
+        return Maths.square((sooner - later) / 2);
+    }
+
+    /** Absurd readings can overflow it. */
+    boolean isSound() {
+        float sum = 0;
+        for (Move move : moves) {
+            sum += move.size() + move.variance();
+        }
+        return weight > 0 && uptake.isSound() && Float.isFinite(weight + sum);
+    }
+
+    boolean isCalm() {
+        return moves.length == 0;
+    }
+
+    boolean isSloping() {
+        return !isCalm() && last().endMillis() == Move.OPEN;
+    }
+
+    Move last() {
+        return moves[moves.length - 1];
+    }
+
+    /** When a move last began or ended, or {@link Track#NEVER}. */
+    long turnMillis() {
+        return isCalm() ? Track.NEVER : last().startMillis();
+    }
+
+    /** The last move, leaving aside the step at the end of a slope. */
+    Move lastMade() {
+        boolean ended = moves.length > 1 && !moves[moves.length - 2].isStep() && last().isStep();
+        return ended ? moves[moves.length - 2] : last();
+    }
+
+    float share() {
+        return uptake.share();
+    }
+
+    float confirmations() {
+        return confirmations;
+    }
+
+    void confirm(float followed) {
+        confirmations += followed;
+    }
+
+    /** How far the district is from where it began, or zero if it has come back. */
+    float level(long nowMillis) {
+        float level = distance(Long.MIN_VALUE, nowMillis);
+        float last = isCalm() ? 0 : distance(lastMade().startMillis() - 1, nowMillis);
+        return Math.abs(level) > Math.abs(last) / 3 ? level : 0;
+    }
+
+    float largestReach(long nowMillis) {
+        float largest = 0;
+        for (Move move : moves) {
+            largest = Math.max(largest, move.reach(nowMillis));
+        }
+        return largest;
+    }
+
+    /** How far a usual follower goes between two moments. */
+    float distance(long fromMillis, long toMillis) {
+        return distance(fromMillis, toMillis, true);
+    }
+
+    private float distance(long fromMillis, long toMillis, boolean withSteps) {
+        float sum = 0;
+        for (Move move : moves) {
+            sum += withSteps || !move.isStep() ? move.size() * move.within(fromMillis, toMillis) : 0;
+        }
+        return sum;
+    }
+
+    /** The variance of that {@link #distance}. */
+    float variance(long fromMillis, long toMillis) {
+        float sum = 0;
+        for (int i = 0; i < moves.length; i++) {
+            float within = moves[i].within(fromMillis, toMillis);
+            sum += within == 0 ? 0 : within * covarianceOf(i, fromMillis, toMillis);
+        }
+        return Math.max(0, sum);
+    }
+
+    private float covarianceOf(int move, long fromMillis, long toMillis) {
+        float sum = 0;
+        for (int i = 0; i < moves.length; i++) {
+            sum += covariance[move * moves.length + i] * moves[i].within(fromMillis, toMillis);
+        }
+        return sum;
+    }
+
+    /** The moment of the step that is nearest to a time, or {@link Track#NEVER} if none is within reach, or a slope is. */
+    long stepNear(long millis, long reachMillis) {
+        long nearest = Track.NEVER;
+        long least = reachMillis;
+        for (Move move : moves) {
+            if (!move.isStep() && move.within(millis - reachMillis, millis + reachMillis) > 0) {
+                return Track.NEVER;
+            }
+            if (move.isStep() && Math.abs(move.startMillis() - millis) < least) {
+                least = Math.abs(move.startMillis() - millis);
+                nearest = move.startMillis();
+            }
+        }
+        return nearest;
+    }
+
+    /**
+     * A Kalman step on the sizes, for a reading that depends on the distance between two moments.
+     *
+     * @param slope of a reading's log likelihood in the {@link #distance}, allowing for its {@link #variance}
+     * @param curvature the negative of that slope's own
+     */
+    void correct(long fromMillis, long toMillis, float slope, float curvature) {
+        int size = moves.length;
+        float[] reach = new float[size];
+        for (int i = 0; i < size; i++) {
+            reach[i] = covarianceOf(i, fromMillis, toMillis);
+        }
+        // No one reading settles all doubt, which also keeps the covariance positive.
+        float limited = Math.min(curvature, 0.9f / (variance(fromMillis, toMillis) + Float.MIN_NORMAL));
+        moves = moves.clone();
+        covariance = covariance.clone();
+        for (int i = 0; i < size; i++) {
+            for (int j = 0; j < size; j++) {
+                covariance[i * size + j] -= reach[i] * (reach[j] * limited);
+            }
+            moves[i] = moves[i].believed(moves[i].size() + reach[i] * slope, covariance[i * size + i]);
+        }
+    }
+
+    void forgetOld(long nowMillis) {
+        // Moves go together, since one that undoes another would be wrong alone. A clock may also have been set back.
+        boolean old = !isCalm() && last().lastMillis() < nowMillis - MEMORY_MILLIS;
+        if (old || turnMillis() > nowMillis + Profile.STEP_MILLIS) {
+            moves = NONE;
+            covariance = new float[0];
+            confirmations = 0;
+        }
+    }
+
+    int bytes() {
+        return 2 * Float.BYTES + Uptake.BYTES + 1 + moves.length * Move.BYTES + covariance.length * Float.BYTES;
+    }
+
+    void write(ByteBuffer out) {
+        uptake.write(out.putFloat(weight).putFloat(confirmations));
+        out.put((byte) moves.length);
+        for (Move move : moves) {
+            move.write(out);
+        }
+        Floats.write(out, covariance);
+    }
+
+    static Course read(ByteBuffer in) {
+        Course course = new Course(in.getFloat());
+        course.confirmations = in.getFloat();
+        course.uptake.read(in);
+        course.moves = new Move[in.get()];
+        Arrays.setAll(course.moves, _ -> Move.read(in));
+        course.covariance = new float[course.moves.length * course.moves.length];
+        Floats.read(in, course.covariance);
+        return course;
+    }
+}

@@ -1,0 +1,293 @@
+package org.harbinger.core.forecast;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A district's belief about its sudden moves: the few likeliest {@link Course}s. This is Bayesian online changepoint
+ * detection (Adams and MacKay, 2007) with a beam. At each reading the best course may have turned since the one before,
+ * and the reading then weighs every course. So there is no alarm: a forecast shifts as far as the evidence goes.
+ *
+ * <p>A turn is likelier where something has moved and may move back, and where a neighbour has just turned. Writer
+ * thread only.
+ */
+final class Courses {
+    /** The mean times until a move that nothing foretells, until a move is undone, and until a slope changes. */
+    private static final float CALM_SECONDS = 200_000;
+
+    private static final float UNDO_SECONDS = 1200;
+    private static final float BEND_SECONDS = 300;
+    /** A neighbour's move comes about this much later here, if it comes. */
+    private static final float NEWS_SECONDS = 60;
+
+    /** A course is young until its last turn is this old. Young ones have places of their own, to prove themselves in. */
+    static final long YOUNG_MILLIS = 120_000;
+
+    private static final int MOST_YOUNG = 6;
+    private static final int MOST_OLD = 2;
+    private static final float LEAST_WEIGHT = 1e-6f;
+    private static final Comparator<Course> HEAVIEST_FIRST = (a, b) -> Float.compare(b.weight, a.weight);
+    /** The chance, each ten seconds, that turns close together were really one slope. */
+    private static final float SMOOTH_CHANCE = 0.1f;
+    /** What each reading leaves of the weight of a course that has shrunk to mere weather. */
+    private static final float SLIGHT_KEPT = 0.7f;
+
+    private final List<Course> beam = new ArrayList<>(List.of(new Course(1)));
+    private long readMillis;
+    private float unwatchedSeconds;
+
+    /** A neighbour's latest turn, the chance that it comes here, and when that was heard. */
+    private @Nullable Move news;
+
+    private float newsChance;
+    private long newsMillis;
+    /** The latest turn that the neighbours were told of. */
+    private long toldMillis;
+
+    Course best() {
+        return beam.getFirst();
+    }
+
+    List<Course> all() {
+        return beam;
+    }
+
+    long readMillis() {
+        return readMillis;
+    }
+
+    void learn(Follower sensor, double value) {
+        long nowMillis = sensor.atMillis;
+        long gapMillis = Math.clamp(nowMillis - readMillis, 200, Profile.STEP_MILLIS);
+        long startMillis = nowMillis - gapMillis / 2;
+        float seconds = gapMillis / 1000f;
+        Course best = best();
+        Course before = best.copy(best.weight);
+        float level = best.level(nowMillis);
+        if (best.isSloping()) {
+            add(best, Move.step(startMillis, 0, 0), seconds / BEND_SECONDS);
+        } else if (level != 0 && best.lastMade().isStep()) {
+            add(best, Move.step(startMillis, -level, 0.1f * level), seconds / undoSeconds(best, nowMillis));
+        } else if (level != 0) {
+            Move last = best.lastMade();
+            add(best, Move.slope(startMillis, -last.size(), last.size() / 2), seconds / undoSeconds(best, nowMillis));
+        }
+        Course smoothed =
+                best.smoothed(nowMillis, YOUNG_MILLIS / 2, best.weight * SMOOTH_CHANCE * Math.min(1, seconds / 10));
+        if (smoothed != null && sensor instanceof LevelFollower) {
+            beam.add(smoothed);
+        }
+        if (news != null && hasMade(best, news) && best.weight > 0.5f) {
+            news = null;
+        }
+        if (news != null) {
+            add(best, news.startingAt(startMillis), newsChanceAt(nowMillis) * Math.min(1, seconds / NEWS_SECONDS));
+        }
+        for (Course course : beam) {
+            course.weight *= sensor.teach(course, value) * (sensor.isSlight(course) ? SLIGHT_KEPT : 1);
+        }
+        // Where one reading says little, a turn may have slipped past the last several.
+        unwatchedSeconds = unwatchedSeconds * (1 - sensor.clarity()) + seconds;
+        float chance = before.weight * unwatchedSeconds * surprisesPerSecond(before, nowMillis);
+        long hiddenMillis = nowMillis - (long) (500 * unwatchedSeconds);
+        sensor.suggest(before, value, hiddenMillis, new Follower.Suggestions() {
+            @Override
+            public void add(Course course, Move move, float likelihood) {
+                branch(course, move, chance * likelihood);
+            }
+
+            @Override
+            public void revise(Course without, Move move, float likelihood) {
+                beam.add(without.then(move, before.weight * SMOOTH_CHANCE / 2 * likelihood));
+            }
+        });
+        readMillis = Math.max(nowMillis, Math.min(readMillis, nowMillis + Profile.STEP_MILLIS));
+        settle(nowMillis);
+    }
+
+    /** The longer a move has lasted, the longer it is likely to. */
+    private static float undoSeconds(Course course, long nowMillis) {
+        return UNDO_SECONDS / course.share() + Math.abs(nowMillis - course.turnMillis()) / 1000f;
+    }
+
+    private float surprisesPerSecond(Course course, long nowMillis) {
+        float rate = 1 / CALM_SECONDS + newsChanceAt(nowMillis) / (10 * NEWS_SECONDS);
+        if (course.isSloping()) {
+            return rate + course.share() / BEND_SECONDS;
+        }
+        return course.isCalm() ? rate : rate + 0.1f / undoSeconds(course, nowMillis);
+    }
+
+    /** The chance each second of a turn that no reading has shown yet. */
+    float turnsPerSecond(long nowMillis) {
+        Course best = best();
+        float undo = best.level(nowMillis) == 0 ? 0 : 1 / undoSeconds(best, nowMillis);
+        return surprisesPerSecond(best, nowMillis) + undo + newsChanceAt(nowMillis) / NEWS_SECONDS;
+    }
+
+    private float newsChanceAt(long nowMillis) {
+        // Fronts come at any speed, so the wait has a long tail.
+        float waited = Math.abs(nowMillis - newsMillis) / (1000 * NEWS_SECONDS);
+        return news == null ? 0 : newsChance / Maths.square(1 + waited);
+    }
+
+    private void add(Course before, Move move, float chance) {
+        if (chance * before.weight > LEAST_WEIGHT) {
+            float weight = before.weight * Math.min(chance, 0.5f);
+            branch(before, move, weight);
+            before.weight -= weight;
+        }
+    }
+
+    /** A move has followers of its own, unless it carries on or takes back what most sensors did. */
+    private void branch(Course before, Move move, float weight) {
+        if (move.startMillis() <= before.turnMillis() || (before.isSloping() && move.isStep() && move.size() != 0)) {
+            return;
+        }
+        boolean follows = !before.isCalm()
+                && (before.isSloping() || undoes(before, move) || (before.share() > 0.5f && !dwarfs(move, before)));
+        if (move.size() != 0 || (follows && before.isSloping())) {
+            beam.add((follows ? before : new Course(0)).then(move, weight));
+        }
+    }
+
+    private static boolean dwarfs(Move move, Course before) {
+        return move.reach(move.startMillis() + YOUNG_MILLIS / 8) > 3 * before.largestReach(move.startMillis());
+    }
+
+    private static boolean undoes(Course before, Move move) {
+        return Math.abs(before.lastMade().size() + move.size()) < Math.abs(move.size()) / 3;
+    }
+
+    /** Keeps the likeliest courses, with weights that add up to one. */
+    private void settle(long nowMillis) {
+        beam.removeIf(course -> !course.isSound());
+        if (beam.isEmpty()) {
+            clear();
+        }
+        beam.sort(HEAVIEST_FIRST);
+        float heaviest = best().weight;
+        int young = 0;
+        int old = 0;
+        int kept = 0;
+        float sum = 0;
+        for (int i = 0; i < beam.size(); i++) {
+            Course course = beam.get(i);
+            course.forgetOld(nowMillis);
+            course.weight = i == 0 ? 1 : course.weight / heaviest;
+            boolean isYoung = course.turnMillis() > nowMillis - YOUNG_MILLIS;
+            if (course.weight > LEAST_WEIGHT && (isYoung ? young++ < MOST_YOUNG : old++ < MOST_OLD)) {
+                beam.set(kept++, course);
+                sum += course.weight;
+            }
+        }
+        beam.subList(kept, beam.size()).clear();
+        for (Course course : beam) {
+            course.weight /= sum;
+        }
+    }
+
+    /** The chance that the district has turned since a time. */
+    float turnedSince(long millis) {
+        float sum = 0;
+        for (Course course : beam) {
+            sum += course.turnMillis() > millis ? course.weight : 0;
+        }
+        return sum;
+    }
+
+    /** A turn that has become sure since this was last asked, or null. */
+    @Nullable
+    Move takeNews(long nowMillis) {
+        Course best = best();
+        long turnMillis = best.turnMillis();
+        boolean fresh = turnMillis > nowMillis - YOUNG_MILLIS && Math.abs(turnMillis - toldMillis) > YOUNG_MILLIS / 2;
+        if (!fresh || turnedSince(turnMillis - YOUNG_MILLIS / 2) < 0.97f) {
+            return null;
+        }
+        Move last = best.lastMade();
+        toldMillis = turnMillis;
+        news = null;
+        return last.isStep() || best.isSloping()
+                ? last.believed(last.size(), last.variance() + Maths.square(0.15f * last.size()))
+                : Move.step(turnMillis, 0, 0);
+    }
+
+    /** Hears of a neighbour's turn, which has this chance of coming here too. Returns whether that changed anything. */
+    boolean hear(Move move, float chance, long nowMillis) {
+        float known = newsChanceAt(nowMillis);
+        Course best = best();
+        boolean repeated = news != null
+                && news.size() * move.size() >= 0
+                && Math.abs(nowMillis - newsMillis) < Profile.STEP_MILLIS
+                && chance < 0.8f * newsChance;
+        if (repeated
+                || chance <= known
+                || turnedSince(move.startMillis() - YOUNG_MILLIS / 2) > 0.5f
+                || hasMade(best, move)) {
+            return false;
+        }
+        news = move;
+        newsChance = chance;
+        newsMillis = nowMillis;
+        // It may be here already, in the time since the last reading.
+        long startMillis = (Math.clamp(readMillis, move.startMillis(), Math.max(move.startMillis(), nowMillis))
+                        + move.startMillis())
+                / 2;
+        add(best, move.startingAt(startMillis), (chance - known) / 2);
+        settle(nowMillis);
+        return true;
+    }
+
+    /** A slow front is news again from each district that it reaches, also to those that it has passed. */
+    private static boolean hasMade(Course course, Move move) {
+        return !course.isCalm()
+                && course.share() > 0.5f
+                && course.lastMade().size() * move.size() > 0
+                && move.startMillis() - course.turnMillis() < Profile.HOUR_MILLIS / 4;
+    }
+
+    void clear() {
+        beam.clear();
+        beam.add(new Course(1));
+        news = null;
+    }
+
+    int bytes() {
+        return 3 * Long.BYTES
+                + 2 * Float.BYTES
+                + 2
+                + Move.BYTES
+                + beam.stream().mapToInt(Course::bytes).sum();
+    }
+
+    void write(ByteBuffer out) {
+        out.putLong(readMillis)
+                .putLong(newsMillis)
+                .putLong(toldMillis)
+                .putFloat(newsChance)
+                .putFloat(unwatchedSeconds);
+        out.put((byte) (news == null ? 0 : 1));
+        if (news != null) {
+            news.write(out);
+        }
+        out.put((byte) beam.size());
+        beam.forEach(course -> course.write(out));
+    }
+
+    void read(ByteBuffer in) {
+        readMillis = in.getLong();
+        newsMillis = in.getLong();
+        toldMillis = in.getLong();
+        newsChance = in.getFloat();
+        unwatchedSeconds = in.getFloat();
+        news = in.get() == 0 ? null : Move.read(in);
+        beam.clear();
+        for (int left = in.get(); left > 0; left--) {
+            beam.add(Course.read(in));
+        }
+    }
+}

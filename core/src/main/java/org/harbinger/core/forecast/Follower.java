@@ -1,0 +1,175 @@
+package org.harbinger.core.forecast;
+
+import java.util.List;
+import org.harbinger.api.Family;
+
+/**
+ * How one sensor would follow a {@link Course} of its district, from its last reading on. For one thread at a time, and
+ * for the sensor whose model and curve are loaded.
+ *
+ * <p>The sensor's <em>anchor</em> is its reading from before the district moved. What it did between that and its last
+ * reading shows whether it follows, and how far, and so what it will give back when the move is undone.
+ */
+abstract sealed class Follower permits StateFollower, LevelFollower {
+    /** Neighbours hear of a turn once this many readings have borne it out. */
+    static final float CONFIRMATIONS = 5;
+
+    private static final long STAGGER_REACH_MILLIS = 150_000;
+    private static final float LEAST_CHANCE = 0.02f;
+
+    final SensorModel model;
+    final Track track;
+    final Curve curve;
+
+    /** The moment of the forecast or the reading, and the last reading's age then. */
+    long atMillis;
+
+    long ageMillis;
+    /** From the district's centre, in its radii. */
+    float east;
+
+    float north;
+
+    // Times on the clock of the course in hand, which runs late for a sensor that its front reaches late.
+    long anchorMillis;
+    long lastMillis;
+    long nowMillis;
+    /** The last reading's time, or else that of a step which came sooner or later here than in the district. */
+    long fromMillis;
+
+    /** The other side of such a step, and the chance of that. */
+    private long otherFromMillis;
+
+    private float otherChance;
+
+    Follower(SensorModel model, Curve curve) {
+        this.model = model;
+        this.track = model.track;
+        this.curve = curve;
+    }
+
+    static Follower of(SensorModel model, Curve curve, Scale scale) {
+        return model.kind.family() == Family.TWO_STATE
+                ? new StateFollower(model, curve)
+                : new LevelFollower(model, curve, scale);
+    }
+
+    /** Whether the course could change the forecast of a sensor last read at that time. */
+    static boolean concerns(Course course, long lastMillis) {
+        return !course.isCalm()
+                && (course.last().lastMillis() > lastMillis - STAGGER_REACH_MILLIS || course.level(lastMillis) != 0);
+    }
+
+    /** Call first, once the model and the curve for that moment are loaded. */
+    void lookAt(long millis) {
+        atMillis = millis;
+        ageMillis = track.ageMillis(millis);
+    }
+
+    /** Call for each sensor, before {@link #lookAt}. */
+    final void standAt(District district, double lat, double lon) {
+        east = district.eastOf(lon);
+        north = district.northOf(lat);
+    }
+
+    /** The chance that the sensor is at least at an edge inside the kind's range, given that chance if it were alone. */
+    final float atLeast(List<Course> courses, double edge, float alone) {
+        float sum = 0;
+        for (Course course : courses) {
+            place(course);
+            float chance = atLeastFromPlace(course, edge, alone);
+            if (otherChance * course.weight > LEAST_CHANCE) {
+                fromMillis = otherFromMillis;
+                chance += otherChance * (atLeastFromPlace(course, edge, alone) - chance);
+            }
+            sum += course.weight * chance;
+        }
+        // Values near the limits of a float can overflow.
+        return Float.isNaN(sum) ? alone : Math.clamp(sum, 0, 1);
+    }
+
+    /** Corrects the course by a reading, and returns the reading's likelihood under it as it was. */
+    final float teach(Course course, double value) {
+        place(course);
+        return teachFromPlace(course, value);
+    }
+
+    /** Whether the course moved this sensor between its anchor and its last reading, so that the anchor is to be kept. */
+    final boolean wasMoved(Course course) {
+        place(course);
+        return isFarFromAnchor(course.distance(anchorMillis, fromMillis));
+    }
+
+    /** Whether the course, more than the sensor's own life, explains a reading. */
+    final boolean isMoved(Course course, double value) {
+        place(course);
+        return followed(course, value);
+    }
+
+    /** Whether a reading shows that the sensor went with a district that has moved. */
+    abstract boolean followed(Course course, double value);
+
+    /** Works out on which side of a step the last reading fell, from the time and from what it showed. */
+    final void place(Course course) {
+        long delayMillis = course.uptake.delayMillis(east, north);
+        nowMillis = atMillis - delayMillis;
+        lastMillis = track.lastMillis - delayMillis;
+        anchorMillis = lastMillis - (long) (1000 * track.anchorSeconds);
+        fromMillis = lastMillis;
+        otherChance = 0;
+        long stepMillis = course.stepNear(fromMillis, STAGGER_REACH_MILLIS);
+        if (stepMillis == Track.NEVER || stepMillis <= anchorMillis) {
+            return;
+        }
+        float lead = (fromMillis - stepMillis) / (1000 * course.uptake.stepStaggerSeconds());
+        float prior = 0.5f + 0.5f * lead / Maths.sqrt(1 + lead * lead);
+        float after = prior * likelihoodOfLast(course, course.distance(anchorMillis, stepMillis));
+        float before = (1 - prior) * likelihoodOfLast(course, course.distance(anchorMillis, stepMillis - 1));
+        fromMillis = after > before ? stepMillis : stepMillis - 1;
+        otherFromMillis = after > before ? stepMillis - 1 : stepMillis;
+        otherChance = Math.min(after, before) / (after + before + Float.MIN_NORMAL);
+    }
+
+    /** From 0 to 1, how much of its district a course has been seen to move. */
+    abstract float shareMoved(Course course);
+
+    /** Whether a course's last move has turned out to be too small to be anything but weather. */
+    final boolean isSlight(Course course) {
+        if (course.isCalm() || course.turnMillis() < atMillis - Profile.STEP_MILLIS) {
+            return false;
+        }
+        Move move = course.lastMade();
+        return move.reach(atMillis + Courses.YOUNG_MILLIS) < leastMove();
+    }
+
+    /** Anything smaller is weather. */
+    abstract float leastMove();
+
+    /** The variance of what one reading says of a distance, for an ordinary sensor that follows. */
+    abstract float noise();
+
+    /** From 0 to 1, how far one reading goes toward telling a move from none. */
+    abstract float clarity();
+
+    /** Of the last reading given the anchor, if the district went this far between them. */
+    abstract float likelihoodOfLast(Course course, float distance);
+
+    /** Whether a distance stands out from what the sensor did alone between its anchor and its last reading. */
+    abstract boolean isFarFromAnchor(float distance);
+
+    abstract float atLeastFromPlace(Course course, double edge, float alone);
+
+    abstract float teachFromPlace(Course course, double value);
+
+    /** Offers the moves that would explain a reading which the course does not, had they begun at that time. */
+    abstract void suggest(Course course, double value, long startMillis, Suggestions out);
+
+    /** Takes courses that would explain a reading. */
+    interface Suggestions {
+        /** The likelihood is the reading's, averaged over the sizes that such a move might have had. */
+        void add(Course before, Move move, float likelihood);
+
+        /** Takes a new account of a move that the course already has. */
+        void revise(Course without, Move move, float likelihood);
+    }
+}

@@ -1,0 +1,247 @@
+package org.harbinger.core.forecast;
+
+import org.harbinger.api.Family;
+
+/**
+ * A count or a continuous value. It either stands by or follows, and then goes the district's distance times a gain of
+ * its own. Readings are judged by Student's t with two degrees of freedom, so one wild sensor proves little.
+ */
+final class LevelFollower extends Follower {
+    /** A move's size is taken to be uniform in its logarithm, over three powers of ten each way. */
+    private static final float SIZES_PER_LOG = 0.07f;
+    /** However often a sensor has shown its gain, the next may differ by this much of it. */
+    private static final float LEAST_GAIN_DOUBT = 0.04f;
+    /** The standard deviation of the logistic distribution whose scale is one. */
+    private static final float LOGISTIC_SPREAD = 1.8f;
+
+    /** A move is this many usual swings at least. Counts have fewer spikes to be mistaken for one. */
+    private static final float LEAST_SWINGS = 10;
+
+    private static final float LEAST_COUNT_SWINGS = 3;
+
+    private final Scale scale;
+
+    // What the sensor does alone, on the scale: its expected change and its spread up to now, and its spread in a step.
+    private float ownChange;
+    private float ownSpread;
+    private float stepSpread;
+
+    // What it does under the course in hand: the chance that it follows and, if so, its gain and its further change.
+    private float follows;
+    private float gain;
+    private float change;
+    private float changeVariance;
+    private boolean untested;
+
+    LevelFollower(SensorModel model, Curve curve, Scale scale) {
+        super(model, curve);
+        this.scale = scale;
+    }
+
+    @Override
+    void lookAt(long millis) {
+        super.lookAt(millis);
+        curve.summarise(ageMillis);
+        float least = model.kind.family() == Family.COUNT ? 0.5f : 0.3f * curve.unit;
+        ownChange = scale.between(track.value, track.value + curve.centre);
+        ownSpread = onScale(track.value, Math.max(least, curve.spread));
+        // The swing may have been swollen by the very move that is being judged.
+        float usual = Math.max(least / 10, Math.min(curve.unit, 6 * model.profile.speed()));
+        stepSpread = onScale(scale.isLogarithmic() ? Math.max(track.value, track.anchorValue) : 0, usual);
+    }
+
+    private float onScale(double value, float spread) {
+        return Math.max(1e-9f, scale.between(value, value + spread));
+    }
+
+    private float varianceFromAnchor() {
+        return stepSpread * stepSpread * (0.2f + 1000 * track.anchorSeconds / Profile.STEP_MILLIS);
+    }
+
+    private static float density(float error, float variance) {
+        float widened = 2 * variance + error * error;
+        return variance / widened / Maths.sqrt(widened) + Float.MIN_NORMAL;
+    }
+
+    /** As much of a distance as a value has room to go. */
+    private float withinRange(double value, float distance) {
+        boolean counts = model.kind.family() == Family.COUNT;
+        double top = counts ? Math.max(value, model.profile.highest()) : model.kind.max();
+        return Math.max(scale.between(value, model.kind.min()), Math.min(distance, scale.between(value, top)));
+    }
+
+    private float followedDensity(Course course, float distance) {
+        float error = scale.between(track.anchorValue, track.value) - withinRange(track.anchorValue, distance);
+        return course.uptake.shareAt(east, north)
+                * density(
+                        error,
+                        varianceFromAnchor()
+                                + course.stagger(anchorMillis, lastMillis)
+                                + course.uptake.variety() * distance * distance);
+    }
+
+    @Override
+    float likelihoodOfLast(Course course, float distance) {
+        float stoodBy = density(scale.between(track.anchorValue, track.value), varianceFromAnchor());
+        return followedDensity(course, distance) + (1 - course.uptake.shareAt(east, north)) * stoodBy;
+    }
+
+    @Override
+    float shareMoved(Course course) {
+        return course.confirmations() < CONFIRMATIONS ? 0 : course.share();
+    }
+
+    @Override
+    float noise() {
+        return Maths.square(leastMove());
+    }
+
+    @Override
+    float clarity() {
+        return 1;
+    }
+
+    @Override
+    float leastMove() {
+        return (model.kind.family() == Family.COUNT ? LEAST_COUNT_SWINGS : LEAST_SWINGS)
+                * scale.usualSwing()
+                * Maths.exp(Math.max(0, curve.widening));
+    }
+
+    @Override
+    boolean followed(Course course, double value) {
+        // Where few sensors move together, that is part of their ordinary lives.
+        float distance = course.distance(fromMillis, nowMillis);
+        return course.uptake.shareAt(east, north) > 0.5f
+                && distance * distance > 2 * ownSpread * ownSpread
+                && scale.between(track.value, value) * distance >= 0;
+    }
+
+    @Override
+    boolean isFarFromAnchor(float distance) {
+        return distance * distance > 2 * varianceFromAnchor();
+    }
+
+    private void follow(Course course) {
+        float before = course.distance(anchorMillis, fromMillis);
+        float since = course.distance(fromMillis, nowMillis);
+        follows = course.uptake.shareAt(east, north);
+        gain = 1;
+        float gainVariance = course.uptake.variety();
+        float unseen = 0;
+        untested = !isFarFromAnchor(before);
+        if (before != 0) {
+            follows = followedDensity(course, before) / likelihoodOfLast(course, before);
+            float shown = scale.between(track.anchorValue, track.value);
+            float shared = course.uptake.variety() * before * before + course.variance(anchorMillis, fromMillis);
+            float trust = shared / (shared + varianceFromAnchor() + course.stagger(anchorMillis, fromMillis));
+            boolean stopped = withinRange(track.value, before) == 0;
+            if (stopped && Math.abs(shown) < Math.abs(before)) {
+                // An empty dock has gone on moving unseen.
+                unseen = before - shown;
+            } else {
+                gain = Math.clamp(1 + trust * (shown / before - 1), 0, 4);
+            }
+            gainVariance *= 1 - trust;
+        }
+        change = gain * since;
+        change += unseen;
+        changeVariance = (gainVariance + Maths.square(LEAST_GAIN_DOUBT)) * since * since
+                + unseen * unseen / 8
+                + gain * gain * (course.variance(fromMillis, nowMillis) + course.stagger(fromMillis, nowMillis));
+    }
+
+    @Override
+    float atLeastFromPlace(Course course, double edge, float alone) {
+        follow(course);
+        if (changeVariance == 0) {
+            return alone;
+        }
+        // The sensor's own distribution, moved, gives way to a plain bell as the doubt about the move outgrows it.
+        float ownVariance = ownSpread * ownSpread;
+        float blurred = changeVariance / (changeVariance + ownVariance);
+        float needed = scale.between(track.value, track.value + curve.changeTo(track.value, edge));
+        float spread = Maths.sqrt(ownVariance + changeVariance);
+        float bell = Maths.sigmoid((ownChange + change - needed) * LOGISTIC_SPREAD / spread);
+        float moved = blurred > 0.9f
+                ? bell
+                : curve.atLeast(track.value + scale.changeOf(track.value, change), edge, ageMillis);
+        return alone + follows * (moved + blurred * (bell - moved) - alone);
+    }
+
+    @Override
+    float teachFromPlace(Course course, double value) {
+        float surprise = scale.between(track.value, value) - ownChange;
+        float alone = density(surprise, ownSpread * ownSpread);
+        follow(course);
+        if (changeVariance == 0) {
+            return alone;
+        }
+        boolean stopped = withinRange(value, change) == 0;
+        float error = stopped && (surprise - change) * change < 0 ? 0 : surprise - change;
+        float variance = ownSpread * ownSpread + changeVariance;
+        float expected = stopped && error == 0 ? ownSpread * ownSpread : variance;
+        float followed = follows * density(error, expected);
+        float likelihood = followed + (1 - follows) * alone;
+        float credit = followed / likelihood;
+        // A value that has come to the end of its range says only that the move was at least so large.
+        float weight = stopped && error == 0 ? 0 : credit * Math.min(1, 3 / (2 + error * error / variance));
+        float doubt = gain * gain * (course.variance(fromMillis, nowMillis) + course.stagger(fromMillis, nowMillis));
+        if (untested && !(stopped && value == track.value) && change * change > 4 * ownSpread * ownSpread) {
+            float strayed = (error * error - ownSpread * ownSpread - doubt) / (change * change);
+            course.uptake.witness(
+                    east, north, credit, weight == 0 ? course.uptake.variety() : Math.clamp(strayed, -0.2f, 0.6f));
+        }
+        float staggered = gain * gain * course.stagger(fromMillis, nowMillis) / variance;
+        float staggerSlope = follows * staggered * (3 * error * error / (2 * variance + error * error) - 0.7f);
+        float perDelay = gain * (course.pace(fromMillis) - course.pace(nowMillis));
+        course.uptake.time(east, north, weight * perDelay * error / variance, staggerSlope);
+        course.confirm(change * change > 4 * ownSpread * ownSpread && weight > 0 ? credit : 0);
+        course.correct(fromMillis, nowMillis, weight * gain * error / variance, weight * gain * gain / variance);
+        return likelihood;
+    }
+
+    @Override
+    void suggest(Course course, double value, long startMillis, Suggestions out) {
+        if (startMillis <= track.lastMillis) {
+            return;
+        }
+        place(course);
+        follow(course);
+        float surprise = scale.between(track.value, value) - ownChange;
+        boolean trusted = follows > 0.5f;
+        float left = surprise - (trusted ? change : 0);
+        float variance = ownSpread * ownSpread + (trusted ? changeVariance : 0);
+        if (left * left > 9 * variance && (course.confirmations() < 2 * CONFIRMATIONS || course.share() < 0.7f)) {
+            suggestSlopeForStep(course, surprise, out);
+        }
+        // Where most have moved, one that stood by says nothing of what they do next. Small changes are weather.
+        if (left * left < 4 * variance || Math.abs(left) < leastMove() || (!trusted && course.share() > 0.5f)) {
+            return;
+        }
+        float size = left / Math.max(gain, 0.5f);
+        float doubt = Maths.sqrt(variance + course.uptake.variety() * size * size);
+        float likelihood = SIZES_PER_LOG / 2 / Math.abs(left);
+        out.add(course, Move.step(startMillis, size, doubt), likelihood);
+        // A slope is too small to see at first, so it began somewhat earlier.
+        long slopeMillis = Math.max(track.lastMillis, startMillis - (long) (1000 * course.uptake.stepStaggerSeconds()));
+        float seconds = (nowMillis - slopeMillis) / 1000f;
+        float pace = course.pace(nowMillis) + size / seconds;
+        out.add(course, Move.slope(slopeMillis, pace, size / seconds / 1.5f), likelihood);
+    }
+
+    /** The first readings on a slope look like a step, until a sensor goes further. */
+    private void suggestSlopeForStep(Course course, float surprise, Suggestions out) {
+        boolean stepped = !course.isCalm() && course.lastMade().isStep();
+        if (stepped
+                && course.turnMillis() > nowMillis - Profile.STEP_MILLIS / 2
+                && course.last().size() * surprise > 0) {
+            long startMillis = course.turnMillis() - (long) (1000 * course.uptake.stepStaggerSeconds());
+            Course without = course.withoutLast();
+            float pace = 1000 * surprise / Math.max(1000, nowMillis - Math.max(startMillis, lastMillis));
+            if (startMillis > without.turnMillis()) {
+                out.revise(without, Move.slope(startMillis, pace, pace / 2), 0.5f / Math.abs(surprise));
+            }
+        }
+    }
+}

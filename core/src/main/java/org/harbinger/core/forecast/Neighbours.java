@@ -1,0 +1,149 @@
+package org.harbinger.core.forecast;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.core.table.SensorTable;
+
+/**
+ * What a shard's sensors share, at two speeds. The shard and each {@link District} have {@link Weather}, which tilts and
+ * widens every curve a little. Each district also has {@link Courses} for its sudden moves, which it passes on to the
+ * others. Every reading teaches both. Any thread may forecast; the rest is the writer's.
+ */
+final class Neighbours {
+    /** In a district. A reading of two states says less, so theirs hold three times as many. */
+    private static final int USUAL_SENSORS = 170;
+
+    private static final float DRIFT_FADE_MILLIS = 2_400_000;
+    private static final float SPREAD_FADE_MILLIS = 7_200_000;
+    private static final float SHARD_DRIFT_VARIANCE = 0.02f;
+    private static final float SHARD_SPREAD_VARIANCE = 0.05f;
+    /** How fast the shard learns how much its districts differ, and the limits of that. */
+    private static final float VARIANCE_RATE = 0.02f;
+
+    private static final float LEAST_VARIANCE = 0.002f;
+    private static final float MOST_VARIANCE = 1;
+    /** The chance that a move which all of a district made reaches the next one. */
+    private static final float NEWS_CHANCE = 0.6f;
+
+    private static final float LEAST_NEWS_CHANCE = 0.005f;
+    /** News is half as likely to come this many districts away. */
+    private static final float NEWS_REACH = 3;
+
+    final Scale scale = new Scale();
+    final Districts districts;
+
+    private final Kind kind;
+    private final IntConsumer forget;
+    private final List<District> changed = new ArrayList<>();
+    private final Weather drift = new Weather();
+    private final Weather spread = new Weather();
+    /** Of the districts' drifts and spreads. Where sensors share nothing these dwindle, and so does the weather. */
+    private float driftVariance = 0.05f;
+
+    private float spreadVariance = 0.02f;
+
+    /** {@code forget} is given each slot whose forecast has changed at once, though it was not read. */
+    Neighbours(Kind kind, SensorTable table, IntConsumer forget) {
+        this.kind = kind;
+        this.forget = forget;
+        districts = new Districts(table, kind.family() == Family.TWO_STATE ? 3 * USUAL_SENSORS : USUAL_SENSORS);
+    }
+
+    /** Gives a sensor's own curve the weather around it. */
+    void tilt(int slot, Curve curve, double last, long nowMillis) {
+        District district = districts.of(slot);
+        curve.tilt(
+                last,
+                drift.at(nowMillis, DRIFT_FADE_MILLIS) + district.drift.at(nowMillis, DRIFT_FADE_MILLIS),
+                spread.at(nowMillis, SPREAD_FADE_MILLIS) + district.spread.at(nowMillis, SPREAD_FADE_MILLIS));
+    }
+
+    /** Learns sudden moves from a reading, and returns the likeliest course of the sensor's district. */
+    Course learnMoves(int slot, Follower sensor, double value) {
+        District district = districts.of(slot);
+        district.courses.learn(sensor, value);
+        float share = sensor.shareMoved(district.courses.best());
+        Move news = share > 0.5f ? district.courses.takeNews(sensor.atMillis) : null;
+        publish(district, sensor);
+        if (news != null) {
+            float chance = NEWS_CHANCE * share * share;
+            for (District other : districts.all()) {
+                float apart =
+                        other.metersTo(district.centre) / (NEWS_REACH * (other.radiusMeters + district.radiusMeters));
+                float reaches = chance / (1 + apart * apart);
+                if (other != district
+                        && reaches > LEAST_NEWS_CHANCE
+                        && other.courses.hear(news, reaches, sensor.atMillis)) {
+                    publish(other, sensor);
+                }
+            }
+        }
+        return district.courses.best();
+    }
+
+    private void publish(District district, Follower sensor) {
+        long nowMillis = sensor.atMillis;
+        boolean wasChanging = district.outlook.isChanging(nowMillis);
+        district.outlook = Outlook.of(district.courses, nowMillis, sensor.noise(), sensor.clarity());
+        if (!wasChanging && district.outlook.isChanging(nowMillis)) {
+            changed.add(district);
+        }
+    }
+
+    /** Call after each reading, holding no lock. */
+    void forgetChanged() {
+        changed.forEach(district -> district.slots.forEach(forget));
+        changed.clear();
+    }
+
+    /** Learns from a reading that no sudden move explains, given the slopes of its log loss in the tilted curve. */
+    void learnWeather(int slot, Curve curve, double last, float[] slopes, long nowMillis) {
+        District district = districts.of(slot);
+        float driftSlope = curve.driftSlope(last, slopes);
+        float spreadSlope = curve.spreadSlope(slopes);
+        driftVariance = refined(driftVariance, driftSlope * district.drift.at(nowMillis, DRIFT_FADE_MILLIS));
+        spreadVariance = refined(spreadVariance, spreadSlope * district.spread.at(nowMillis, SPREAD_FADE_MILLIS));
+        district.drift.learn(driftSlope, nowMillis, DRIFT_FADE_MILLIS, driftVariance);
+        district.spread.learn(spreadSlope, nowMillis, SPREAD_FADE_MILLIS, spreadVariance);
+        drift.learn(driftSlope, nowMillis, DRIFT_FADE_MILLIS, SHARD_DRIFT_VARIANCE);
+        spread.learn(spreadSlope, nowMillis, SPREAD_FADE_MILLIS, SHARD_SPREAD_VARIANCE);
+    }
+
+    void learnScale(double value, float unit) {
+        if (scale.learn(value, unit, kind.family() == Family.CONTINUOUS)) {
+            for (District each : districts.all()) {
+                each.courses.clear();
+                each.outlook = Outlook.CALM;
+            }
+        }
+    }
+
+    /** If readings keep going further the way that their district's weather leant, districts differ more than was thought. */
+    private static float refined(float variance, float lossSlope) {
+        return Math.clamp(variance * (1 - VARIANCE_RATE * Maths.limit(lossSlope, 2)), LEAST_VARIANCE, MOST_VARIANCE);
+    }
+
+    int bytes() {
+        return Scale.BYTES + 2 * Weather.BYTES + 2 * Float.BYTES + districts.bytes();
+    }
+
+    void write(ByteBuffer out) {
+        scale.write(out);
+        drift.write(out);
+        spread.write(out);
+        districts.write(out.putFloat(driftVariance).putFloat(spreadVariance));
+    }
+
+    void read(ByteBuffer in) {
+        scale.read(in);
+        drift.read(in);
+        spread.read(in);
+        driftVariance = in.getFloat();
+        spreadVariance = in.getFloat();
+        districts.read(in);
+    }
+}
