@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.lab.evidence.Write;
@@ -76,18 +77,24 @@ public enum Drill implements Supplier<Map<String, Long>> {
         }
     },
 
-    /** All power fails while writes are being acknowledged. */
-    BLACKOUT(Duration.ofMinutes(1), new Event.Move(1_000, 100, 20_000)) {
+    /** All power fails while writes are being acknowledged. One disk that keeps an unsynced write saves it, so it recurs. */
+    BLACKOUT(
+            Duration.ofMinutes(2),
+            LongStream.range(0, 6)
+                    .mapToObj(blackout -> new Event.Move(10_000 + 15_000 * blackout, 40, 5_000))
+                    .toArray(Event[]::new)) {
         @Override
         void perform(Rig rig) {
-            letPass(rig, 10);
-            rig.servers().forEach(server -> server.machine().disk().slow(Duration.ofSeconds(1)));
-            letPass(rig, 5);
-            for (SimServer server : rig.servers()) {
-                server.machine().losePower();
-                server.crash();
-                server.machine().disk().slow(SimDisk.USUAL_SYNC);
-                server.start();
+            for (int blackout = 0; blackout < 6; blackout++) {
+                letPass(rig, 10);
+                rig.servers().forEach(server -> server.machine().disk().slow(Duration.ofSeconds(1)));
+                letPass(rig, 5);
+                for (SimServer server : rig.servers()) {
+                    server.machine().losePower();
+                    server.crash();
+                    server.machine().disk().slow(SimDisk.USUAL_SYNC);
+                    server.start();
+                }
             }
         }
     },
