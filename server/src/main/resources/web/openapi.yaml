@@ -358,6 +358,13 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/quality:
+    get:
+      tags: [Cluster]
+      summary: Estimate how right each kind's answers are
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Quality"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/settings:
     get:
       tags: [Cluster]
@@ -777,6 +784,50 @@ components:
         sensors: {type: integer}
         poll_s: {type: number, description: "Answers aim to be as good as polling this often"}
         servers: {type: array, items: {$ref: "#/components/schemas/ServerOverview"}}
+        quality: {type: array, items: {$ref: "#/components/schemas/RecentQuality"}}
+    RecentQuality:
+      type: object
+      description: Estimates for the last ten minutes or so, as in QualityWindow
+      required: [kind, missed, "false", poller_missed, poller_false, unchecked, meets_aim]
+      properties:
+        kind: {type: string}
+        missed: {type: [number, "null"]}
+        "false": {type: [number, "null"]}
+        poller_missed: {type: [number, "null"]}
+        poller_false: {type: [number, "null"]}
+        unchecked: {type: [number, "null"]}
+        meets_aim: {type: boolean}
+    Quality:
+      type: object
+      required: [kinds]
+      properties:
+        kinds: {type: array, items: {$ref: "#/components/schemas/KindQuality"}}
+    KindQuality:
+      type: object
+      required: [kind, sensors, day, recent, age_s, contacts_per_sensor_hour, meets_aim, warning]
+      properties:
+        kind: {type: string}
+        sensors: {type: integer}
+        day: {$ref: "#/components/schemas/QualityWindow"}
+        recent: {$ref: "#/components/schemas/QualityWindow"}
+        age_s: {type: [object, "null"], additionalProperties: {type: integer}, description: "p50, p90 and p99 of the readings under recent answers"}
+        contacts_per_sensor_hour: {type: [number, "null"], description: "Over the day"}
+        meets_aim: {type: boolean}
+        warning: {type: [string, "null"], description: "How it misses its aim"}
+    QualityWindow:
+      type: object
+      description: Estimates as fractions, null where nothing is known. Silent sensors are left out.
+      required: [seconds, queries, missed, "false", poller_missed, poller_false, unchecked, calibration_error, surprise]
+      properties:
+        seconds: {type: integer}
+        queries: {type: integer, description: "A herd counts as a few"}
+        missed: {type: [number, "null"], description: "True matches that were not claimed"}
+        "false": {type: [number, "null"], description: "Claims that did not match"}
+        poller_missed: {type: [number, "null"], description: "The same for polling every quality_poll_s"}
+        poller_false: {type: [number, "null"]}
+        unchecked: {type: [number, "null"]}
+        calibration_error: {type: [number, "null"], description: "The gap between stated and observed match rates"}
+        surprise: {type: [number, "null"], description: "Readings that contradicted their forecast, over how many should have"}
     ServerOverview:
       type: object
       required: [name, state, up_ms, contacts]
@@ -787,13 +838,14 @@ components:
         contacts: {type: object, additionalProperties: {type: integer}, description: "Since it started, by purpose; empty if it did not answer"}
     Status:
       type: object
-      required: [health, sensors, servers, groups, problems, silent_gateways]
+      required: [health, sensors, servers, groups, problems, silent_gateways, warnings]
       properties:
         health: {enum: [healthy, degraded, impaired]}
         sensors: {type: integer}
         servers: {type: array, items: {$ref: "#/components/schemas/ServerStatus"}}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         problems: {type: array, items: {$ref: "#/components/schemas/Finding"}, description: "Worst first"}
+        warnings: {type: array, items: {type: string}, description: "Kinds whose answers miss their aim. They leave the health alone."}
         silent_gateways: {type: array, items: {type: string}}
     ServerStatus:
       type: object

@@ -43,6 +43,7 @@ public final class Main {
             GatewayCommand.class,
             SearchCommand.class,
             StatusCommand.class,
+            QualityCommand.class,
             ImportCommand.class,
             ExportCommand.class,
             SensorsCommand.class,

@@ -52,5 +52,8 @@ final class StatusCommand implements Callable<Integer> {
                     problem.path("what").asString(),
                     problem.path("action").asString());
         }
+        for (JsonNode warning : status.path("warnings")) {
+            System.out.printf("%n[warning] %s%n  What to do: see harbinger quality%n", warning.asString());
+        }
     }
 }

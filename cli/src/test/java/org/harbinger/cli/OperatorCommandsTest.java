@@ -128,6 +128,7 @@ class OperatorCommandsTest {
             run(0, "import docks.csv --kind bike-dock --gateway south");
             assertThat(run(0, "search --kind bike-dock --gte 5 --confidence 1 --wait-ms 4000"))
                     .contains("verified-match");
+            assertThat(run(0, "quality")).contains("bike-dock", "poller's");
             assertThat(run(0, "sensors contacts d1")).contains("reading");
             assertThat(run(0, "sensors estimate d1 --gte 5")).containsPattern("probability +0\\.9");
             try (HarbingerClient client =

@@ -11,6 +11,7 @@ import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.ContactTotals;
+import org.harbinger.index.audit.QualitySurvey;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.FieldFaults;
@@ -83,6 +84,8 @@ public interface IndexNode {
     ContactAudit audit();
 
     ContactTotals contactTotals();
+
+    QualitySurvey quality();
 
     /** By each shard that this server leads. */
     List<FieldFaults> fieldFaults();

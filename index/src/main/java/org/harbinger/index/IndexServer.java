@@ -20,6 +20,7 @@ import org.harbinger.index.admin.Admin;
 import org.harbinger.index.admin.MapAdmin;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.ContactTotals;
+import org.harbinger.index.audit.QualitySurvey;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.Directory;
@@ -155,6 +156,11 @@ final class IndexServer implements IndexNode {
     @Override
     public ContactTotals contactTotals() {
         return shards.contactTotals();
+    }
+
+    @Override
+    public QualitySurvey quality() {
+        return shards.quality();
     }
 
     @Override

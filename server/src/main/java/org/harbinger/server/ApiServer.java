@@ -18,6 +18,7 @@ import org.harbinger.server.routes.AccessRoutes;
 import org.harbinger.server.routes.CatalogRoutes;
 import org.harbinger.server.routes.ClusterRoutes;
 import org.harbinger.server.routes.OverviewRoute;
+import org.harbinger.server.routes.QualityRoute;
 import org.harbinger.server.routes.SearchRoute;
 import org.harbinger.server.routes.SensorRoutes;
 import org.harbinger.server.routes.StaticFiles;
@@ -49,12 +50,14 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new AccessRoutes(node, standIn).routes());
         routes.addAll(new ClusterRoutes(node).routes());
         routes.add(new OverviewRoute(node).route());
+        routes.add(QualityRoute.of(node));
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
         front = new HttpFront(host, routes, new Gatekeeper(node::topology, standIn, origins), metrics);
 
         metrics.gauge("http.connections", "Open connections from clients", front::connections);
         metrics.gauge("loop.lag.seconds", "How far behind the slowest event loop is", () -> front.lagNanos() / 1e9);
+        metrics.showQuality(node.quality());
         metrics.countContacts(node.audit());
         metrics.watchField(node);
         metrics.gauge("caught.up", "1 if every replica here is up to date", () -> node.isCaughtUp() ? 1 : 0);

@@ -12,15 +12,21 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.WireNames;
+import org.harbinger.core.plan.Quality;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.ContactAudit;
+import org.harbinger.index.audit.QualitySurvey;
 import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Reply;
@@ -37,7 +43,7 @@ final class Metrics implements HttpFront.Observer {
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<Series, Timer> requests = new ConcurrentHashMap<>();
-    private volatile Runnable beforeScrape = () -> {};
+    private final List<Runnable> beforeScrape = new ArrayList<>();
 
     Metrics() {
         new JvmMemoryMetrics().bindTo(registry);
@@ -68,17 +74,62 @@ final class Metrics implements HttpFront.Observer {
         MultiGauge silent = MultiGauge.builder("harbinger.gateway.silent")
                 .description("1 for each gateway that does not answer a shard that this server leads")
                 .register(registry);
-        beforeScrape = () -> silent.register(node.fieldFaults().stream()
+        beforeScrape.add(() -> silent.register(node.fieldFaults().stream()
                 .flatMap(faults -> faults.silentGateways().stream())
                 .filter(id -> node.topology().gateway(id) != null)
                 .distinct()
                 .map(id -> MultiGauge.Row.of(Tags.of("gateway", id), 1))
-                .toList());
+                .toList()));
     }
 
     private byte[] scrape() {
-        beforeScrape.run();
+        beforeScrape.forEach(Runnable::run);
         return registry.scrape().getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Of the shards that this server leads. To pool servers, weigh them by {@code queries} or {@code sensors}. */
+    void showQuality(QualitySurvey survey) {
+        MultiGauge figures = MultiGauge.builder("harbinger.quality")
+                .description("The estimated quality of answers from the shards that this server leads")
+                .register(registry);
+        beforeScrape.add(() ->
+                figures.register(survey.here().stream().flatMap(Metrics::rows).toList(), true));
+    }
+
+    private static Stream<MultiGauge.Row<?>> rows(Quality quality) {
+        Map<String, @Nullable Number> now = new LinkedHashMap<>();
+        now.put("sensors", quality.sensors());
+        now.put("meets_aim", quality.warning() == null ? 1 : 0);
+        now.put("median_age_s", quality.ages() == null ? null : quality.ages().p50());
+        Map<String, @Nullable Number> day = figures(quality.day());
+        day.put("contacts_per_sensor_hour", quality.contactsPerSensorHour());
+        return Stream.of(
+                        rows(quality, "now", now),
+                        rows(quality, "day", day),
+                        rows(quality, "recent", figures(quality.recent())))
+                .flatMap(rows -> rows);
+    }
+
+    private static Map<String, @Nullable Number> figures(Quality.Window window) {
+        Map<String, @Nullable Number> figures = new LinkedHashMap<>();
+        figures.put("queries", window.queries());
+        figures.put("missed", window.missed());
+        figures.put("false", window.wrong());
+        figures.put("poller_missed", window.pollerMissed());
+        figures.put("poller_false", window.pollerWrong());
+        figures.put("unchecked", window.unchecked());
+        figures.put("calibration_error", window.calibrationError());
+        figures.put("surprise", window.surprise());
+        return figures;
+    }
+
+    private static Stream<MultiGauge.Row<?>> rows(
+            Quality quality, String window, Map<String, @Nullable Number> figures) {
+        return figures.entrySet().stream()
+                .filter(figure -> figure.getValue() != null)
+                .map(figure -> MultiGauge.Row.of(
+                        Tags.of("kind", quality.kind(), "window", window, "figure", figure.getKey()),
+                        figure.getValue()));
     }
 
     @Override

@@ -292,6 +292,7 @@ class ApiTest {
         ok("GET", "/readyz", "");
         JsonNode overview = call(200, "GET", "/v1/overview", "", Map.of());
         assertThat(overview.at("/servers/0/contacts").propertyNames()).contains("query", "audit");
+        assertThat(ok("GET", "/v1/quality", "").path("kinds").isArray()).isTrue();
         assertThat(ok("GET", "/v1/status", "").at("/servers/0/name").asString()).isEqualTo("s1");
         assertThat(refusal(400, "PATCH", "/v1/settings", "{'dead_after_s':1}")).isEqualTo("dead_after_s");
         assertThat(refusal(400, "PATCH", "/v1/settings", "{'app_reads_per_hour':0}"))

@@ -142,11 +142,6 @@ public final class Forecaster implements ShardSearch.Odds {
         }
     }
 
-    /** None: a sentinel is a read with a high {@link #sharedWorth}. */
-    public int sentinels(long nowMillis, int[] out) {
-        return 0;
-    }
-
     private void store(Desk desk, int slot, SensorModel model) {
         desk.store(slot, model);
         latest.set(slot, model.track.lastMillis, model.isStuck());

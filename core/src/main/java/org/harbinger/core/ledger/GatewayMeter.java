@@ -11,6 +11,9 @@ package org.harbinger.core.ledger;
 public final class GatewayMeter {
     private static final double SHARE = 0.65;
     private static final double DEPTH_SECONDS = 0.25;
+    /** With the depth, it adds a sixth to five seconds of the share. */
+    private static final double LOAN_SECONDS = 0.5;
+
     private static final double MOST_DEBT_SECONDS = 3;
     private static final double LOAD_MEMORY_SECONDS = 5;
     /** With older news than this, everyone's bucket may look full at once, so each takes little before it hears more. */
@@ -44,6 +47,13 @@ public final class GatewayMeter {
         refill(nowMillis);
         boolean blind = reportedOffered >= 0 && nowMillis - reportedMillis > STALE_MILLIS;
         return tokens >= 1 && !((blind || crowded) && ownUnreported >= MOST_BLIND_PROBES);
+    }
+
+    /** For a read that an app needs at once, which may borrow a little from those that can wait. */
+    public boolean hasRoomToVerify(long nowMillis) {
+        refill(nowMillis);
+        boolean blind = reportedOffered >= 0 && nowMillis - reportedMillis > STALE_MILLIS;
+        return hasRoom(nowMillis) || (!blind && tokens >= 1 - perSecond * LOAN_SECONDS);
     }
 
     /** Counts one probe of our own. */

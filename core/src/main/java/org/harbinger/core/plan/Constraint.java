@@ -28,7 +28,7 @@ enum Constraint {
         /** How many times over some errors count. Below 1 it has no effect, and is credit for a bad spell. */
         BOOST(1, 0.8, 5),
         /** The part of a wrong answer that an unchecked one costs. */
-        FRACTION(0.01, 0.003, 0.3),
+        FRACTION(0.01, 0.005, 2),
         /** How many times over a count's usual weight counts. */
         WEIGHT(1, 0.1, 20);
 

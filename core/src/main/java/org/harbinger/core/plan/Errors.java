@@ -28,6 +28,8 @@ final class Errors {
     /** The poller's risk is dear to work out, so this many sensors of an answer stand for all. */
     private static final int POLLER_DRAWS = 8;
 
+    private static final double RECENT_SAMPLES = 1000;
+
     private final SensorTable table;
     private final Forecaster forecaster;
     private final Demand demand;
@@ -43,6 +45,8 @@ final class Errors {
     private int pendingSlot;
 
     private double pendingStakes;
+    /** Of recent answers. Corrections are shared out by it. */
+    private double rationedShare;
 
     Errors(
             SensorTable table,
@@ -86,7 +90,8 @@ final class Errors {
      * Books an answer with the errors that its forecasts stated when it was sent. The scope is what the query finds now, and
      * {@code random} picks the few sensors that stand for all in the poller's errors.
      */
-    void book(Sample sample, Query query, Scope scope, RandomGenerator random, long nowMillis) {
+    void book(Sample sample, Query query, Scope scope, boolean rationed, RandomGenerator random, long nowMillis) {
+        rationedShare += ((rationed ? 1 : 0) - rationedShare) / RECENT_SAMPLES;
         int spacing = 1 + scope.size() / POLLER_DRAWS;
         int drawn = random.nextInt(spacing);
         double entered = 0;
@@ -111,8 +116,12 @@ final class Errors {
         // In a nearest-k answer a false claim also pushes out a true match, unless a missed one has taken that place.
         double pushedOut = sample.getTop() > 0 ? left * StrictMath.exp(-sample.getTop() * entered) : 0;
         for (Part part : Part.values()) {
-            boolean within = part == Part.ALL || part.ordinal() == sample.getPart();
-            double weight = sample.getWeight() * (part == Part.DISTURBED ? Math.min(1, disturbance) : within ? 1 : 0);
+            double within = switch (part) {
+                case ALL, RATIONED -> 1;
+                case QUIET, CROWDED -> part.ordinal() == sample.getPart() ? 1 : 0;
+                case DISTURBED -> Math.min(1, disturbance);
+            };
+            double weight = rationed == (part == Part.RATIONED) ? within * sample.getWeight() : 0;
             Tally tally = tallies[part.ordinal()];
             tally.add(Figure.QUERIES, weight);
             tally.add(Figure.MATCHES, weight * sample.getMatches());
@@ -203,7 +212,9 @@ final class Errors {
         post(slot, wrong, claimed ? amount : 0);
     }
 
-    private void post(int slot, Figure figure, double amount) {
+    private void post(int slot, Figure figure, double whole) {
+        double amount = whole * (1 - rationedShare);
+        tallies[Part.RATIONED.ordinal()].add(figure, whole - amount);
         all().add(figure, amount);
         tallies[Part.QUIET.ordinal()].add(figure, amount * demand.quietShare(slot));
         tallies[Part.DISTURBED.ordinal()].add(figure, amount * forecaster.disturbance(slot));

@@ -15,7 +15,7 @@ final class Multiplier {
     private static final double STEPS_PER_WINDOW = 12;
     private static final double DEVIATIONS = 2;
     /** What the estimate of errors may be off by however long it runs, as a share of the allowance. */
-    private static final double ESTIMATE_ERROR = 0.055;
+    private static final double ESTIMATE_ERROR = 0.08;
 
     /** Of the tolerance. No price buys answers much better than the poller's. */
     private static final double MOST_MARGIN = 0.6;

@@ -3,10 +3,12 @@ package org.harbinger.core.plan;
 import org.harbinger.core.search.Wants;
 
 /**
- * Holds a shard's reads to twice their usual rate. After an outage or a restore every reading is old at once, and each
- * is worth replacing, but they can take turns. Writer thread only.
+ * Holds a shard's reads between half and twice their usual rate. After an outage or a restore every reading is old at once, and each
+ * is worth replacing, but they can take turns. A model that has turned sure of everything asks for no reads, and only
+ * reads can expose it. Writer thread only.
  *
- * <p>It is a token bucket whose lower half is sold dearer and dearer, so that the best reads go first.
+ * <p>It is a token bucket whose lower half is sold dearer and dearer, so that the best reads go first. Sensors that a
+ * shared shift has moved draw on a second one, as far as they are disturbed.
  */
 final class Pace {
     private static final double OVER_USUAL = 2;
@@ -18,8 +20,8 @@ final class Pace {
     /** A small shard may lie wholly under one busy place. */
     private static final double LEAST_PER_SECOND = 4;
 
-    /** A sensor that a shared shift has moved may have a third of its legal budget on top. */
-    private static final double PER_DISTURBED_SECOND = 10.0 / 3600;
+    /** A sensor that a shared shift has moved may have nearly a third of its legal budget on top of the usual. */
+    private static final double PER_DISTURBED_SECOND = 9.0 / 3600;
 
     private static final double DEPTH_SECONDS = 20;
     /** The upper half holds all the reads that one query may ask for. */
@@ -27,29 +29,55 @@ final class Pace {
 
     private static final double MOST_SURCHARGE = 100;
 
+    private static final class Bucket {
+        private double depth = LEAST_DEPTH;
+        private double tokens = LEAST_DEPTH;
+
+        void fill(double perSecond, double seconds) {
+            depth = Math.max(LEAST_DEPTH, perSecond * DEPTH_SECONDS);
+            tokens = Math.min(depth, tokens + perSecond * seconds);
+        }
+
+        /** How far into its lower half it is, or infinity if it is empty. */
+        double spent(double share) {
+            return share == 0
+                    ? 0
+                    : tokens < share ? Double.POSITIVE_INFINITY : share * Math.max(0, 1 - 2 * tokens / depth);
+        }
+    }
+
+    private final Bucket calm = new Bucket();
+    private final Bucket disturbed = new Bucket();
     private double usualPerSecond;
-    private double depth = LEAST_DEPTH;
-    private double tokens = LEAST_DEPTH;
+    /** The reads by which the shard has lately fallen short of its slowest pace. */
+    private double shortfall;
 
     /** Only for time in which the shard was at work: an outage says nothing of what is usual. */
-    void pass(double seconds, int sensors, double disturbed) {
+    void pass(double seconds, int sensors, double disturbedShare) {
         usualPerSecond *= StrictMath.exp(-seconds / MEMORY_SECONDS);
         double least = Math.max(LEAST_PER_SECOND, LEAST_PER_SENSOR_SECOND * sensors);
-        double perSecond = Math.max(
-                Math.max(least, OVER_USUAL * usualPerSecond), usualPerSecond + disturbed * PER_DISTURBED_SECOND);
-        depth = Math.max(LEAST_DEPTH, perSecond * DEPTH_SECONDS);
-        tokens = Math.min(depth, tokens + perSecond * seconds);
+        double most = Math.max(least, OVER_USUAL * usualPerSecond);
+        calm.fill(most, seconds);
+        disturbed.fill(disturbedShare * (most / OVER_USUAL + PER_DISTURBED_SECOND * sensors), seconds);
+        double bound = usualPerSecond * DEPTH_SECONDS;
+        shortfall = Math.clamp(shortfall + seconds * usualPerSecond / OVER_USUAL, -bound, bound);
+    }
+
+    /** Whether the shard has been reading at under half of its usual rate. */
+    boolean lags() {
+        return shortfall >= 1;
     }
 
     /** What a read costs beyond the price, in prices. */
-    double surcharge() {
-        double spent = Math.max(0, 1 - 2 * tokens / depth);
-        return tokens < 1 ? Double.POSITIVE_INFINITY : StrictMath.pow(1 + MOST_SURCHARGE, spent) - 1;
+    double surcharge(double disturbance) {
+        return StrictMath.pow(1 + MOST_SURCHARGE, calm.spent(1 - disturbance) + disturbed.spent(disturbance)) - 1;
     }
 
-    /** A disturbed sensor's reads say nothing of what is usual. */
     void take(double disturbance) {
-        tokens--;
+        calm.tokens -= 1 - disturbance;
+        disturbed.tokens -= disturbance;
+        shortfall--;
+        // A storm says nothing of what is usual.
         usualPerSecond += (1 - disturbance) / MEMORY_SECONDS;
     }
 

@@ -16,11 +16,11 @@ final class Places {
     private static final int PLACE_SHIFT = 2 * (30 - 15);
 
     /** Like queries that come together get one answer, so a replica counts only this many, and then one a gap. */
-    private static final int HERD_QUERIES = 5;
+    private static final int HERD_QUERIES = 4;
 
     private static final long HERD_GAP_MILLIS = 500;
     /** A place is crowded after a rush from idle. One that is always busy pays for its reads without help. */
-    private static final int RUSH_QUERIES = 12;
+    private static final int RUSH_QUERIES = 11;
 
     private static final long IDLE_MILLIS = 1000;
     private static final long RUSH_MILLIS = 2500;

@@ -30,6 +30,9 @@ public final class Planner {
     /** The reads a sensor-hour that one app's ordinary queries may keep up among a few thousand neighbours. */
     public static final double DEFAULT_APP_READS_PER_HOUR = 8;
 
+    /** The outcome of a contact comes at most this long after the last turn. */
+    private static final int PLAN_MILLIS = 200;
+
     private static final int STEER_SECONDS = 5;
 
     private final String kind;
@@ -73,7 +76,7 @@ public final class Planner {
         study = new Study(kind, table, search, demand, renewals, places, prices, rations, errors, counts, random);
         waiting = new Waiting(table, search, valuation, places, prices);
         admission = new ReadAdmission(table, forecaster, silences, valuation, prices, pace, rations);
-        rounds = new Rounds(table, forecaster, valuation, renewals, admission, prices, random);
+        rounds = new Rounds(table, forecaster, valuation, renewals, admission, prices, pace, random);
     }
 
     /** Answers should be as good as those from polling every sensor this often. The default is 121 s. */
@@ -135,7 +138,7 @@ public final class Planner {
             steer();
             rations.repay(STEER_SECONDS);
         }
-        pace.pass(Math.clamp(nowMillis - plannedMillis, 0, 1000) / 1000.0, table.size(), rounds.disturbed());
+        pace.pass(Math.clamp(nowMillis - plannedMillis, 0, 1000) / 1000.0, table.size(), rounds.disturbedShare());
         plannedMillis = nowMillis;
         rounds.turn(nowMillis, reads);
     }
@@ -158,6 +161,9 @@ public final class Planner {
             }
         }
         errors.all().add(Figure.CONTACTS, 1);
+        if (leading) {
+            silences.noteDelay(slot, !Double.isNaN(value), plannedMillis + PLAN_MILLIS - timeMillis);
+        }
         silences.noteContact(slot, !Double.isNaN(value), ageMillis, timeMillis);
         rounds.hasten(slot);
     }
@@ -195,7 +201,7 @@ public final class Planner {
     public byte[] advice() {
         Bulletin.Builder advice = Bulletin.newBuilder();
         if (untold != null) {
-            advice.setStep(untold).setPrices(prices.list());
+            advice.setStep(untold).setLateShare(silences.late()).setPrices(prices.list());
             untold = null;
         }
         return advice.addAllSamples(study.takeStudied())
@@ -211,6 +217,7 @@ public final class Planner {
         age(nowMillis);
         if (bulletin.hasStep()) {
             prices.adopt(bulletin.getPrices());
+            silences.adoptLate(bulletin.getLateShare());
             log.add(Tally.of(bulletin.getStep()), STEER_SECONDS);
         }
         rations.adopt(bulletin.getDebts());
@@ -258,6 +265,7 @@ public final class Planner {
         Tally[] tallies = errors.take();
         Tally all = tallies[Part.ALL.ordinal()];
         prices.steer(tallies, STEER_SECONDS);
+        all.add(tallies[Part.RATIONED.ordinal()], 1);
         log.add(all, STEER_SECONDS);
         untold = all.toMessage();
     }

@@ -61,7 +61,10 @@ final class ReadAdmission {
             case QUERY -> overpricedFor(reads.askingApp(), slot, value, reads);
             case AHEAD, RENEW, SENTINEL -> overpriced(slot, value, reads);
             case VERIFY -> verification.pay(slot, nowMillis, reads);
-            default -> reads.gatewayLoad(slot) > 0.7 || pace.surcharge() > 0 ? Reason.GATEWAY_BUSY : null;
+            default ->
+                reads.gatewayLoad(slot) > 0.7 || pace.surcharge(forecaster.disturbance(slot)) > 0
+                        ? Reason.GATEWAY_BUSY
+                        : null;
         };
         if (refusal != null) {
             return refusal;
@@ -98,7 +101,8 @@ final class ReadAdmission {
         double spent = Math.clamp((Ledger.BURST - reads.available(slot)) / (Ledger.BURST - 1), 0, 1);
         double sensor = Math.max(0, LAST_READ_OVER_USUAL * spent * usual / prices.price() - 1);
         double load = reads.gatewayLoad(slot);
-        double gateway = FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8) + pace.surcharge();
+        double gateway =
+                FULL_GATEWAY_SURCHARGE * StrictMath.pow(load, 8) + pace.surcharge(forecaster.disturbance(slot));
         if (value >= prices.price() * (1 + sensor + gateway)) {
             usualValues[slot] = (float) (usual * StrictMath.pow(value / usual, USUAL_VALUE_GAIN));
             return null;

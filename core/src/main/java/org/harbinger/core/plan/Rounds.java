@@ -25,8 +25,6 @@ final class Rounds {
     /** Bounds one turn's work when many sensors fall due together. */
     private static final int MOST_LOOKS_PER_TURN = 600;
 
-    private static final double DISTURBANCE_DRAWS = 100;
-
     /** A sensor that has been left alone this long is read for its model's sake, though nobody asks about it. */
     private static final long OLDEST_MILLIS = 12 * 3_600_000L;
     /** On average it waits this long, which spreads out the first reads of a new city. */
@@ -38,8 +36,8 @@ final class Rounds {
     private final Renewals renewals;
     private final ReadAdmission admission;
     private final Prices prices;
+    private final Pace pace;
     private final RandomGenerator random;
-    private final int[] sentinels = new int[32];
     /** How many rounds each sensor sits out. */
     private byte[] skips = new byte[0];
 
@@ -55,7 +53,9 @@ final class Rounds {
             Renewals renewals,
             ReadAdmission admission,
             Prices prices,
+            Pace pace,
             RandomGenerator random) {
+        this.pace = pace;
         this.table = table;
         this.forecaster = forecaster;
         this.valuation = valuation;
@@ -71,9 +71,9 @@ final class Rounds {
         lastTurnMillis = nowMillis;
     }
 
-    /** About how many sensors a shared shift has moved, by one drawn at each turn. */
-    double disturbed() {
-        return disturbedShare * table.size();
+    /** The share of sensors that a shared shift has moved, as of the last round or so. */
+    double disturbedShare() {
+        return disturbedShare;
     }
 
     /** Has the next round look at a sensor. */
@@ -84,9 +84,6 @@ final class Rounds {
     }
 
     void turn(long nowMillis, Reads reads) {
-        for (int i = forecaster.sentinels(nowMillis, sentinels) - 1; i >= 0; i--) {
-            admission.request(sentinels[i], 200 * prices.price(), Purpose.SENTINEL, nowMillis, reads);
-        }
         int slots = table.slots();
         if (skips.length < slots) {
             int known = skips.length;
@@ -95,14 +92,12 @@ final class Rounds {
                 skips[slot] = (byte) random.nextInt(MOST_ROUNDS_SKIPPED / 2);
             }
         }
-        if (slots > 0) {
-            disturbedShare += (forecaster.disturbance(random.nextInt(slots)) - disturbedShare) / DISTURBANCE_DRAWS;
-        }
         long millis = Math.clamp(nowMillis - lastTurnMillis, 0, ROUND_MILLIS);
         lastTurnMillis = nowMillis;
         owedSlots = Math.min(slots, owedSlots + (double) slots * millis / ROUND_MILLIS);
         for (int looks = 0; owedSlots >= 1 && looks < MOST_LOOKS_PER_TURN; owedSlots--) {
             cursor = (int) ((cursor + STRIDE) % slots);
+            disturbedShare += (forecaster.disturbance(cursor) - disturbedShare) / slots;
             if (skips[cursor]-- <= 0) {
                 skips[cursor] = (byte) look(cursor, nowMillis, reads);
                 looks++;
@@ -121,7 +116,9 @@ final class Rounds {
         boolean listed = renewals.isListed(slot);
         long dueMillis = listed ? renewals.dueMillis(slot) : Long.MAX_VALUE;
         float renewal = listed || table.misses(slot) > 0 ? valuation.renewal(slot, dueMillis, nowMillis) : 0;
-        float shared = table.misses(slot) == 0 ? valuation.shared(slot, nowMillis) : 0;
+        // A sensor that is silent, or armed, teaches nothing of its neighbours.
+        boolean teaches = table.misses(slot) == 0 && !table.has(slot, SensorTable.REPORTING);
+        float shared = teaches ? valuation.shared(slot, nowMillis) : 0;
         if (value + shared >= prices.price() || renewal > 0) {
             Purpose purpose =
                     ripeness < 1 && renewal > 0 ? Purpose.RENEW : value >= shared ? Purpose.AHEAD : Purpose.SENTINEL;
@@ -137,6 +134,8 @@ final class Rounds {
         boolean forgotten = valuation.untriedMillis(slot, nowMillis) > OLDEST_MILLIS;
         if (forgotten && random.nextDouble() * LEARN_MILLIS < (double) ((skipped + 1) * ROUND_MILLIS)) {
             admission.request(slot, 0, Purpose.LEARN, nowMillis, reads);
+        } else if (pace.lags() && listed && ageMillis > prices.pollSeconds() * 1000 && teaches) {
+            admission.request(slot, 0, Purpose.AUDIT, nowMillis, reads);
         }
         return skipped;
     }

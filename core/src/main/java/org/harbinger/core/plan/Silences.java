@@ -2,6 +2,7 @@ package org.harbinger.core.plan;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import org.harbinger.api.Query;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 
@@ -25,14 +26,16 @@ final class Silences {
     /** Outages that share a cause end within minutes of each other. */
     private static final double RETURN_MEMORY_SECONDS = 300;
 
+    private static final double TRIES_PER_RENEWAL = 2;
     private static final long TICK_MILLIS = 250;
-    private static final double LOSS_MEMORY_CONTACTS = 2000;
+    private static final double LOSS_MEMORY_CONTACTS = 1000;
 
     private final SensorTable table;
     /** In ticks, which wrap: only differences count. 0 if no contact is known. */
     private volatile int[] lastContact = new int[0];
 
     private double loss;
+    private volatile float late;
     private double returns;
     private double expectedReturns;
     /** Outages that have lately ended, over those that were expected to. They often share a cause, and so an end. */
@@ -61,6 +64,24 @@ final class Silences {
     /** The share of contacts with working sensors that go unanswered. Writer thread only. */
     double loss() {
         return loss;
+    }
+
+    /** The share of contacts with working sensors that bring no reading within a query's usual wait. */
+    float late() {
+        return late;
+    }
+
+    void adoptLate(float late) {
+        this.late = late;
+    }
+
+    /** On the leader, before the table counts a miss. */
+    void noteDelay(int slot, boolean answered, long tookMillis) {
+        if (table.misses(slot) == 0) {
+            float before = late;
+            boolean inTime = answered && tookMillis < Query.DEFAULT_WAIT_MILLIS;
+            late = before + (float) (((inTime ? 0 : 1) - before) / LOSS_MEMORY_CONTACTS);
+        }
     }
 
     /** Call it before the table counts a miss. */
@@ -114,7 +135,7 @@ final class Silences {
 
     /** Whether it is time to try a silent sensor again, whose evidence would be renewed at this age. */
     boolean isOverdue(int slot, long dueMillis, long nowMillis) {
-        return secondsSinceContact(slot, nowMillis) > patience(slot) * (double) dueMillis / 2000;
+        return secondsSinceContact(slot, nowMillis) > patience(slot) * (double) dueMillis / 1000 / TRIES_PER_RENEWAL;
     }
 
     /** Sensors that fell silent together must not be tried together, or nothing would be heard in between. */

@@ -70,10 +70,15 @@ final class Stakes {
     }
 
     float next() {
+        return next(1);
+    }
+
+    /** {@code counted} is the chance that the sensor holds a place in a nearest-k answer if it matches. */
+    float next(float counted) {
         if (wanted == Integer.MAX_VALUE) {
             return whole;
         }
-        float p = known(probabilities[index]);
+        float p = known(probabilities[index]) * counted;
         if (Silences.isLasting(table, slots[index++])) {
             p = p > 0.5f ? 1 : 0;
         }

@@ -161,13 +161,10 @@ final class Study {
                 rations.noteStake(app, slot, stake * weight * ration, demand.perSecond(slot), luck);
             }
         }
-        // A rationed app's answers are meant to be worse, and must not move the price for everyone.
-        if (leading && !cutBack) {
-            if (mode == Mode.COUNT) {
-                counts.offer(query.range(), scope);
-            } else {
-                errors.book(sample, query, scope, random, nowMillis);
-            }
+        if (leading && mode != Mode.COUNT) {
+            errors.book(sample, query, scope, cutBack, random, nowMillis);
+        } else if (leading && !cutBack) {
+            counts.offer(query.range(), scope);
         }
         if (Stakes.leavesOutUnseen(query, scope)) {
             search.findUnmeasured(query.area(), scope);

@@ -31,6 +31,9 @@ final class Valuation {
     /** Once this many answers have rested on a reading, no one query gains enough to wait for the next. */
     private static final float PATIENT_STAKES = 8;
 
+    /** Whole answers that may rest on one reading at the legal poll, however sure its forecast is. */
+    private static final float MOST_STAKES = 30;
+
     /** What a neighbour's read is worth, as a part of the price, if a read here saves it. */
     private static final float NEIGHBOURS_WORTH = 0.3f;
 
@@ -87,6 +90,11 @@ final class Valuation {
     long ageMillis(int slot, long nowMillis) {
         long ageMillis = evidenceMillis(slot, nowMillis);
         return ageMillis == EvidenceAge.UNKNOWN_MILLIS ? UNKNOWN_AGE_MILLIS : ageMillis;
+    }
+
+    /** The chance that a working sensor's reply comes within some time. */
+    float chanceOfReply(long millis) {
+        return 1 - (float) StrictMath.pow(silences.late(), (double) millis / Query.DEFAULT_WAIT_MILLIS);
     }
 
     /** Whether a read now could bring news, as far as this replica can tell. */
@@ -177,6 +185,9 @@ final class Valuation {
     /**
      * With no query waiting. Queries that wait can have their reads when they come, so only the others' losses urge
      * one now; but they share what it costs, so the urge falls faster than the others' part of the demand.
+     *
+     * <p>A sensor on which very many answers rest is read however sure its forecast is. One unseen change there would
+     * spoil an hour, and there are few such sensors.
      */
     float ahead(int slot, long ageMillis, long nowMillis) {
         float all = demand.perSecond(slot, prices);
@@ -188,7 +199,9 @@ final class Valuation {
         float patience = 1 / (1 + square(stakes / PATIENT_STAKES));
         float hasty = all - patience * demand.patientPerSecond(slot, prices);
         float value = hasty <= 0 ? 0 : hasty * (float) Math.sqrt(hasty / all) * riskSeconds(slot, ageMillis, nowMillis);
-        return boosted(slot, news * value);
+        boolean watched = Silences.isLasting(table, slot) || table.has(slot, SensorTable.REPORTING);
+        float exposure = watched ? 0 : stakes / MOST_STAKES * (float) (Aim.LEGAL_POLL_SECONDS / prices.pollSeconds());
+        return news * Math.max(boosted(slot, value), prices.price() * square(exposure));
     }
 
     private static float square(float x) {

@@ -1,6 +1,7 @@
 package org.harbinger.core.plan;
 
 import java.util.function.IntConsumer;
+import java.util.function.IntToDoubleFunction;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Query;
@@ -44,10 +45,15 @@ final class Waiting {
     void choose(Query query, Scope scope, long nowMillis, long leftMillis, Wants out) {
         if (query.confidence() == 1) {
             // What it may well return comes first, in case the allowance or the time runs out.
-            forEachDeciding(query, scope, Stakes.MAY_MATTER, out, slot -> verify(slot, nowMillis, out));
-            forEachDeciding(query, scope, 0, out, slot -> verify(slot, nowMillis, out));
+            float inTime = valuation.chanceOfReply(leftMillis);
+            IntToDoubleFunction counted =
+                    slot -> table.has(slot, SensorTable.CHARGED) || valuation.isReadable(slot, nowMillis)
+                            ? inTime
+                            : table.misses(slot) > 0 ? 0 : 1;
+            forEachDeciding(query, scope, counted, Stakes.MAY_MATTER, out, slot -> verify(slot, nowMillis, out));
+            forEachDeciding(query, scope, counted, 0, out, slot -> verify(slot, nowMillis, out));
         } else {
-            forEachDeciding(query, scope, 0, out, slot -> renew(slot, query, nowMillis, out));
+            forEachDeciding(query, scope, _ -> 1, 0, out, slot -> renew(slot, query, nowMillis, out));
             chooseByValue(query, scope, nowMillis, leftMillis, out);
         }
     }
@@ -55,9 +61,11 @@ final class Waiting {
     /**
      * Goes through the sensors that the query would return if they matched, until it wants all that it may.
      *
+     * @param counted as for {@link Stakes#next(float)}
      * @param leastChance of being returned
      */
-    private void forEachDeciding(Query query, Scope scope, float leastChance, Wants out, IntConsumer action) {
+    private void forEachDeciding(
+            Query query, Scope scope, IntToDoubleFunction counted, float leastChance, Wants out, IntConsumer action) {
         if (leastChance == 0 && Stakes.leavesOutUnseen(query, scope)) {
             Scope area = AREA.get();
             search.findUnmeasured(query.area(), area);
@@ -69,7 +77,7 @@ final class Waiting {
         float whole = Stakes.whole(query, scope);
         Stakes stakes = new Stakes(query, scope, table);
         for (int i = 0; i < scope.size() && out.size() < Wants.MOST; i++) {
-            float matters = stakes.next() / whole;
+            float matters = stakes.next((float) counted.applyAsDouble(scope.slots()[i])) / whole;
             if (matters >= Stakes.MAY_MATTER && matters * Stakes.known(scope.probabilities()[i]) >= leastChance) {
                 action.accept(scope.slots()[i]);
             }

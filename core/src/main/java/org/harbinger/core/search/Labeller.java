@@ -38,7 +38,7 @@ final class Labeller {
         this.scope = scope;
         this.vouch = vouch;
         this.sensor = table.reader();
-        this.onlyReadings = query.confidence() == 1 && query.waitMillis() > 0;
+        this.onlyReadings = ShardSearch.takesOnlyReadings(query);
         this.withTexts = query.projection().hasTexts();
     }
 
@@ -56,10 +56,19 @@ final class Labeller {
     private Rows top() {
         Rows rows = new Rows(Math.min(query.limit(), scope.size));
         IntList inDoubt = new IntArrayList();
+        int likelyInDoubt = 0;
         for (int i = 0; i < scope.size && rows.size() < query.limit(); i++) {
             Label label = judge(i);
-            if (fresh ? label == Label.VERIFIED_MATCH : ShardSearch.isLikely(query, scope.probabilities[i])) {
-                addRow(i, label, rows);
+            float probability = scope.probabilities[i];
+            if (fresh ? label == Label.VERIFIED_MATCH : ShardSearch.isLikely(query, probability)) {
+                if (onlyReadings
+                        && label == Label.UNCHECKED
+                        && vouch != null
+                        && ShardSearch.givesWay(query, reason(scope.slots[i], probability, vouch))) {
+                    inDoubt.add(likelyInDoubt++, i);
+                } else {
+                    addRow(i, label, rows);
+                }
             } else if (!trusted) {
                 inDoubt.add(i);
             }

@@ -7,6 +7,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.SensorTable;
@@ -106,7 +107,8 @@ public final class ShardSearch {
     /** Walks outward in growing rings, and sorts and forecasts little further than it must. */
     private void nearest(Query query, Area.Circle circle, long nowMillis, Scope scope) {
         int change = table.change();
-        int wanted = query.limit() + SPARE_MATCHES;
+        // Replies may come too late, and then the next matches must stand in.
+        int wanted = (takesOnlyReadings(query) ? 2 : 1) * query.limit() + SPARE_MATCHES;
         double reachMeters = Math.min(circle.radiusMeters(), reachMetersPerRootMatch * Math.sqrt(wanted));
         double searchedMeters = -1;
         double expected = 0;
@@ -157,6 +159,19 @@ public final class ShardSearch {
     /** Counts a scope's labels without making rows. Only what is verified through a given moment counts as that. */
     public Counts count(Query query, Scope scope, @Nullable Vouch vouch, long verifiedThroughNanos) {
         return new Labeller(table, evidence, query, scope, vouch).counts(verifiedThroughNanos);
+    }
+
+    /** Whether a query trusts no forecast, because it asks for verified matches and can wait for them. */
+    public static boolean takesOnlyReadings(Query query) {
+        return query.confidence() == 1 && query.waitMillis() > 0;
+    }
+
+    /**
+     * Whether a likely match in {@code top} gives its place to a farther one that is verified. It does if the app asked for
+     * verified matches, unless it was a budget that left it unread.
+     */
+    public static boolean givesWay(Query query, Reason uncheckedFor) {
+        return takesOnlyReadings(query) && uncheckedFor != Reason.BUDGET;
     }
 
     /** Whether {@code top} takes a sensor as a match on this forecast. Any other that it lists comes last. */

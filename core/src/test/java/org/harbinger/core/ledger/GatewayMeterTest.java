@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 
 class GatewayMeterTest {
     @Property(seed = "3")
@@ -32,5 +33,23 @@ class GatewayMeterTest {
             assertThat(offered.get(i) - offered.get(i - 200)).isGreaterThanOrEqualTo(5_000);
         }
         assertThat(offered.size()).isGreaterThan(60 * 25);
+    }
+
+    @Test
+    void verificationFindsRoomAtAFullGatewayAndStillLeavesAFifthSpare() {
+        GatewayMeter meter = new GatewayMeter(50, 0);
+        int offered = 0;
+        for (long now = 10_000; now <= 15_000; now += 25) {
+            for (; meter.hasRoom(now); offered++) {
+                meter.take(now);
+            }
+        }
+        int verified = 0;
+        for (; meter.hasRoomToVerify(15_000); verified++) {
+            meter.take(15_000);
+        }
+
+        assertThat(verified).isGreaterThan(10);
+        assertThat(offered + verified).isLessThanOrEqualTo(200);
     }
 }

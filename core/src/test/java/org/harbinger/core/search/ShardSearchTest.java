@@ -154,6 +154,21 @@ class ShardSearchTest {
                         .toList());
     }
 
+    @Test
+    void toAnAppThatTakesOnlyVerifiedMatchesALateReplyGivesWayButASpentBudgetDoesNot() {
+        table.setFlag(add(0, 0.0001, 0.99f), SensorTable.CHARGED, true);
+        table.setFullAtMillis(add(0, 0.0002, 0.99f), 1_000_000);
+        table.setReading(add(0, 0.0003, 0.99f), 5, 1, 0, 99_000);
+        add(0, 0.0004, 0.01f);
+        Query top = Query.of("k", new Area.Circle(0, 0, 100), LISTING.range(), Mode.TOP)
+                .withThresholds(1, 0.1);
+
+        Rows two = rows(top.withLimit(2), VOUCH);
+        Rows three = rows(top.withLimit(3), VOUCH);
+
+        assertThat(List.of(two.id(0), two.id(1), three.id(2))).containsExactly("s1", "s2", "s0");
+    }
+
     private int add(double lat, double lon, float probability) {
         int slot = table.add(Sensor.of("s" + odds.size(), "k", "g", lat, lon), 1);
         odds.add(probability);

@@ -18,6 +18,7 @@ public enum Service {
     /** The planners of one shard exchange demand and advice. */
     DEMAND(18),
     CONTACT_AUDIT(19),
+    QUALITY(29),
     CONTACT_TOTALS(24),
     CIVIL_TIME(28);
 

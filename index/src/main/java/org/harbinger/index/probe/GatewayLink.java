@@ -81,7 +81,7 @@ final class GatewayLink {
      * the status fresh.
      */
     @Nullable
-    Reason refusal(long nowMillis) {
+    Reason refusal(long nowMillis, boolean verifying) {
         if (nowMillis - heardMillis > STATUS_LIFE_MILLIS) {
             ask(nowMillis);
         }
@@ -91,7 +91,8 @@ final class GatewayLink {
         if (isSilent(nowMillis, SILENCE_MILLIS)) {
             return Reason.NO_REPLY;
         }
-        return gateway != null && status.getBootId() != 0 && meter.hasRoom(nowMillis) ? null : Reason.GATEWAY_BUSY;
+        boolean room = verifying ? meter.hasRoomToVerify(nowMillis) : meter.hasRoom(nowMillis);
+        return gateway != null && status.getBootId() != 0 && room ? null : Reason.GATEWAY_BUSY;
     }
 
     private boolean isSilent(long nowMillis, long forMillis) {

@@ -86,6 +86,7 @@ public final class Prober implements Reads {
 
     private long tickMillis;
     private String askingApp = "";
+    private boolean verifying;
     private boolean flushQueued;
     private boolean stopped;
 
@@ -189,8 +190,10 @@ public final class Prober implements Reads {
         }
         askingApp = app;
         Purpose purpose = PURPOSES[read.getPurpose()];
+        verifying = purpose == Purpose.VERIFY;
         Reason refusal = state.contents().planner().request(slot, read.getValue(), purpose, clock.wallMillis(), this);
         askingApp = "";
+        verifying = false;
         return refusal;
     }
 
@@ -211,7 +214,7 @@ public final class Prober implements Reads {
         if (!state.owns(slot) || uncommitted.size() >= MOST_UNCOMMITTED) {
             return Reason.SHARD_UNAVAILABLE;
         }
-        Reason gateways = linkOf(slot).refusal(nowMillis);
+        Reason gateways = linkOf(slot).refusal(nowMillis, verifying);
         if (gateways == Reason.NO_REPLY) {
             return gateways;
         }

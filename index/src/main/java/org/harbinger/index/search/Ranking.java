@@ -72,7 +72,7 @@ final class Ranking {
 
     private Query narrowed(Area.Circle circle, Rows found) {
         int last = query.limit() - 1;
-        if (found.size() <= last || isLongShot(found, last)) {
+        if (found.size() <= last || tier(found, last) > 0) {
             return query;
         }
         return query.withArea(new Area.Circle(circle.lat(), circle.lon(), found.distanceMeters(last)));
@@ -81,7 +81,7 @@ final class Ranking {
     /** The first {@code limit} rows by rank, each id once. */
     private Rows best(Rows all) {
         boolean byDistance = query.area() instanceof Area.Circle;
-        Comparator<Integer> rank = Comparator.<Integer, Boolean>comparing(row -> isLongShot(all, row))
+        Comparator<Integer> rank = Comparator.<Integer>comparingInt(row -> tier(all, row))
                 .thenComparingDouble(row -> byDistance ? all.distanceMeters(row) : -all.probability(row))
                 .thenComparing(all::idUtf8, Arrays::compareUnsigned);
         Set<String> seen = new HashSet<>();
@@ -95,7 +95,11 @@ final class Ranking {
         return rows;
     }
 
-    private boolean isLongShot(Rows rows, int row) {
-        return !ShardSearch.isLikely(query, rows.probability(row)) && rows.label(row) != Label.VERIFIED_MATCH;
+    /** 0 for a match, 1 for a likely one that gives way to those, and 2 for a long shot. */
+    private int tier(Rows rows, int row) {
+        if (rows.label(row) != Label.VERIFIED_MATCH && !ShardSearch.isLikely(query, rows.probability(row))) {
+            return 2;
+        }
+        return rows.label(row) == Label.UNCHECKED && ShardSearch.givesWay(query, rows.reason(row)) ? 1 : 0;
     }
 }

@@ -3,6 +3,7 @@ package org.harbinger.index.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -16,8 +17,10 @@ import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.core.plan.Planner;
+import org.harbinger.core.plan.wire.ShardQuality;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.ContactTotals;
+import org.harbinger.index.audit.QualitySurvey;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.Topology;
@@ -46,6 +49,7 @@ public final class Shards {
     private final List<Beat> beats;
     private final ContactAudit audit;
     private final ContactTotals contactTotals;
+    private final QualitySurvey quality;
     private final Coordinator coordinator;
     private final AtomicLong tidiedNanos;
 
@@ -60,6 +64,7 @@ public final class Shards {
                 host.loops().stream().map(loop -> new Beat(loop, host.clock())).toList();
         this.audit = new ContactAudit(host, clock, rpc);
         this.contactTotals = new ContactTotals(audit, clock, rpc);
+        this.quality = new QualitySurvey(this::qualityOfLed, clock, rpc);
         this.coordinator = new Coordinator(host, clock, rpc, replicas, topology);
         this.tidiedNanos = new AtomicLong(clock.monotonicNanos());
         rpc.register(Service.READ_SENSORS.number(), (_, message) -> {
@@ -102,6 +107,19 @@ public final class Shards {
 
     public ContactTotals contactTotals() {
         return contactTotals;
+    }
+
+    public QualitySurvey quality() {
+        return quality;
+    }
+
+    private List<ShardQuality> qualityOfLed() {
+        return replicas.groups().stream()
+                .filter(Group::isLeading)
+                .map(group -> group.machine() instanceof ShardMachine machine ? machine.contents() : null)
+                .filter(Objects::nonNull)
+                .map(contents -> contents.planner().quality())
+                .toList();
     }
 
     Host host() {

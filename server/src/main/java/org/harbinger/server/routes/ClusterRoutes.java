@@ -3,6 +3,7 @@ package org.harbinger.server.routes;
 import static org.harbinger.server.http.Route.Access.ANYONE;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
+import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.map.Settings;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
@@ -24,6 +26,9 @@ import org.harbinger.wire.Json;
 /** Health, status, settings, and the operator's controls over servers and shards. */
 public final class ClusterRoutes {
     private static final byte[] OK = "ok\n".getBytes(StandardCharsets.US_ASCII);
+
+    /** Poor answers leave the health alone: scripts wait on it before they stop the next server. */
+    record Status(@JsonUnwrapped ClusterStatus cluster, List<String> warnings) {}
 
     private final IndexNode node;
     private final Admin admin;
@@ -37,7 +42,7 @@ public final class ClusterRoutes {
         List<Route> own = List.of(
                 Route.onLoop("GET /healthz", ANYONE, _ -> ok()),
                 Route.onLoop("GET /readyz", ANYONE, this::readiness).taking("caught_up"),
-                Route.of("GET /v1/status", OPERATOR, _ -> admin.status().join()),
+                Route.of("GET /v1/status", OPERATOR, _ -> status()),
                 Route.of(
                         "GET /v1/settings",
                         OPERATOR,
@@ -49,6 +54,14 @@ public final class ClusterRoutes {
                 Route.of("POST /v1/recoveries", OPERATOR, this::forceRecovery));
         return Stream.concat(own.stream(), new RestoreRoutes(admin).routes().stream())
                 .toList();
+    }
+
+    private Status status() {
+        return admin.status()
+                .thenCombine(
+                        node.quality().everywhere(),
+                        (status, kinds) -> new Status(status, QualityRoute.warnings(kinds)))
+                .join();
     }
 
     public static boolean isReady(IndexNode node) {

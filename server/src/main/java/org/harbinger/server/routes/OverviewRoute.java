@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.WireNames;
+import org.harbinger.core.plan.Quality;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.audit.ContactTotals.Total;
@@ -19,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class OverviewRoute {
     private static final long KEEP_NANOS = 1_000_000_000;
 
-    record Overview(ClusterStatus.Health health, long sensors, double pollS, List<ServerOverview> servers) {}
+    record Overview(
+            ClusterStatus.Health health,
+            long sensors,
+            double pollS,
+            List<ServerOverview> servers,
+            List<QualityRoute.Brief> quality) {}
 
     /** {@code contacts} is empty if the server did not answer. */
     record ServerOverview(String name, String state, long upMs, Map<String, Long> contacts) {}
@@ -39,19 +45,24 @@ public final class OverviewRoute {
     private synchronized CompletableFuture<Overview> recent() {
         if (latest == null || (latest.isDone() && System.nanoTime() - askedAtNanos > KEEP_NANOS)) {
             askedAtNanos = System.nanoTime();
-            latest = node.admin().status().thenCombine(node.contactTotals().gather(), this::combine);
+            CompletableFuture<List<Quality>> quality = node.quality().everywhere();
+            CompletableFuture<List<Total>> totals = node.contactTotals().gather();
+            latest = node.admin()
+                    .status()
+                    .thenCompose(status -> totals.thenCombine(quality, (all, kinds) -> combine(status, all, kinds)));
         }
         return latest;
     }
 
-    private Overview combine(ClusterStatus status, List<Total> totals) {
+    private Overview combine(ClusterStatus status, List<Total> totals, List<Quality> kinds) {
         return new Overview(
                 status.health(),
                 status.sensors(),
                 node.topology().settings().qualityPollSeconds(),
                 status.servers().stream()
                         .map(server -> describe(server, totals))
-                        .toList());
+                        .toList(),
+                kinds.stream().map(QualityRoute.Brief::of).toList());
     }
 
     private static ServerOverview describe(ClusterStatus.ServerStatus server, List<Total> totals) {

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.WireNames;
 import org.harbinger.cluster.ClusterConfig;
+import org.harbinger.core.plan.Quality;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
@@ -109,6 +110,7 @@ public final class Replay {
     private final Judge judge;
     private final Rig rig;
     private final SimClient client;
+    private List<Quality> estimates = List.of();
     private Map<Purpose, Long> warmUpContacts = Map.of();
 
     /** {@code models} must be stamped through {@link Timeline#virtual}. */
@@ -156,6 +158,8 @@ public final class Replay {
 
     /** Turns the radio off, reads everything back, and gives the verdict on the run. */
     public Report audit(List<Write> writes) {
+        estimates =
+                client.await(client.call(node -> node.quality().everywhere()).exceptionally(_ -> List.of()));
         rig.field().setRadioOn(false);
         new Audit(world, writes).run(client, judge);
         return judge.report();
@@ -171,6 +175,7 @@ public final class Replay {
             files.put("contacts.by_purpose", byPurpose)
                     .remark("purposes", "the servers count their contacts as " + byPurpose);
         }
+        estimates.forEach(estimate -> files.put("estimate." + estimate.kind(), estimate));
         return files.put("servers", setup.servers())
                 .put("simulation.warm_up_s", setup.warmUp().toSeconds())
                 .put("simulation.sample_share", setup.sampleShare())
@@ -189,6 +194,11 @@ public final class Replay {
                         purpose -> rig.servers().stream()
                                 .mapToLong(server -> server.contacts(purpose))
                                 .sum()));
+    }
+
+    /** What the servers thought of their answers when the audit began. */
+    public List<Quality> estimates() {
+        return estimates;
     }
 
     public Rig rig() {
