@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Range;
@@ -34,6 +35,7 @@ final class Reader {
     private final boolean[] inFlight;
     private final boolean[] arming;
     private final Arms arms;
+    private IntPredicate wantsArm = _ -> false;
     private long longestBackOffMillis = LONGEST_BACK_OFF_MILLIS;
     private final int[] contacts;
     private final int[] freeAtSeconds;
@@ -103,14 +105,12 @@ final class Reader {
 
     /** Starts a read, unless one is in flight, the budget is spent or the gateway is full. */
     boolean read(int sensor) {
-        return start(sensor, arms.isArmed(sensor));
+        return start(sensor, arms.isArmed(sensor) || wantsArm.test(sensor));
     }
 
-    /** Like {@link #readUnlessBackingOff}, and leaves an arm. */
-    void arm(int sensor) {
-        if (!isBackingOff(sensor)) {
-            start(sensor, true);
-        }
+    /** From now on, every read of such a sensor leaves an arm. */
+    void armWhere(IntPredicate wanted) {
+        wantsArm = wanted;
     }
 
     private boolean start(int sensor, boolean withArm) {

@@ -7,7 +7,7 @@ final class ReportRule extends DemandCacheRule {
     /** An arm is kept until demand falls to this part of the level, so that noise does not make it come and go. */
     private static final float KEPT_DOWN_TO = 0.1f;
 
-    /** Above this price, silent sensors are retried less often too. In an armed fleet they are much of the cost. */
+    /** Above this price, silent sensors are retried less often too.  */
     private static final double PRICE_OF_A_RETRY = 0.1;
 
     private final float level;
@@ -19,6 +19,7 @@ final class ReportRule extends DemandCacheRule {
         reader.stretchBackOff(Math.max(1, Math.sqrt(Math.sqrt(price / PRICE_OF_A_RETRY))));
         this.level = (float) level;
         this.demand = new Demand(reader.world());
+        reader.armWhere(this::wantsArm);
         Sweep.start(reader.world(), this::armIfWanted);
     }
 
@@ -45,10 +46,12 @@ final class ReportRule extends DemandCacheRule {
     }
 
     private void armIfWanted(int sensor) {
-        if (!reader.arms().isArmed(sensor)
-                && demand.perSecond(sensor) >= level
-                && reader.arms().canReport(sensor)) {
-            reader.arm(sensor);
+        if (!reader.arms().isArmed(sensor) && wantsArm(sensor)) {
+            reader.readUnlessBackingOff(sensor);
         }
+    }
+
+    private boolean wantsArm(int sensor) {
+        return demand.perSecond(sensor) >= level && reader.arms().canReport(sensor);
     }
 }
