@@ -41,6 +41,7 @@ public final class MapCache {
     private final Loop loop;
     private final Rpc rpc;
     private final Replicas replicas;
+    private final MapFile file;
     private final GroupReads<Delta> reads;
     private final List<Consumer<Delta>> listeners = new CopyOnWriteArrayList<>();
     private volatile Topology topology;
@@ -52,7 +53,8 @@ public final class MapCache {
         this.loop = host.loops().getFirst();
         this.rpc = rpc;
         this.replicas = replicas;
-        this.topology = MapFile.load(host.disk());
+        this.file = new MapFile(host.disk());
+        this.topology = file.load();
         this.reads = new GroupReads<>(rpc, replicas, Service.READ_MAP, Delta.parser(), MapCache::changesSince);
         listeners.add(delta -> saveSoon());
     }
@@ -162,7 +164,7 @@ public final class MapCache {
         saving = true;
         Futures.after(loop, SAVE_DELAY_NANOS)
                 .thenApply(due -> topology)
-                .thenComposeAsync(due -> MapFile.save(host.disk(), due).thenApply(saved -> due), host.background())
+                .thenComposeAsync(due -> file.save(due).thenApply(saved -> due), host.background())
                 .whenCompleteAsync(
                         (saved, failure) -> {
                             saving = false;

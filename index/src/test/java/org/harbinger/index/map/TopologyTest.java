@@ -67,11 +67,11 @@ class TopologyTest {
         Simulation sim = new Simulation(1);
         Machine machine = sim.addMachine("s0", Role.SERVER, 1);
         Disk disk = machine.boot().disk();
-        sim.await(MapFile.save(disk, map.topology()), Duration.ofSeconds(1));
+        sim.await(new MapFile(disk).save(map.topology()), Duration.ofSeconds(1));
 
-        assertThat(MapFile.load(disk).gateway("a")).isNotNull();
+        assertThat(new MapFile(disk).load().gateway("a")).isNotNull();
         machine.disk().damage();
-        assertThat(MapFile.load(disk).version()).isZero();
+        assertThat(new MapFile(disk).load().version()).isZero();
     }
 
     private static Entry gateway(String id, int readsPerSecond) {
