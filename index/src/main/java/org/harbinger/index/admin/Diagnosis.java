@@ -301,7 +301,9 @@ final class Diagnosis {
                 group.getId(),
                 holds(group),
                 load.leader(),
-                List.copyOf(group.getMembersList()),
+                Stream.concat(group.getMembersList().stream(), group.getWantedList().stream())
+                        .distinct()
+                        .toList(),
                 load.copies().size(),
                 group.getShard().getParent() == 0 ? load.sensors() : 0,
                 load.queriesPerSecond());

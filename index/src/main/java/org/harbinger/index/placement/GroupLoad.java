@@ -24,8 +24,10 @@ public record GroupLoad(
         List<String> soundOn,
         int sensors,
         long toCell,
-        double queriesPerSecond) {
-    public static final GroupLoad UNKNOWN = new GroupLoad("", List.of(), List.of(), List.of(), 0, 0, 0);
+        double queriesPerSecond,
+        double cores,
+        double bytesPerSecond) {
+    public static final GroupLoad UNKNOWN = new GroupLoad("", List.of(), List.of(), List.of(), 0, 0, 0, 0, 0);
 
     public boolean hasLeader() {
         return !leader.isEmpty();
@@ -63,6 +65,8 @@ public record GroupLoad(
                 sound,
                 knowsBest ? replica.getSensors() : sensors,
                 knowsBest ? replica.getToCell() : toCell,
-                queriesPerSecond + replica.getQueriesPerS());
+                queriesPerSecond + replica.getQueriesPerS(),
+                cores + replica.getCores(),
+                bytesPerSecond + replica.getBytesPerS());
     }
 }

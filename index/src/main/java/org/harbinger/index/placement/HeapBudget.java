@@ -13,7 +13,7 @@ public final class HeapBudget {
     private static final long PROCESS_BYTES = 64 << 20;
 
     /** Beside a sensor's bytes in a snapshot, which follow the length of its id and the size of its model. */
-    private static final long SENSOR_BYTES = 350;
+    private static final long SENSOR_BYTES = 200;
 
     private HeapBudget() {}
 

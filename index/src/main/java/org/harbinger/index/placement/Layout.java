@@ -26,7 +26,7 @@ import org.harbinger.index.map.wire.ShardEntry;
  * A draft of where groups should be, which keeps count of what that asks of each server. For one thread.
  *
  * <p>A group weighs a little for existing, 1 for each shard's worth of sensors, and 1 for each average shard's worth of
- * queries, so memory and CPU count about equally. A server's burden is the weight of the replicas that it should hold.
+ * {@link QueryWork}, so memory and CPU count about equally. A server's burden is the weight of the replicas that it should hold.
  */
 public final class Layout {
     public static final int COPIES = 3;
@@ -34,9 +34,6 @@ public final class Layout {
     private static final double EMPTY_WEIGHT = 0.25;
     /** The map's leader hears from every server. */
     private static final double SERVERS_PER_MAP_WEIGHT = 50;
-
-    /** Below this a shard's queries are noise, and should move nothing. */
-    private static final double NOTICEABLE_QUERIES_PER_SECOND = 20;
 
     /** The most copies that one server sends and receives at once: the limit on the rate of rebuilding. */
     static final int MAX_TRANSFERS = 3;
@@ -54,7 +51,7 @@ public final class Layout {
 
     private final Topology topology;
     private final Map<Long, GroupLoad> loads;
-    private final double usualQueriesPerSecond;
+    private final QueryWork work;
     private final Map<Long, GroupEntry> groups = new TreeMap<>();
     private final Map<Long, Entry> changed = new TreeMap<>();
     private final Map<String, Double> burdens = new HashMap<>();
@@ -69,12 +66,7 @@ public final class Layout {
     public Layout(Topology topology, Map<Long, GroupLoad> loads, Predicate<String> alive) {
         this.topology = topology;
         this.loads = loads;
-        this.usualQueriesPerSecond = Math.max(
-                NOTICEABLE_QUERIES_PER_SECOND,
-                loads.values().stream()
-                        .mapToDouble(GroupLoad::queriesPerSecond)
-                        .average()
-                        .orElse(0));
+        this.work = new QueryWork(loads.values());
         this.available = topology.servers().stream()
                 .filter(Server::isAvailable)
                 .map(Server::name)
@@ -281,9 +273,7 @@ public final class Layout {
             return EMPTY_WEIGHT + topology.servers().size() / SERVERS_PER_MAP_WEIGHT;
         }
         GroupLoad load = load(group);
-        return EMPTY_WEIGHT
-                + (double) load.sensors() / topology.settings().shardSensors()
-                + load.queriesPerSecond() / usualQueriesPerSecond;
+        return EMPTY_WEIGHT + (double) load.sensors() / topology.settings().shardSensors() + work.of(load);
     }
 
     double burden(String server) {

@@ -16,7 +16,6 @@ import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
-import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.runtime.Clock;
@@ -49,7 +48,7 @@ public final class Reporter {
     private final long startedNanos;
     private final long heapBytes;
     /** By group; owned by the loop. */
-    private Map<Long, Rate> rates = new HashMap<>();
+    private Map<Long, Rates> rates = new HashMap<>();
 
     /** An exponential average of how fast a count grows: its recent growth, over the recent time that was watched. */
     private record Rate(long count, long atNanos, double growth, double seconds) {
@@ -61,6 +60,23 @@ public final class Reporter {
 
         double perSecond() {
             return growth / Math.max(seconds, LEAST_WATCHED_SECONDS);
+        }
+    }
+
+    /** How fast a replica serves. */
+    private record Rates(Rate queries, Rate cpuNanos, Rate bytes) {
+        static Rates from(ShardMachine shard, long nowNanos) {
+            return new Rates(
+                    new Rate(shard.queriesServed(), nowNanos, 0, 0),
+                    new Rate(shard.cpuNanosServed(), nowNanos, 0, 0),
+                    new Rate(shard.bytesServed(), nowNanos, 0, 0));
+        }
+
+        Rates at(ShardMachine shard, long nowNanos) {
+            return new Rates(
+                    queries.at(shard.queriesServed(), nowNanos),
+                    cpuNanos.at(shard.cpuNanosServed(), nowNanos),
+                    bytes.at(shard.bytesServed(), nowNanos));
         }
     }
 
@@ -114,7 +130,7 @@ public final class Reporter {
     private Heartbeat report() {
         Heartbeat.Builder heartbeat =
                 Heartbeat.newBuilder().setServer(rpc.self()).setDiskFull(replicas.isDiskFull());
-        Map<Long, Rate> newRates = new HashMap<>();
+        Map<Long, Rates> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();
         heartbeat.setWarmingUp(nowNanos - startedNanos < WARM_UP_NANOS);
         long sensors = 0;
@@ -122,19 +138,15 @@ public final class Reporter {
         for (Group group : replicas.groups()) {
             ReplicaReport.Builder report = describe(group);
             if (group.machine() instanceof ShardMachine shard) {
-                long served = shard.queriesServed();
-                Rate rate = rates.getOrDefault(group.id(), new Rate(served, nowNanos, 0, 0))
-                        .at(served, nowNanos);
+                Rates rate = rates.getOrDefault(group.id(), Rates.from(shard, nowNanos))
+                        .at(shard, nowNanos);
                 newRates.put(group.id(), rate);
                 ShardInfo info = shard.info();
-                report.setSensors(info.getSensors()).setToCell(info.getToCell()).setQueriesPerS((float)
-                        rate.perSecond());
-                if (group.isLeading()) {
-                    FieldFaults faults = shard.faults();
-                    report.addAllSilentGateways(faults.silentGateways())
-                            .setOffenders(faults.offenders())
-                            .addAllSomeOffenders(faults.someOffenders());
-                }
+                report.setSensors(info.getSensors())
+                        .setToCell(info.getToCell())
+                        .setQueriesPerS((float) rate.queries().perSecond())
+                        .setCores((float) (rate.cpuNanos().perSecond() / 1e9))
+                        .setBytesPerS((float) rate.bytes().perSecond());
             }
             heartbeat.addReplicas(report);
             sensors += report.getSensors();

@@ -61,6 +61,8 @@ public final class ShardMachine implements StateMachine {
     private final Splitting splitting;
     private final Cancellable tending;
     private final LongAdder queriesServed = new LongAdder();
+    private final LongAdder cpuNanosServed = new LongAdder();
+    private final LongAdder bytesServed = new LongAdder();
     private final Listener listener = new Listener();
     private volatile @Nullable Contents contents;
     private volatile ShardInfo info = ShardInfo.getDefaultInstance();
@@ -98,6 +100,20 @@ public final class ShardMachine implements StateMachine {
     /** How many queries this replica has answered since it started. Any thread. */
     public long queriesServed() {
         return queriesServed.sum();
+    }
+
+    public long cpuNanosServed() {
+        return cpuNanosServed.sum();
+    }
+
+    public long bytesServed() {
+        return bytesServed.sum();
+    }
+
+    /** Adds what making a query's part took, and the size of its rows, for the balancer. Any thread. */
+    public void countWork(long cpuNanos, long bytes) {
+        cpuNanosServed.add(cpuNanos);
+        bytesServed.add(bytes);
     }
 
     /** Any thread. */

@@ -29,6 +29,7 @@ class BalancerTest {
     private Topology topology = Topology.EMPTY;
     private final Map<Long, Integer> sensors = new TreeMap<>();
     private final Map<Long, Double> queries = new TreeMap<>();
+    private final Map<Long, Double> cores = new TreeMap<>();
 
     @Property(tries = 25, seed = "7")
     void shouldSettleEvenlyAcrossZones(@ForAll @IntRange(min = 1, max = 8) int serversInZone, @ForAll long seed) {
@@ -79,6 +80,24 @@ class BalancerTest {
         assertThat(topology.groups())
                 .allSatisfy(
                         group -> assertThat(group.getWantedList()).hasSize(3).doesNotContain("s1"));
+    }
+
+    @Test
+    void shouldSpreadShardsWhoseQueriesAreCostlyThoughNotMany() {
+        addServers(6, 1);
+        addShards(30, new Random(1), List.of("s0", "s1", "s2"));
+        queries.replaceAll((_, _) -> 100.0);
+        settle();
+        topology.groups().stream()
+                .filter(group -> group.getWantedList().contains("s0"))
+                .forEach(group -> cores.put(group.getId(), 0.2));
+
+        settle();
+
+        assertThat(topology.groups())
+                .filteredOn(group -> cores.containsKey(group.getId())
+                        && group.getWantedList().contains("s0"))
+                .hasSizeLessThan(cores.size());
     }
 
     @Test
@@ -175,7 +194,16 @@ class BalancerTest {
                     .toList();
             loads.put(
                     id,
-                    new GroupLoad(live.getFirst(), topology.membersOf(id), List.of(), live, count, 0, queries.get(id)));
+                    new GroupLoad(
+                            live.getFirst(),
+                            topology.membersOf(id),
+                            List.of(),
+                            live,
+                            count,
+                            0,
+                            queries.get(id),
+                            cores.getOrDefault(id, 0.0),
+                            0));
         });
         return new Layout(topology, loads, server -> true);
     }

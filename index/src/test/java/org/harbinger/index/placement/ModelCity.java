@@ -211,7 +211,9 @@ final class ModelCity {
                             live,
                             points.size() * SENSORS_A_POINT,
                             group.getShard().getToCell(),
-                            queries));
+                            queries,
+                            0,
+                            0));
         }
         return new Layout(topology, loads, _ -> true);
     }

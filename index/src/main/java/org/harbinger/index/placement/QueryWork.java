@@ -1,0 +1,38 @@
+package org.harbinger.index.placement;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * What a shard's queries cost beside the average group's: the mean of its shares of their number, their CPU time and their
+ * bytes. The number stands for what every query costs outside the shard, and damps the noise in the timings.
+ */
+final class QueryWork {
+    /** Below this a shard's queries are noise, and should move nothing. */
+    private static final double NOTICEABLE_QUERIES_PER_SECOND = 20;
+
+    private static final List<ToDoubleFunction<GroupLoad>> MEASURES =
+            List.of(GroupLoad::queriesPerSecond, GroupLoad::cores, GroupLoad::bytesPerSecond);
+
+    private final double[] averages;
+
+    QueryWork(Collection<GroupLoad> loads) {
+        this.averages = MEASURES.stream()
+                .mapToDouble(
+                        measure -> loads.stream().mapToDouble(measure).average().orElse(0))
+                .toArray();
+    }
+
+    double of(GroupLoad load) {
+        double shares = 0;
+        int measured = 0;
+        for (int i = 0; i < averages.length; i++) {
+            if (averages[i] > 0) {
+                shares += MEASURES.get(i).applyAsDouble(load) / averages[i];
+                measured++;
+            }
+        }
+        return shares / Math.max(1, measured) * Math.min(1, averages[0] / NOTICEABLE_QUERIES_PER_SECOND);
+    }
+}
