@@ -28,6 +28,9 @@ final class CsvRows {
     /** In the US Geological Survey's RDB files, the record under a header has each column's width and type. */
     private static final Pattern RDB_FORMAT = Pattern.compile("\\d+[sdn]");
 
+    private static final Pattern WKT = Pattern.compile("\\(\\s*-?\\d");
+    private static final Pattern BRACKETS = Pattern.compile("[\\[\\]()]");
+
     private record Header(char separator, long line, List<String> names, long required) {}
 
     private final WantedColumns wanted;
@@ -70,7 +73,7 @@ final class CsvRows {
             use(fields, "line " + line + " is another header, in which ");
             return;
         }
-        boolean formats = underHeader && fields.stream().allMatch(RDB_FORMAT.asMatchPredicate());
+        boolean formats = underHeader && (fields.stream().allMatch(RDB_FORMAT.asMatchPredicate()) || takeUnits(fields));
         underHeader = false;
         Layout.Cells record = (position, _) -> position < fields.size() ? CellText.unguard(fields.get(position)) : "";
         if (formats) {
@@ -92,16 +95,10 @@ final class CsvRows {
     }
 
     private void use(List<String> header, String where) {
-        if (!header.equals(names)) {
-            names = header;
-            layout = wanted.locate(
-                    header.stream()
-                            .map(name -> name.replace("\uFEFF", "").strip())
-                            .toList(),
-                    Map.of(),
-                    Set.of());
-            wanted.requireAll(layout, where);
-        }
+        names = header;
+        layout = wanted.locate(
+                header.stream().map(name -> name.replace("\uFEFF", "").strip()).toList(), Map.of(), Set.of());
+        wanted.requireAll(layout, where);
         underHeader = true;
     }
 
@@ -116,13 +113,28 @@ final class CsvRows {
         return true;
     }
 
-    /** A row may hold a word such as "sensor", so one name makes a header only where there is no number. */
+    /** A row may hold a word such as "sensor", so one name makes a header only where there is nothing but words. */
     private boolean isHeader(List<String> fields) {
-        long numbers = fields.stream().filter(CsvRows::startsLikeNumber).count();
         List<String> words = fields.stream()
-                .filter(field -> field.chars().anyMatch(Character::isLetter))
+                .filter(field -> field.chars().anyMatch(Character::isLetter)
+                        && !WKT.matcher(field).find())
                 .toList();
-        return words.size() >= 2 && wanted.namedBy(words).size() >= (numbers == 0 ? 1 : 2);
+        boolean onlyWords = words.size() == width(fields) && words.stream().noneMatch(CsvRows::startsLikeNumber);
+        return words.size() >= 2 && wanted.namedBy(words).size() >= (onlyWords && words.size() >= names.size() ? 1 : 2);
+    }
+
+    /** Data loggers put the units in a record under the header. The value's counts as if its name had it in brackets. */
+    private boolean takeUnits(List<String> fields) {
+        List<Integer> places = layout.positions().get(Column.VALUE);
+        String unit = BRACKETS.matcher(cell(fields, Column.VALUE)).replaceAll("");
+        if (places == null || !Units.isUnit(unit)) {
+            return false;
+        }
+        List<ColumnName> named = new ArrayList<>(layout.names());
+        ColumnName value = named.get(places.getFirst());
+        named.set(places.getFirst(), new ColumnName(value.text(), value.words(), unit));
+        layout = new Layout(named, layout.positions(), layout.others(), layout.filters());
+        return true;
     }
 
     private static boolean startsLikeNumber(String cell) {

@@ -1,5 +1,6 @@
 package org.harbinger.transfer;
 
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -104,7 +105,7 @@ final class Meanings {
         for (Statement statement : meaning.statements) {
             String name = statement.column.name();
             First first = firsts.computeIfAbsent(new Topic(kind, name), _ -> new First(statement.text, meaning.line));
-            if (!first.text.equalsIgnoreCase(statement.text)) {
+            if (!plain(first.text).equals(plain(statement.text))) {
                 throw new BadFile("the " + name + " of " + kind.name() + " readings is '" + first.text + "' on line "
                         + first.line + " and '" + statement.text + "' on line " + meaning.line
                         + "; choose the rows to learn from, as in --where '" + name + "=" + first.text
@@ -137,8 +138,12 @@ final class Meanings {
         return code ? Double.NaN : converted;
     }
 
+    private static String plain(String text) {
+        return Normalizer.normalize(text, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+    }
+
     private static boolean looksBad(String name, String flag) {
-        String plain = flag.toLowerCase(Locale.ROOT);
+        String plain = plain(flag);
         return BAD_FLAG.matcher(plain).matches()
                 || (NAMES_GOOD.matcher(name).matches() && NO.matcher(plain).matches())
                 || (NAMES_BAD.matcher(name).matches() && YES.matcher(plain).matches());

@@ -44,6 +44,7 @@ class HistoryMeaningTest {
         id,time,value,unit~river,T,341,cm                      | --convert cm=0.01 | convert cm=0.01 | river,T,3.41
         id,time,Value [feet]~river,T,10                        | --convert feet=0.3048 | convert ft=0.3048 | river,T,3.048
         id,time,value~1,T,5~id,time,value (cm)~river,T,341     | line 4      | convert cm=0.01      | 1,T,5~river,T,3.41
+        id,time,value~,UTC,[cm]~river,T,341                    | in cm       | convert cm=0.01      | river,T,3.41
         id,time,value,validity~air,T,80,1~1,T,0,-1             | --where 'validity=1' | where validity=1 | air,T,80
         id,time,value,QC flag~air,T,80,~1,T,0,X                | --where     | where QC flag=       | air,T,80
         id,time,value,is_valid~air,T,0,false                   | bad reading | ignore is_valid      | air,T,0

@@ -44,6 +44,7 @@ class SensorImportTest {
                 "{\"features\":[{\"type\":\"Feature\",\"id\":0,\"geometry\":{\"type\":\"Point\",\"coordinates\":[2.3522,48.8566,35]},"
                         + "\"properties\":{\"id\":7.0,\"name\":\"Café\",\"capacity\":1200}}]}",
                 "id,name,geom,capacity\n7,Café,POINT (2.3522 48.8566),1200",
+                "id, name, geom, capacity\n7, Café, Point (2.3522 48.8566), 1200",
                 "id,station_id,name,WKT,capacity\n7,7,Café,SRID=4326;Point Z(2.3522 48.8566 35),1200",
                 "id,lat,lon\nname,lon,lat,capacity,station_id\nCafé,2.3522,48.8566,1200,7",
                 "{\"station\":{\"id\":7,\"name\":\"Café\"},\"position\":{\"lat\":48.8566,\"lng\":2.3522},\"capacity\":1200}",
@@ -202,6 +203,13 @@ class SensorImportTest {
         assertThat(desk.load("id,lat,lon" + names + "\na,1,2" + cells).summary())
                 .contains("c39 in 1 rows", "c32 in 1 rows");
         assertThat(desk.sensor("a").attributes()).hasSize(32).containsKey("c31");
+    }
+
+    @Test
+    void aRowThatHoldsAColumnsNameIsNoHeader() throws IOException {
+        assertThat(desk.load("id,geom,type\nw1, POINT (9 48),sensor\nw2,,sensor\nw3")
+                        .summary())
+                .contains("1 created", "2 refused: row has no place");
     }
 
     @Test
