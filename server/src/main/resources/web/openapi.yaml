@@ -32,9 +32,10 @@ paths:
         - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked; the kind's by default"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "Matches for top (10), or sensors on a page (10000)"}
         - {name: cursor, in: query, schema: {type: string}, description: "From the address in `next`"}
+        - {name: format, in: query, schema: {enum: [json, geojson, binary, packed]}, description: "Overrides Accept"}
         - {name: fields, in: query, schema: {type: string}, description: "The members of each row, such as id,label,probability. The id always comes."}
         - {name: rejected, in: query, schema: {enum: [list, count], default: list}, description: "count leaves out the list of rejected sensors"}
-        - {name: format, in: query, schema: {enum: [json, geojson, binary]}, description: "Overrides Accept"}
+        - {name: where.KEY, in: query, schema: {type: string}, description: "Only sensors whose attribute KEY has this value, as in where.accessible=yes"}
       responses:
         "200":
           description: The answer, or one page of it
@@ -42,6 +43,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Answer"}}
             application/geo+json: {schema: {$ref: "#/components/schemas/GeoAnswer"}}
             application/vnd.harbinger.answer: {}
+            application/vnd.harbinger.packed: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sensors:
     get:
@@ -547,6 +549,8 @@ components:
         lat: {type: number, description: "Absent in GeoJSON"}
         lon: {type: number, description: "Absent in GeoJSON"}
         distance_m: {type: number, description: "Only for a circle"}
+        name: {type: string, description: "Only if `fields` names it"}
+        attributes: {type: object, additionalProperties: {type: string}, description: "Only if `fields` names it"}
         reading: {$ref: "#/components/schemas/Reading"}
     Rejected:
       type: object

@@ -138,6 +138,10 @@ final class Labeller {
         if (sensor.misses() > 0 || sensor.has(SensorTable.CUT_OFF)) {
             return Reason.NO_REPLY;
         }
+        Reason refusal = scope.refusals.get(slot);
+        if (refusal != null) {
+ return refusal;
+}
         if (Float.isNaN(probability)) {
             return Reason.NO_MODEL;
         }

@@ -1,4 +1,8 @@
 package org.harbinger.core.search;
+import org.harbinger.api.Reason;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -17,6 +21,20 @@ public final class Scope implements SensorTable.Finds {
     int size;
     /** The time that the forecasts are for. */
     long nowMillis;
+    /** Why some of the slots will not be read. */
+    Int2ObjectMap<Reason> refusals = Int2ObjectMaps.emptyMap();
+
+    public void forgetRefusals() {
+        refusals = Int2ObjectMaps.emptyMap();
+    }
+
+    /** Gives the reason that a sensor will have if it is unchecked. */
+    public void noteRefusal(int slot, Reason reason) {
+        if (refusals.isEmpty()) {
+            refusals = new Int2ObjectOpenHashMap<>();
+        }
+        refusals.put(slot, reason);
+    }
 
     public int size() {
         return size;

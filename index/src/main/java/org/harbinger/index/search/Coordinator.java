@@ -48,6 +48,7 @@ public final class Coordinator {
     private final Clock clock;
     private final Rpc rpc;
     private final Supplier<Topology> topology;
+    private final RecentRefusals refusals;
     private final LocalParts local;
     private final PartFetcher fetcher;
     private final Shared<Query, Answer> counts;
@@ -59,7 +60,8 @@ public final class Coordinator {
         this.clock = clock;
         this.rpc = rpc;
         this.topology = topology;
-        this.local = new LocalParts(replicas, clock, topology);
+        this.refusals = new RecentRefusals(clock);
+        this.local = new LocalParts(replicas, clock, refusals, topology);
         this.fetcher = new PartFetcher(rpc, local, topology, clock);
         this.counts = new Shared<>(clock, COUNT_RENEWAL_NANOS, COUNT_LIFE_NANOS, MOST_SHARED_COUNTS);
         long bytesEach = host.heapBytes() / 3 / host.queryLoops().size();
@@ -273,6 +275,10 @@ public final class Coordinator {
 
     Rpc rpc() {
         return rpc;
+    }
+
+    RecentRefusals refusals() {
+        return refusals;
     }
 
     PartFetcher fetcher() {

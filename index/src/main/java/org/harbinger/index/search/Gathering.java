@@ -1,4 +1,7 @@
 package org.harbinger.index.search;
+import org.harbinger.index.search.wire.WantedRead;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Purpose;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -51,6 +54,8 @@ final class Gathering {
 
     private final Map<String, Reason> refused = new HashMap<>();
     private boolean waitIsOver;
+    /** Whoever asks first goes on asking while it has time, so a gateway that has room again is used. */
+    private boolean insists;
 
     Gathering(Coordinator coordinator, Query query, String app, FairQueue.Job job) {
         this.job = job;
@@ -105,7 +110,7 @@ final class Gathering {
                 after,
                 waitLeftMillis(),
                 finished.containsKey(range.fromCell()) ? 0 : share,
-                app,
+                app, insists,
                 List.of());
         return coordinator.fetcher().fetch(request, range.members(), job);
     }
@@ -126,7 +131,7 @@ final class Gathering {
     /** Some sensors' rows in a range, as of a change. */
     CompletableFuture<List<Part>> fetchOnly(Query query, ShardRange range, int asOfChange, List<String> ids) {
         PartRequest request = new PartRequest(
-                query, range.group(), range.fromCell(), range.toCell(), ids.size(), asOfChange, null, 0, 0, app, ids);
+                query, range.group(), range.fromCell(), range.toCell(), ids.size(), asOfChange, null, 0, 0, app, false, ids);
         return coordinator.fetcher().fetch(request, range.members(), job);
     }
 
@@ -148,6 +153,7 @@ final class Gathering {
         if (leftMillis == 0) {
             return CompletableFuture.completedFuture(false);
         }
+        insists = true;
         int leadersMillis = leftMillis - REPLY_MILLIS;
         ByteString ask = part.wants().toBuilder()
                 .setWaitMs(Math.min(WAVE_MILLIS, leadersMillis))
@@ -170,9 +176,34 @@ final class Gathering {
                             part.wants().getReadsList().forEach(read -> refused.remove(read.getId()));
                             reply.getRefusedList()
                                     .forEach(read -> refused.put(read.getId(), REASONS[read.getReason()]));
+                            part.wants().getReadsList().forEach(this::remember);
                             return reply.getAnyRead();
                         },
                         loop);
+    }
+
+    private void remember(WantedRead read) {
+        Reason reason = refused.get(read.getId());
+        if (reason != null && reason != Reason.SHARD_UNAVAILABLE && read.getPurpose() != Purpose.VERIFY.ordinal()) {
+            coordinator.refusals().note(read.getId(), app, read.getValue(), reason);
+        }
+    }
+
+    /** Completes in the query's next turn on its loop, so that others may run between two long pieces of its work. */
+    <T> CompletableFuture<T> inNextTurn(T value) {
+        CompletableFuture<T> turn = new CompletableFuture<>();
+        job.queue(new FairQueue.Step() {
+            @Override
+            public void run() {
+                turn.complete(value);
+            }
+
+            @Override
+            public void drop() {
+                turn.completeExceptionally(Refusal.overloaded());
+            }
+        });
+        return turn;
     }
 
     /** Gives the leader's reason to each unchecked sensor that it would not read. */

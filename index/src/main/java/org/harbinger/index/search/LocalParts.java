@@ -40,10 +40,12 @@ final class LocalParts {
 
     private final Replicas replicas;
     private final Clock clock;
+    private final RecentRefusals refusals;
     private final Supplier<Topology> topology;
     private final Shared<TotalsKey, Part> totals;
 
-    LocalParts(Replicas replicas, Clock clock, Supplier<Topology> topology) {
+    LocalParts(Replicas replicas, Clock clock, RecentRefusals refusals, Supplier<Topology> topology) {
+ this.refusals = refusals;
         this.topology = topology;
         this.replicas = replicas;
         this.clock = clock;
@@ -164,7 +166,7 @@ final class LocalParts {
                     .setMaxAgeSeconds(kind.maxAgeSecondsAt(map.settings().qualityPollSeconds()));
             Vouch vouch = point == null ? null : ShardMachine.vouch(point);
             String leader = Objects.requireNonNullElse(group.leader(), "");
-            Part part = PartMaker.make(request, contents, vouch, leader, clock);
+            Part part = PartMaker.make(request, contents, vouch, leader, clock, refusals);
             if (job.hold(part.rows().heapBytes())) {
                 result.complete(part);
             } else {

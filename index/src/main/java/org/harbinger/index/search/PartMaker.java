@@ -1,4 +1,7 @@
 package org.harbinger.index.search;
+import org.harbinger.api.Reason;
+import org.harbinger.api.Purpose;
+import java.util.ArrayList;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -35,10 +38,12 @@ final class PartMaker {
     private final SensorTable table;
     private final @Nullable Vouch vouch;
     private final Clock clock;
+    private final RecentRefusals refusals;
     private final Scope scope = SCOPE.get();
 
     /** {@code vouch} is null if the replica could not confirm that it is current. */
-    private PartMaker(PartRequest request, Contents contents, @Nullable Vouch vouch, Clock clock) {
+    private PartMaker(PartRequest request, Contents contents, @Nullable Vouch vouch, Clock clock, RecentRefusals refusals) {
+ this.refusals = refusals;
         this.request = request;
         this.query = request.query();
         this.contents = contents;
@@ -47,8 +52,8 @@ final class PartMaker {
         this.clock = clock;
     }
 
-    static Part make(PartRequest request, Contents contents, @Nullable Vouch vouch, String leader, Clock clock) {
-        return new PartMaker(request, contents, vouch, clock).make(leader);
+    static Part make(PartRequest request, Contents contents, @Nullable Vouch vouch, String leader, Clock clock, RecentRefusals refusals) {
+        return new PartMaker(request, contents, vouch, clock, refusals).make(leader);
     }
 
     private Part make(String leader) {
@@ -65,6 +70,7 @@ final class PartMaker {
         }
 
         long nowMillis = clock.wallMillis();
+        scope.forgetRefusals();
         int rowsLeft = findScope(change, fromCell, toCell, nowMillis);
         AskReads wants = vouch == null ? AskReads.getDefaultInstance() : plan(nowMillis);
         // A part that wants reads will be asked for again. Only a ranking uses its rows meanwhile.
@@ -156,20 +162,28 @@ final class PartMaker {
         if (request.waitLeftMillis() > 0) {
             contents.planner().choose(query, scope, nowMillis, request.waitLeftMillis(), wants);
         }
-        if (wants.size() == 0) {
-            if (request.demandShare() > 0) {
-                contents.planner().noteQuery(query, request.app(), scope, request.demandShare(), nowMillis);
-            }
-            return AskReads.getDefaultInstance();
-        }
-        AskReads.Builder ask = AskReads.newBuilder().setGroup(request.group());
+        List<WantedRead> reads = new ArrayList<>(wants.size());
         for (int i = 0; i < wants.size(); i++) {
-            ask.addReads(WantedRead.newBuilder()
-                    .setId(table.id(wants.slot(i)))
-                    .setValue(wants.value(i))
-                    .setPurpose(wants.purpose(i).ordinal()));
+            String id = table.id(wants.slot(i));
+            boolean insists = request.insists() || wants.purpose(i) == Purpose.VERIFY;
+            Reason refusal = insists ? null : refusals.of(id, request.app(), wants.value(i));
+            if (refusal != null) {
+                scope.noteRefusal(wants.slot(i), refusal);
+            } else {
+                reads.add(WantedRead.newBuilder()
+                        .setId(id)
+                        .setValue(wants.value(i))
+                        .setPurpose(wants.purpose(i).ordinal())
+                        .build());
+            }
         }
-        return ask.build();
+        if (!reads.isEmpty()) {
+            return AskReads.newBuilder().setGroup(request.group()).addAllReads(reads).build();
+        }
+        if (request.demandShare() > 0) {
+            contents.planner().noteQuery(query, request.app(), scope, request.demandShare(), nowMillis);
+        }
+        return AskReads.getDefaultInstance();
     }
 
     static double expectedMatches(Rows rows) {

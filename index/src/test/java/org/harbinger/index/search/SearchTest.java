@@ -162,6 +162,30 @@ class SearchTest {
     }
 
     @Test
+    void aReadThatWasJustRefusedKeepsNoOtherQueryWaitingForASecond() {
+        TestCluster cluster = new TestCluster(7, 3);
+        cluster.await(cluster.admin().putGateways(TestCluster.GATEWAYS.stream()
+                .map(id -> new Gateway(id, id + ":1", 0.01, false))
+                .toList()));
+        cluster.register(30);
+        cluster.runSeconds(10);
+        Query query = TestCluster.nearby().withWaitMillis(1_000);
+        assertThat(millisToAnswer(cluster, query)).isGreaterThan(300);
+
+        assertThat(millisToAnswer(cluster, query)).isLessThan(20);
+        Rows rows = cluster.search("s1", query).rows();
+        assertThat(IntStream.range(0, rows.size()).mapToObj(rows::reason)).contains(Reason.GATEWAY_BUSY);
+        cluster.runSeconds(1);
+        assertThat(millisToAnswer(cluster, query)).isGreaterThan(300);
+    }
+
+    private static long millisToAnswer(TestCluster cluster, Query query) {
+        long startNanos = cluster.sim.nowNanos();
+        cluster.search("s1", query);
+        return (cluster.sim.nowNanos() - startNanos) / 1_000_000;
+    }
+
+    @Test
     void verifiesTheNearestAcrossShardsOnEveryServerAndOnlyForFiveSeconds() {
         TestCluster cluster = new TestCluster(2, 5);
         List<Sensor> sensors = cluster.register(300);
