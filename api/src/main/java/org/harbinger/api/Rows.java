@@ -29,11 +29,13 @@ public final class Rows {
     private static final int SEQ = 4;
     private static final int TAKEN_AT = 5;
     private static final int VERIFIED_UNTIL = 6;
-    /** The probability in the high half, then the reason's byte and the label's byte. */
-    private static final int VERDICT = 7;
+    /** The probability in the high half, and the age in the low. */
+    private static final int FORECAST = 7;
 
-    private static final int AGE = 8;
-    private static final int STRIDE = 9;
+    private static final int STRIDE = 8;
+
+    private static final int LABEL_BITS = 2;
+    private static final int LABEL_MASK = (1 << LABEL_BITS) - 1;
 
     private static final int USUAL_ID_BYTES = 12;
     private static final byte[] NO_TEXT = {};
@@ -46,16 +48,24 @@ public final class Rows {
 
     private int[] idStarts;
     private long[] cells;
+    /** The reason above the label. They lie apart, since several passes look at nothing else. */
+    private byte[] verdicts;
+
     /** Each row's name and packed attributes, as far as the last row that has any. */
     private byte[][] texts = NO_TEXTS;
 
     private int size;
 
     public Rows(int expectedSize) {
-        this(new byte[expectedSize * USUAL_ID_BYTES], new int[expectedSize + 1], new long[expectedSize * STRIDE]);
+        this(
+                new byte[expectedSize * USUAL_ID_BYTES],
+                new int[expectedSize + 1],
+                new long[expectedSize * STRIDE],
+                new byte[expectedSize]);
     }
 
-    private Rows(byte[] idText, int[] idStarts, long[] cells) {
+    private Rows(byte[] idText, int[] idStarts, long[] cells, byte[] verdicts) {
+        this.verdicts = verdicts;
         this.idText = idText;
         this.idStarts = idStarts;
         this.cells = cells;
@@ -72,12 +82,16 @@ public final class Rows {
 
     /** The memory that it takes, room to grow included. */
     public long heapBytes() {
-        return idText.length + (long) Integer.BYTES * idStarts.length + (long) Long.BYTES * cells.length;
+        return idText.length
+                + verdicts.length
+                + (long) Integer.BYTES * idStarts.length
+                + (long) Long.BYTES * cells.length;
     }
 
     /** Gives this object's memory to a new, empty one. Reading a row of this one fails from then on. */
     public Rows recycle() {
-        Rows heir = new Rows(idText, idStarts, cells);
+        Rows heir = new Rows(idText, idStarts, cells, verdicts);
+        verdicts = NO_TEXT;
         idText = NO_TEXT;
         idStarts = NO_STARTS;
         cells = NO_CELLS;
@@ -100,8 +114,9 @@ public final class Rows {
         setPlace(size, 0, 0, 0);
         setReading(size, 0, 0, 0);
         setVerifiedUntilNanos(size, 0);
-        setAgeSeconds(size, NO_AGE);
-        cells[size * STRIDE + VERDICT] = (long) Float.floatToRawIntBits(probability) << 32 | label.ordinal();
+        cells[size * STRIDE + FORECAST] =
+                (long) Float.floatToRawIntBits(probability) << 32 | Integer.toUnsignedLong(NO_AGE);
+        verdicts[size] = (byte) label.ordinal();
         return size++;
     }
 
@@ -109,6 +124,7 @@ public final class Rows {
     public int add(Rows source, int row) {
         int copy = add(source.idText, source.idStart(row), source.idEnd(row), Label.UNCHECKED, 0);
         System.arraycopy(source.cells, row * STRIDE, cells, copy * STRIDE, STRIDE);
+        verdicts[copy] = source.verdicts[row];
         copyTexts(source, row, copy);
         return copy;
     }
@@ -121,6 +137,7 @@ public final class Rows {
             idStarts[size + row] = idStarts[size] + source.idStarts[row];
         }
         System.arraycopy(source.cells, 0, cells, size * STRIDE, source.size * STRIDE);
+        System.arraycopy(source.verdicts, 0, verdicts, size, source.size);
         for (int row = 0; row < Math.min(source.size, source.texts.length / 2); row++) {
             copyTexts(source, row, size + row);
         }
@@ -164,6 +181,7 @@ public final class Rows {
             int rows = Math.max(size + moreRows, Math.max(16, size * 2));
             idStarts = Arrays.copyOf(idStarts, rows + 1);
             cells = Arrays.copyOf(cells, rows * STRIDE);
+            verdicts = Arrays.copyOf(verdicts, rows);
         }
         if (idStarts[size] + moreIdBytes > idText.length) {
             idText = Arrays.copyOf(idText, Math.max(idStarts[size] + moreIdBytes, 2 * idText.length));
@@ -189,17 +207,16 @@ public final class Rows {
     }
 
     public void setAgeSeconds(int row, int seconds) {
-        cells[row * STRIDE + AGE] = seconds;
+        int at = row * STRIDE + FORECAST;
+        cells[at] = (cells[at] >>> 32 << 32) | Integer.toUnsignedLong(seconds);
     }
 
     public void setLabel(int row, Label label) {
-        int at = row * STRIDE + VERDICT;
-        cells[at] = (cells[at] & ~0xFFL) | label.ordinal();
+        verdicts[row] = (byte) ((verdicts[row] & ~LABEL_MASK) | label.ordinal());
     }
 
     public void setReason(int row, Reason reason) {
-        int at = row * STRIDE + VERDICT;
-        cells[at] = (cells[at] & ~0xFF00L) | (long) reason.ordinal() << 8;
+        verdicts[row] = (byte) ((verdicts[row] & LABEL_MASK) | (reason.ordinal() << LABEL_BITS));
     }
 
     public String id(int row) {
@@ -241,22 +258,22 @@ public final class Rows {
     }
 
     public Label label(int row) {
-        return LABELS[(int) cells[row * STRIDE + VERDICT] & 0xFF];
+        return LABELS[verdicts[row] & LABEL_MASK];
     }
 
     /** Meaningful for an unchecked row. */
     public Reason reason(int row) {
-        return REASONS[(int) cells[row * STRIDE + VERDICT] >> 8 & 0xFF];
+        return REASONS[verdicts[row] >> LABEL_BITS];
     }
 
     /** The forecast chance of a match, for a verified row too. NaN if there is no evidence. */
     public float probability(int row) {
-        return Float.intBitsToFloat((int) (cells[row * STRIDE + VERDICT] >> 32));
+        return Float.intBitsToFloat((int) (cells[row * STRIDE + FORECAST] >> 32));
     }
 
     /** The age of the newest reading behind a candidate's forecast, imported history included, or {@link #NO_AGE}. */
     public int ageSeconds(int row) {
-        return (int) cells[row * STRIDE + AGE];
+        return (int) cells[row * STRIDE + FORECAST];
     }
 
     public double lat(int row) {
@@ -299,7 +316,7 @@ public final class Rows {
     public Counts counts() {
         int[] byLabel = new int[LABELS.length];
         for (int row = 0; row < size; row++) {
-            byLabel[(int) cells[row * STRIDE + VERDICT] & 0xFF]++;
+            byLabel[verdicts[row] & LABEL_MASK]++;
         }
         return new Counts(byLabel[0], byLabel[1], byLabel[2], byLabel[3]);
     }

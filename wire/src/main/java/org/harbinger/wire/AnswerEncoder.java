@@ -3,6 +3,7 @@ package org.harbinger.wire;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
@@ -19,18 +20,25 @@ public final class AnswerEncoder {
     /** A verified row with less than this left is demoted, since it could run out on its way to the socket. */
     static final long MARGIN_NANOS = 20_000_000;
 
+    // By label.
+    private static final int[] GROUPS = {2, 1, 1, 0};
+    private static final int[] RANKED_GROUPS = {1, 1, 1, 0};
+
     private final AnswerSyntax syntax;
     private final Query query;
     private final Rows rows;
     private final long arrivedNanos;
     private Answer answer;
 
-    /** Counts through the rows twice: once for the rejected, once for the candidates. */
-    private int step = -1;
+    /** The rows in the order that they are written: the rejected, the body's candidates, and the tail's. */
+    private final int[] order;
 
-    private boolean listEmpty = true;
-    private int firstTailRow;
-    private boolean[] inTail = new boolean[0];
+    private final int firstCandidate;
+    private final int firstInTail;
+    /** The next entry of {@link #order}; -1 before the answer is opened. */
+    private int next = -1;
+
+    private boolean inCandidates;
     private OptionalLong expiresNanos = OptionalLong.empty();
 
     /** {@code arrivedNanos} is when the request reached this process; {@code verified_for_ms} counts from then */
@@ -44,7 +52,21 @@ public final class AnswerEncoder {
         this.answer = answer;
         this.rows = answer.rows();
         this.arrivedNanos = arrivedNanos;
-        this.firstTailRow = rows.size();
+        Counts counts = rows.counts();
+        firstCandidate = counts.rejected();
+        order = new int[rows.size()];
+        // Verified rows go last, unless the rank counts. No label is a branch, since labels are as good as random.
+        boolean ranked = query.mode() == Mode.TOP;
+        int[] ends = {0, firstCandidate, rows.size() - counts.verifiedMatch()};
+        int[] groups = ranked ? RANKED_GROUPS : GROUPS;
+        for (int row = 0; row < order.length; row++) {
+            order[ends[groups[rows.label(row).ordinal()]]++] = row;
+        }
+        int tail = ranked ? firstCandidate : ends[1];
+        while (tail < order.length && rows.label(order[tail]) != Label.VERIFIED_MATCH) {
+            tail++;
+        }
+        firstInTail = tail;
     }
 
     /**
@@ -54,48 +76,25 @@ public final class AnswerEncoder {
      */
     public boolean nextPiece(Bytes out, int pieceBytes) {
         out.resize(0);
-        int size = rows.size();
-        if (step < 0) {
-            boolean listsRejected = query.projection().listsRejected();
-            syntax.open(out, listsRejected ? size : size - rows.counts().rejected());
-            step = listsRejected ? 0 : size;
+        if (next < 0) {
+            next = query.projection().listsRejected() ? 0 : firstCandidate;
+            syntax.open(out, order.length - next);
         }
-        for (; step < size && out.size() < pieceBytes; step++) {
-            if (rows.label(step) == Label.REJECTED) {
-                syntax.rejected(out, rows, step, listEmpty);
-                listEmpty = false;
-            }
+        for (; next < firstCandidate && out.size() < pieceBytes; next++) {
+            syntax.rejected(out, rows, order[next], next == 0);
         }
-        if (step == size) {
+        if (next == firstCandidate && !inCandidates) {
             syntax.openCandidates(out);
-            listEmpty = true;
-            step++;
+            inCandidates = true;
         }
-        for (; step > size && step <= 2 * size && out.size() < pieceBytes; step++) {
-            writeOrDefer(out, step - size - 1);
+        for (; inCandidates && next < firstInTail && out.size() < pieceBytes; next++) {
+            syntax.candidate(out, rows, order[next], 0, next == firstCandidate);
         }
         if (out.size() < pieceBytes) {
             return false;
         }
         syntax.sent(out);
         return true;
-    }
-
-    private void writeOrDefer(Bytes out, int row) {
-        Label label = rows.label(row);
-        if (label == Label.REJECTED) {
-            return;
-        }
-        if (label == Label.VERIFIED_MATCH || (row > firstTailRow && query.mode() == Mode.TOP)) {
-            if (row < firstTailRow) {
-                firstTailRow = row;
-                inTail = new boolean[rows.size()];
-            }
-            inTail[row] = true;
-        } else {
-            syntax.candidate(out, rows, row, 0, listEmpty);
-            listEmpty = false;
-        }
     }
 
     /**
@@ -112,7 +111,7 @@ public final class AnswerEncoder {
         do {
             out.resize(bodyBytes);
             answer = answer.sentAt(unixMillis.getAsLong());
-            if (firstTailRow < rows.size()) {
+            if (firstInTail < order.length) {
                 answer = answer.demoteExpired(query, monotonicNanos.getAsLong() + MARGIN_NANOS);
                 writeTailRows(out);
             }
@@ -123,16 +122,12 @@ public final class AnswerEncoder {
 
     private void writeTailRows(Bytes out) {
         long shortestNanos = Long.MAX_VALUE;
-        boolean first = listEmpty;
-        for (int row = firstTailRow; row < rows.size(); row++) {
-            if (inTail[row]) {
-                long verifiedForNanos = rows.verifiedUntilNanos(row) - arrivedNanos;
-                if (rows.label(row) == Label.VERIFIED_MATCH) {
-                    shortestNanos = Math.min(shortestNanos, verifiedForNanos);
-                }
-                syntax.candidate(out, rows, row, verifiedForNanos / 1_000_000, first);
-                first = false;
+        for (int i = firstInTail; i < order.length; i++) {
+            long verifiedForNanos = rows.verifiedUntilNanos(order[i]) - arrivedNanos;
+            if (rows.label(order[i]) == Label.VERIFIED_MATCH) {
+                shortestNanos = Math.min(shortestNanos, verifiedForNanos);
             }
+            syntax.candidate(out, rows, order[i], verifiedForNanos / 1_000_000, i == firstCandidate);
         }
         expiresNanos =
                 shortestNanos == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(arrivedNanos + shortestNanos);

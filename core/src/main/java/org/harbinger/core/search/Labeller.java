@@ -140,8 +140,8 @@ final class Labeller {
         }
         Reason refusal = scope.refusals.get(slot);
         if (refusal != null) {
- return refusal;
-}
+            return refusal;
+        }
         if (Float.isNaN(probability)) {
             return Reason.NO_MODEL;
         }

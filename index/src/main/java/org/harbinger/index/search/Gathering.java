@@ -1,7 +1,4 @@
 package org.harbinger.index.search;
-import org.harbinger.index.search.wire.WantedRead;
-import org.harbinger.api.Refusal;
-import org.harbinger.api.Purpose;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -12,8 +9,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.harbinger.api.Label;
+import org.harbinger.api.Purpose;
 import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
@@ -21,6 +20,7 @@ import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.probe.Prober;
 import org.harbinger.index.search.wire.PagePosition;
 import org.harbinger.index.search.wire.ReadsReply;
+import org.harbinger.index.search.wire.WantedRead;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +110,8 @@ final class Gathering {
                 after,
                 waitLeftMillis(),
                 finished.containsKey(range.fromCell()) ? 0 : share,
-                app, insists,
+                app,
+                insists,
                 List.of());
         return coordinator.fetcher().fetch(request, range.members(), job);
     }
@@ -131,7 +132,18 @@ final class Gathering {
     /** Some sensors' rows in a range, as of a change. */
     CompletableFuture<List<Part>> fetchOnly(Query query, ShardRange range, int asOfChange, List<String> ids) {
         PartRequest request = new PartRequest(
-                query, range.group(), range.fromCell(), range.toCell(), ids.size(), asOfChange, null, 0, 0, app, false, ids);
+                query,
+                range.group(),
+                range.fromCell(),
+                range.toCell(),
+                ids.size(),
+                asOfChange,
+                null,
+                0,
+                0,
+                app,
+                false,
+                ids);
         return coordinator.fetcher().fetch(request, range.members(), job);
     }
 

@@ -107,7 +107,7 @@ final class Listing {
         Pin firstUnasked = needed < pins.size() ? pins.get(needed) : null;
         return gathering
                 .settle(() -> fetchPage(cursor, pins.subList(0, needed), RING_SLACK * cursor.getPageSquareMeters()))
-.thenCompose(gathering::inNextTurn)
+                .thenCompose(gathering::inNextTurn)
                 .thenApply(all -> {
                     if (all.stream().anyMatch(part -> part.standing() == Part.Standing.EXPIRED)) {
                         throw query.cursor() == null

@@ -45,7 +45,7 @@ final class LocalParts {
     private final Shared<TotalsKey, Part> totals;
 
     LocalParts(Replicas replicas, Clock clock, RecentRefusals refusals, Supplier<Topology> topology) {
- this.refusals = refusals;
+        this.refusals = refusals;
         this.topology = topology;
         this.replicas = replicas;
         this.clock = clock;

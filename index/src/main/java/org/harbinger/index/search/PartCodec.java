@@ -39,7 +39,8 @@ final class PartCodec {
                 .setAsOfChange(request.asOfChange())
                 .setWaitLeftMs(request.waitLeftMillis())
                 .setDemandShare(request.demandShare())
-                .setApp(request.app()).setInsists(request.insists())
+                .setApp(request.app())
+                .setInsists(request.insists())
                 .setTexts(request.query().projection().hasTexts())
                 .addAllOnlyIds(request.onlyIds());
         return (request.after() == null ? ask : ask.setAfter(request.after())).build();
@@ -56,7 +57,8 @@ final class PartCodec {
                 ask.hasAfter() ? ask.getAfter() : null,
                 ask.getWaitLeftMs(),
                 ask.getDemandShare(),
-                ask.getApp(), ask.getInsists(),
+                ask.getApp(),
+                ask.getInsists(),
                 ask.getOnlyIdsList());
     }
 

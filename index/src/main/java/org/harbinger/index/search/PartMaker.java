@@ -1,8 +1,6 @@
 package org.harbinger.index.search;
-import org.harbinger.api.Reason;
-import org.harbinger.api.Purpose;
-import java.util.ArrayList;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -11,7 +9,9 @@ import java.util.Set;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Mode;
+import org.harbinger.api.Purpose;
 import org.harbinger.api.Query;
+import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.search.ShardSearch;
@@ -42,8 +42,9 @@ final class PartMaker {
     private final Scope scope = SCOPE.get();
 
     /** {@code vouch} is null if the replica could not confirm that it is current. */
-    private PartMaker(PartRequest request, Contents contents, @Nullable Vouch vouch, Clock clock, RecentRefusals refusals) {
- this.refusals = refusals;
+    private PartMaker(
+            PartRequest request, Contents contents, @Nullable Vouch vouch, Clock clock, RecentRefusals refusals) {
+        this.refusals = refusals;
         this.request = request;
         this.query = request.query();
         this.contents = contents;
@@ -52,7 +53,13 @@ final class PartMaker {
         this.clock = clock;
     }
 
-    static Part make(PartRequest request, Contents contents, @Nullable Vouch vouch, String leader, Clock clock, RecentRefusals refusals) {
+    static Part make(
+            PartRequest request,
+            Contents contents,
+            @Nullable Vouch vouch,
+            String leader,
+            Clock clock,
+            RecentRefusals refusals) {
         return new PartMaker(request, contents, vouch, clock, refusals).make(leader);
     }
 
@@ -178,7 +185,10 @@ final class PartMaker {
             }
         }
         if (!reads.isEmpty()) {
-            return AskReads.newBuilder().setGroup(request.group()).addAllReads(reads).build();
+            return AskReads.newBuilder()
+                    .setGroup(request.group())
+                    .addAllReads(reads)
+                    .build();
         }
         if (request.demandShare() > 0) {
             contents.planner().noteQuery(query, request.app(), scope, request.demandShare(), nowMillis);

@@ -40,6 +40,17 @@ record PartRequest(
 
     PartRequest forRange(long otherGroup, long from, long to) {
         return new PartRequest(
-                query, otherGroup, from, to, rowLimit, asOfChange, after, waitLeftMillis, demandShare, app, insists, onlyIds);
+                query,
+                otherGroup,
+                from,
+                to,
+                rowLimit,
+                asOfChange,
+                after,
+                waitLeftMillis,
+                demandShare,
+                app,
+                insists,
+                onlyIds);
     }
 }

@@ -164,9 +164,10 @@ class SearchTest {
     @Test
     void aReadThatWasJustRefusedKeepsNoOtherQueryWaitingForASecond() {
         TestCluster cluster = new TestCluster(7, 3);
-        cluster.await(cluster.admin().putGateways(TestCluster.GATEWAYS.stream()
-                .map(id -> new Gateway(id, id + ":1", 0.01, false))
-                .toList()));
+        cluster.await(cluster.admin()
+                .putGateways(TestCluster.GATEWAYS.stream()
+                        .map(id -> new Gateway(id, id + ":1", 0.01, false))
+                        .toList()));
         cluster.register(30);
         cluster.runSeconds(10);
         Query query = TestCluster.nearby().withWaitMillis(1_000);
