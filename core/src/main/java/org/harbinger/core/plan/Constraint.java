@@ -24,7 +24,7 @@ enum Constraint {
     /** Where a multiplier starts, and its bounds. An aim may be out of reach, so each has a ceiling. */
     enum Span {
         /** The contacts paid to prevent one wrong answer. */
-        PAYMENT(60, 1, 10_000),
+        PAYMENT(60, 1, 500),
         /** How many times over some errors count. Below 1 it has no effect, and is credit for a bad spell. */
         BOOST(1, 0.8, 5),
         /** The part of a wrong answer that an unchecked one costs. */

@@ -28,7 +28,7 @@ public record Quality(
     private static final int FEWEST_CASES = 200;
     /** Recent errors are reported once they are this many times what an hour allows. */
     private static final double BAD_SPELL = 2;
-    /** Surprises are reported once they are this many deviations beyond half as many again as expected. */
+    /** Surprises are reported once they are this many deviations beyond a quarter more than expected. */
     private static final double DEVIATIONS = 4;
 
     /**
@@ -121,7 +121,7 @@ public record Quality(
     private static @Nullable String warning(Tally day, Tally recent, double daySeconds, double pollSeconds) {
         double surprises = recent.get(Figure.SURPRISES);
         double expected = recent.get(Figure.EXPECTED_SURPRISES);
-        if (surprises > 1.5 * expected + DEVIATIONS * Math.sqrt(expected + 10)) {
+        if (surprises > 1.25 * expected + DEVIATIONS * Math.sqrt(expected + 10)) {
             return String.format(
                     Locale.ROOT,
                     "In the last ten minutes %.0f readings contradicted their forecasts, where %.0f should have.",

@@ -32,7 +32,7 @@ final class Valuation {
     private static final float PATIENT_STAKES = 8;
 
     /** Whole answers that may rest on one reading at the legal poll, however sure its forecast is. */
-    private static final float MOST_STAKES = 30;
+    private static final float MOST_STAKES = 15;
 
     /** What a neighbour's read is worth, as a part of the price, if a read here saves it. */
     private static final float NEIGHBOURS_WORTH = 0.3f;

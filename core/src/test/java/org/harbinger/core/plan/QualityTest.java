@@ -20,13 +20,13 @@ class QualityTest {
 
     @Test
     void theEstimateIsNearTheTruthAndThePollersIsNearItsOwn() {
-        double wrong = ask(4 * HOUR);
+        town.poll(8 * HOUR);
+        double wrong = ask(2 * HOUR);
 
-        // With no history the network is untrained at short ages, which no reading tests, so both come out a fifth low.
         Quality.Window day = quality(town.leader).day();
-        assertThat((day.missed() + day.wrong()) / 2).isCloseTo(wrong, withinPercentage(25));
+        assertThat((day.missed() + day.wrong()) / 2).isCloseTo(wrong, withinPercentage(20));
         // A bay changes once in 1,800 s, and the poller's value is 60 s old.
-        assertThat((day.pollerMissed() + day.pollerWrong()) / 2).isCloseTo(60.0 / 1800, withinPercentage(25));
+        assertThat((day.pollerMissed() + day.pollerWrong()) / 2).isCloseTo(60.0 / 1800, withinPercentage(20));
         assertThat(day.surprise()).isBetween(0.8, 1.2);
     }
 

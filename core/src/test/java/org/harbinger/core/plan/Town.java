@@ -119,6 +119,23 @@ final class Town implements Reads {
                 / scope.size();
     }
 
+    /** Gives the forecaster a history: every bay is read each 121 s, unknown to the planners. */
+    void poll(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            tick();
+            for (int bay = second % 121; bay < free.length; bay += 121) {
+                learn(bay, nowMillis);
+            }
+        }
+    }
+
+    private void tick() {
+        nowMillis += 1000;
+        for (int bay = 0; bay < free.length; bay++) {
+            free[bay] ^= random.nextInt(changeSeconds) == 0;
+        }
+    }
+
     long ageSeconds(int bay) {
         return (nowMillis - table.takenAtMillis(bay)) / 1000;
     }
@@ -144,10 +161,7 @@ final class Town implements Reads {
     List<Contact> pass(int seconds, Query... eachSecond) {
         int before = contacts.size();
         for (int second = 0; second < seconds; second++) {
-            nowMillis += 1000;
-            for (int bay = 0; bay < free.length; bay++) {
-                free[bay] ^= random.nextInt(changeSeconds) == 0;
-            }
+            tick();
             for (Query query : eachSecond) {
                 ask(query);
             }
