@@ -121,7 +121,7 @@ public final class HarbingerClient implements AutoCloseable {
     /** A client's options. */
     public static final class Builder {
         private final List<URI> servers;
-        private Format format = Format.BINARY;
+        private Format format = Format.PACKED;
         private int threads = 1;
         private Duration patience = Duration.ofMillis(60);
         private boolean http2 = true;
@@ -143,10 +143,10 @@ public final class HarbingerClient implements AutoCloseable {
             return URI.create(url);
         }
 
-        /** {@link Format#BINARY}, the default, or {@link Format#JSON}. */
+        /** {@link Format#PACKED}, the default, {@link Format#JSON}, or {@link Format#BINARY} for unrounded numbers. */
         public Builder format(Format format) {
             if (format == Format.GEOJSON) {
-                throw new IllegalArgumentException("the client reads the binary form or JSON");
+                throw new IllegalArgumentException("the client reads every form but GeoJSON");
             }
             this.format = format;
             return this;

@@ -180,7 +180,7 @@ class ApiTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"JSON", "BINARY"})
+    @EnumSource(names = {"JSON", "BINARY", "PACKED"})
     void theClientPagesThroughEverySensorOnce(Format format) {
         List<Sensor> bays = IntStream.range(0, 12_000)
                 .mapToObj(i -> Sensor.of("bay-" + i, "parking-bay", "g", 48.85 + i * 1e-6, 2.35 + i % 100 * 1e-4))

@@ -34,6 +34,7 @@ final class LocalParts {
 
     private static final long RETRY_NANOS = 20_000_000;
     static final long TOTALS_LIFE_NANOS = 100_000_000;
+    private static final long USUAL_ROW_BYTES = 120;
     private static final int MOST_SHARED_TOTALS = 4_096;
 
     private record TotalsKey(Query query, long group, long fromCell, long toCell) {}
@@ -166,7 +167,9 @@ final class LocalParts {
                     .setMaxAgeSeconds(kind.maxAgeSecondsAt(map.settings().qualityPollSeconds()));
             Vouch vouch = point == null ? null : ShardMachine.vouch(point);
             String leader = Objects.requireNonNullElse(group.leader(), "");
+            long startedNanos = clock.monotonicNanos();
             Part part = PartMaker.make(request, contents, vouch, leader, clock, refusals);
+            machine.countWork(clock.monotonicNanos() - startedNanos, part.rows().size() * USUAL_ROW_BYTES);
             if (job.hold(part.rows().heapBytes())) {
                 result.complete(part);
             } else {

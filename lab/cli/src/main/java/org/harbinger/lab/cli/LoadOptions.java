@@ -26,7 +26,7 @@ final class LoadOptions {
             description = "Check and score whole clients, as many as send about this many queries a second.")
     double sampledPerSecond = 200;
 
-    @Option(names = "--format", description = "The form of the answers: binary or json.")
+    @Option(names = "--format", description = "The form of the answers: binary, packed or json.")
     Format format = Format.BINARY;
 
     @Option(
@@ -60,7 +60,7 @@ final class LoadOptions {
         Refusal.require(warmUpMillis <= 3_600_000, "--warm-up", "must be an hour at most");
         Refusal.require(sampledPerSecond > 0, "--sample", "must be above 0");
         Refusal.require(clientThreads >= 1, "--client-threads", "must be at least 1");
-        Refusal.require(format != Format.GEOJSON, "--format", "must be binary or json");
+        Refusal.require(format != Format.GEOJSON, "--format", "must be binary, packed or json");
         return new Trial.Options(
                 warmUpMillis,
                 sampledPerSecond,

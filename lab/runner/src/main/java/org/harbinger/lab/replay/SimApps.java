@@ -13,6 +13,7 @@ import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Session;
 import org.harbinger.lab.load.AsSent;
 import org.harbinger.lab.traffic.Request;
+import org.harbinger.wire.Format;
 import org.jspecify.annotations.Nullable;
 
 /** The apps of a simulated cluster, each with the real Java client. They are given the new list when servers change. */
@@ -48,6 +49,7 @@ final class SimApps {
                         .map(server -> "http://" + server.name())
                         .toList())
                 .apiKey(app.name())
+                .format(Format.BINARY)
                 .buildOn(() -> new SimTransport(rig, app.judged()));
     }
 
