@@ -13,6 +13,8 @@ final class Course {
     /** After this long, every sensor has been read again or has lost its way for reasons of its own. */
     private static final long MEMORY_MILLIS = 2 * Profile.HOUR_MILLIS;
 
+    private static final long PROVING_MILLIS = 40_000;
+
     private static final Move[] NONE = {};
 
     float weight;
@@ -114,6 +116,53 @@ final class Course {
         long startMillis = moves[first].startMillis();
         float pace = distance(startMillis - 1, nowMillis) * 1000 / Math.max(1000, nowMillis - startMillis);
         return part(0, first).then(Move.slope(startMillis, pace, pace / 3), newWeight);
+    }
+
+    /** Whether its last move, if recent, is too small to be anything but weather, and small beside its others too. */
+    boolean isSlight(long nowMillis, float leastMove) {
+        if (isCalm() || turnMillis() < nowMillis - Profile.STEP_MILLIS) {
+            return false;
+        }
+        float reach = lastMade().reach(nowMillis + Courses.YOUNG_MILLIS);
+        return reach < leastMove
+                && (moves.length == 1
+                        || 2 * reach < largestReach(nowMillis)
+                        || largestReach(nowMillis) < leastMove / 2);
+    }
+
+    /** Takes the last slope for a step if it was over in a moment, and drops a last move that has proved to be slight. */
+    void simplify(long nowMillis, float leastMove) {
+        if (moves.length < 2 || lastMade().startMillis() > nowMillis - PROVING_MILLIS) {
+            return;
+        }
+        Move made = lastMade();
+        if (isSlight(nowMillis, leastMove)
+                || (!made.isStep() && made.endMillis() < made.startMillis() + PROVING_MILLIS)) {
+            if (!made.isStep() && !isSloping()) {
+                absorbLast(nowMillis);
+            }
+            if (moves.length > 1) {
+                absorbLast(nowMillis);
+            }
+        }
+    }
+
+    /** The move before the last takes over its distance so far. */
+    private void absorbLast(long nowMillis) {
+        int gone = moves.length - 1;
+        int heir = gone - 1;
+        float ratio = last().within(Long.MIN_VALUE, nowMillis) / moves[heir].whole();
+        Course rest = part(0, gone);
+        for (int i = 0; i < gone; i++) {
+            float gained = ratio * covariance[gone * moves.length + i];
+            rest.covariance[heir * gone + i] += gained;
+            rest.covariance[i * gone + heir] += gained;
+        }
+        rest.covariance[gone * gone - 1] += ratio * ratio * covariance[covariance.length - 1];
+        rest.moves[heir] =
+                moves[heir].believed(moves[heir].size() + ratio * last().size(), rest.covariance[gone * gone - 1]);
+        moves = rest.moves;
+        covariance = rest.covariance;
     }
 
     /** This course as it was before its last move, which is a step. */

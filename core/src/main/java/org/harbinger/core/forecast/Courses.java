@@ -87,7 +87,9 @@ final class Courses {
             add(best, news.startingAt(startMillis), newsChanceAt(nowMillis) * Math.min(1, seconds / NEWS_SECONDS));
         }
         for (Course course : beam) {
-            course.weight *= sensor.teach(course, value) * (sensor.isSlight(course) ? SLIGHT_KEPT : 1);
+            course.weight *=
+                    sensor.teach(course, value) * (course.isSlight(nowMillis, sensor.leastMove()) ? SLIGHT_KEPT : 1);
+            course.simplify(nowMillis, sensor.leastMove());
         }
         // Where one reading says little, a turn may have slipped past the last several.
         unwatchedSeconds = unwatchedSeconds * (1 - sensor.clarity()) + seconds;

@@ -133,15 +133,6 @@ abstract sealed class Follower permits StateFollower, LevelFollower {
     /** From 0 to 1, how much of its district a course has been seen to move. */
     abstract float shareMoved(Course course);
 
-    /** Whether a course's last move has turned out to be too small to be anything but weather. */
-    final boolean isSlight(Course course) {
-        if (course.isCalm() || course.turnMillis() < atMillis - Profile.STEP_MILLIS) {
-            return false;
-        }
-        Move move = course.lastMade();
-        return move.reach(atMillis + Courses.YOUNG_MILLIS) < leastMove();
-    }
-
     /** Anything smaller is weather. */
     abstract float leastMove();
 

@@ -14,9 +14,13 @@ final class LevelFollower extends Follower {
     /** The standard deviation of the logistic distribution whose scale is one. */
     private static final float LOGISTIC_SPREAD = 1.8f;
 
-    /** A move is this many usual swings at least. Counts have fewer spikes to be mistaken for one. */
+    /**
+     * A move is this many usual swings at least. Swings differ less between sensors on a logarithmic scale, and counts
+     * have fewer spikes to be mistaken for a move.
+     */
     private static final float LEAST_SWINGS = 10;
 
+    private static final float LEAST_LOG_SWINGS = 6;
     private static final float LEAST_COUNT_SWINGS = 3;
 
     private final Scale scale;
@@ -44,7 +48,7 @@ final class LevelFollower extends Follower {
         curve.summarise(ageMillis);
         float least = model.kind.family() == Family.COUNT ? 0.5f : 0.3f * curve.unit;
         ownChange = scale.between(track.value, track.value + curve.centre);
-        ownSpread = onScale(track.value, Math.max(least, curve.spread));
+        ownSpread = onScale(track.value, Math.max(least, curve.spread) * scale.unrest());
         // The swing may have been swollen by the very move that is being judged.
         float usual = Math.max(least / 10, Math.min(curve.unit, 6 * model.profile.speed()));
         stepSpread = onScale(scale.isLogarithmic() ? Math.max(track.value, track.anchorValue) : 0, usual);
@@ -103,9 +107,10 @@ final class LevelFollower extends Follower {
 
     @Override
     float leastMove() {
-        return (model.kind.family() == Family.COUNT ? LEAST_COUNT_SWINGS : LEAST_SWINGS)
-                * scale.usualSwing()
-                * Maths.exp(Math.max(0, curve.widening));
+        float swings = model.kind.family() == Family.COUNT
+                ? LEAST_COUNT_SWINGS
+                : scale.isLogarithmic() ? LEAST_LOG_SWINGS : LEAST_SWINGS;
+        return swings * scale.usualSwing() * scale.unrest() * Maths.exp(Math.max(0, curve.widening));
     }
 
     @Override
@@ -129,6 +134,7 @@ final class LevelFollower extends Follower {
         gain = 1;
         float gainVariance = course.uptake.variety();
         float unseen = 0;
+        float unseenVariance = 0;
         untested = !isFarFromAnchor(before);
         if (before != 0) {
             follows = followedDensity(course, before) / likelihoodOfLast(course, before);
@@ -136,18 +142,19 @@ final class LevelFollower extends Follower {
             float shared = course.uptake.variety() * before * before + course.variance(anchorMillis, fromMillis);
             float trust = shared / (shared + varianceFromAnchor() + course.stagger(anchorMillis, fromMillis));
             boolean stopped = withinRange(track.value, before) == 0;
-            if (stopped && Math.abs(shown) < Math.abs(before)) {
-                // An empty dock has gone on moving unseen.
-                unseen = before - shown;
-            } else {
-                gain = Math.clamp(1 + trust * (shown / before - 1), 0, 4);
+            gain = Math.clamp(1 + trust * (shown / before - 1), 0, 4);
+            if (stopped) {
+                // An empty dock has gone on moving unseen, and the more likely so the keener a follower it is.
+                gain = Math.max(gain, 1) + Maths.sqrt(course.uptake.variety()) / 2;
+                unseen = before * Math.max(0, gain - shown / before);
+                unseenVariance = unseen * unseen / 8 + varianceFromAnchor() / 2;
             }
             gainVariance *= 1 - trust;
         }
         change = gain * since;
         change += unseen;
         changeVariance = (gainVariance + Maths.square(LEAST_GAIN_DOUBT)) * since * since
-                + unseen * unseen / 8
+                + unseenVariance
                 + gain * gain * (course.variance(fromMillis, nowMillis) + course.stagger(fromMillis, nowMillis));
     }
 
@@ -203,15 +210,16 @@ final class LevelFollower extends Follower {
 
     @Override
     void suggest(Course course, double value, long startMillis, Suggestions out) {
-        if (startMillis <= track.lastMillis) {
-            return;
-        }
         place(course);
         follow(course);
         float surprise = scale.between(track.value, value) - ownChange;
         boolean trusted = follows > 0.5f;
         float left = surprise - (trusted ? change : 0);
         float variance = ownSpread * ownSpread + (trusted ? changeVariance : 0);
+        scale.noteSurprise(left * scale.unrest() / Maths.sqrt(variance));
+        if (startMillis <= track.lastMillis) {
+            return;
+        }
         if (left * left > 9 * variance && (course.confirmations() < 2 * CONFIRMATIONS || course.share() < 0.7f)) {
             suggestSlopeForStep(course, surprise, out);
         }

@@ -8,10 +8,11 @@ import java.nio.ByteBuffer;
  * swing on that of the value (Taylor's law).
  */
 final class Scale {
-    static final int BYTES = 7 * Float.BYTES;
+    static final int BYTES = 9 * Float.BYTES;
 
     private static final float MOST_READINGS = 20_000;
     private static final float LEAST_READINGS = 30;
+    private static final float LARGEST_SURPRISE = 10;
 
     /** Below this the scale is straight, so that zero has a place on it. Zero if it is straight everywhere. */
     private volatile float knee;
@@ -22,6 +23,11 @@ final class Scale {
     private float meanSwing;
     private float variance;
     private float covariance;
+
+    /** The recent mean squares of the surprises upward and downward, in each sensor's own spread. */
+    private float rises;
+
+    private float falls;
 
     float of(double value) {
         return knee == 0 ? Maths.narrow(value) : Maths.squash(Maths.narrow(value / knee));
@@ -44,6 +50,17 @@ final class Scale {
     /** How far a usual sensor goes by itself in a step of ten minutes, or zero until that is known. */
     float usualSwing() {
         return readings == 0 ? 0 : Maths.exp(isLogarithmic() ? meanSwing - meanValue : meanSwing);
+    }
+
+    /** How many times their spread sensors have just been straying both ways. That is no move, however it clusters. */
+    float unrest() {
+        return Maths.sqrt(Math.max(1, Math.min(rises, falls) / 2));
+    }
+
+    void noteSurprise(float spreads) {
+        float square = Maths.square(Maths.limit(spreads, LARGEST_SURPRISE));
+        rises += ((spreads > 0 ? square : 0) - rises) / LEAST_READINGS;
+        falls += ((spreads < 0 ? square : 0) - falls) / LEAST_READINGS;
     }
 
     boolean isLogarithmic() {
@@ -73,7 +90,9 @@ final class Scale {
     }
 
     void write(ByteBuffer out) {
-        Floats.write(out, new float[] {knee, readings, negativeShare, meanValue, meanSwing, variance, covariance});
+        Floats.write(
+                out,
+                new float[] {knee, readings, negativeShare, meanValue, meanSwing, variance, covariance, rises, falls});
     }
 
     void read(ByteBuffer in) {
@@ -84,5 +103,7 @@ final class Scale {
         meanSwing = in.getFloat();
         variance = in.getFloat();
         covariance = in.getFloat();
+        rises = in.getFloat();
+        falls = in.getFloat();
     }
 }

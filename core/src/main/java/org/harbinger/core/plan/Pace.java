@@ -1,5 +1,6 @@
 package org.harbinger.core.plan;
 
+import org.harbinger.api.Family;
 import org.harbinger.core.search.Wants;
 
 /**
@@ -20,8 +21,13 @@ final class Pace {
     /** A small shard may lie wholly under one busy place. */
     private static final double LEAST_PER_SECOND = 4;
 
-    /** A sensor that a shared shift has moved may have nearly a third of its legal budget on top of the usual. */
-    private static final double PER_DISTURBED_SECOND = 9.0 / 3600;
+    /**
+     * A sensor that a shared move has reached may have this many reads an hour on top of the usual. A move leaves most
+     * states as they were, but puts every level in doubt.
+     */
+    private static final double PER_DISTURBED_STATE = 9;
+
+    private static final double PER_DISTURBED_LEVEL = 18;
 
     private static final double DEPTH_SECONDS = 20;
     /** The upper half holds all the reads that one query may ask for. */
@@ -52,13 +58,19 @@ final class Pace {
     /** The reads by which the shard has lately fallen short of its slowest pace. */
     private double shortfall;
 
+    private final double perDisturbedSecond;
+
+    Pace(Family family) {
+        perDisturbedSecond = (family == Family.TWO_STATE ? PER_DISTURBED_STATE : PER_DISTURBED_LEVEL) / 3600;
+    }
+
     /** Only for time in which the shard was at work: an outage says nothing of what is usual. */
     void pass(double seconds, int sensors, double disturbedShare) {
         usualPerSecond *= StrictMath.exp(-seconds / MEMORY_SECONDS);
         double least = Math.max(LEAST_PER_SECOND, LEAST_PER_SENSOR_SECOND * sensors);
         double most = Math.max(least, OVER_USUAL * usualPerSecond);
         calm.fill(most, seconds);
-        disturbed.fill(disturbedShare * (most / OVER_USUAL + PER_DISTURBED_SECOND * sensors), seconds);
+        disturbed.fill(disturbedShare * (most / OVER_USUAL + perDisturbedSecond * sensors), seconds);
         double bound = usualPerSecond * DEPTH_SECONDS;
         shortfall = Math.clamp(shortfall + seconds * usualPerSecond / OVER_USUAL, -bound, bound);
     }

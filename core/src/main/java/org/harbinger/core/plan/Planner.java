@@ -40,7 +40,7 @@ public final class Planner {
     private final Demand demand = new Demand();
 
     private final Renewals renewals;
-    private final Pace pace = new Pace();
+    private final Pace pace;
     private final Prices prices = new Prices();
     private final Rations rations;
     private final Silences silences;
@@ -62,6 +62,7 @@ public final class Planner {
     private int latestSlot = SensorTable.NO_SLOT;
 
     public Planner(Kind kind, SensorTable table, Forecaster forecaster, ShardSearch search, RandomGenerator random) {
+        pace = new Pace(kind.family());
         this.table = table;
         this.kind = kind.name();
         Places places = new Places();

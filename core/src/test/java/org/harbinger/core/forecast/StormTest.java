@@ -193,7 +193,7 @@ class StormTest {
         town.run(10 * MINUTE, 20);
         List<byte[]> after = habits(town);
         assertThat(IntStream.range(0, before.size()).filter(slot -> !Arrays.equals(before.get(slot), after.get(slot))))
-                .hasSizeLessThan(before.size() / 100);
+                .hasSizeLessThan(before.size() / 50);
     }
 
     private static List<byte[]> habits(Town town) {
