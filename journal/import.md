@@ -46,3 +46,22 @@ after, followed the machine's load. [Timings](../docs/results.md#loading-memory-
 all after the command was killed. The map now says so, from before the file is checked until the last sensor is in.
 A sensor arrives in one step with its model, reading and misses. Its reading gets a new number: the old one could be
 below what a client has seen, and hiding the reading made a dead gauge look merely unread.
+
+**Attributes** are one packed array for each sensor, in order of key, so a filter is one pass and any thread can read them.
+An import lays its columns over those that a sensor has, since a second file would otherwise drop the first one's silently.
+Re-saving seven files in about 350 ways found that a row of WKT could pass for a header, and that a row of units under the header was ignored.
+
+**Deleting a kind** cannot just check that its shards are empty: an intent in the directory that names it could never finish.
+So the directory decides. The kind is closed in the map, and each partition turns away writers whose map is older.
+
+**Loading.** A million rows cost three new servers 319 core-seconds, 40% of it compiling, and the rest of the profile was
+flat. The first guess was that the wall time was splits, since each holds up every batch that touches its range. Splitting ahead of
+the load from a sample (`cd14e6e`) took a million sensors under traffic from 69 s to 42 and 31 s, and incomplete answers from 2,218 to 2.
+But those were single runs on an overloaded machine, with other changes between them. On a quieter one, against the
+release, the median for two million fell only from 63 to 58 s. The loops were about 13% busy. What remains is a chain: each
+slice of 2,100 rows waits for a read and three commits in turn, about 10, 30, 40 and 30 ms, each for the slowest of its groups on threads
+of low priority, and only four slices are under way. Not tried yet: starting the next slice before the last commit, more slices
+at once, and a compiled start. The first two would put more work ahead of queries, whose p99 already misses.
+
+A restore noted each sensor as a mover, which took the collector 84 core-seconds for a million; a first version is no
+longer noted. Export and backup waited for one page after another, and now read four parts at once (`5f0815d`). Neither has been timed against the release.
