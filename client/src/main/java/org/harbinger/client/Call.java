@@ -29,7 +29,7 @@ import tools.jackson.core.JacksonException;
  */
 final class Call<T> {
     // Each of these three is on top of the request's own wait.
-    private static final long SLOW_NANOS = 100_000_000;
+    private static final long SLOW_NANOS = 70_000_000;
     private static final long OVERDUE_NANOS = 1_000_000_000;
     private static final long DEADLINE_NANOS = 5_000_000_000L;
 

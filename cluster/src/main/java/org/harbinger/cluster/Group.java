@@ -37,7 +37,10 @@ public interface Group {
      */
     CompletableFuture<ReadPoint> confirmRead();
 
-    /** How long reads have gone without a single confirmation; 0 if none is waiting and one could be confirmed. */
+    /**
+     * How long reads have gone without a single confirmation; 0 if none is waiting and one could be confirmed. While the
+     * network is losing packets, the delay that may explain is taken off, so it can be negative.
+     */
     long stalledNanos();
 
     /** The server that is believed to lead. Only a hint. */

@@ -99,7 +99,8 @@ final class ReadConfirmer {
 
     /** Thread-safe. */
     long stalledNanos() {
-        return isStalled(published) ? replica.server.nowNanos() - progressNanos : 0;
+        long nowNanos = replica.server.nowNanos();
+        return (isStalled(published) ? nowNanos - progressNanos : 0) - rounds.lossiness.excusedNanos(nowNanos);
     }
 
     /** Thread-safe. */
@@ -218,6 +219,7 @@ final class ReadConfirmer {
             if (round.number != answer.getRound() || round.term != now.term()) {
                 continue;
             }
+            rounds.lossiness.answered(round.point.askedAtNanos(), replica.server.nowNanos());
             if (answer.getCommitIndex() > 0) {
                 round.commitIndex = answer.getCommitIndex();
                 round.point = new ReadPoint(round.point.askedAtNanos(), answer.getStamp());

@@ -28,6 +28,7 @@ final class ReadRounds {
     private static final long MOST_GAP_NANOS = 1_000_000;
 
     final Loop loop;
+    final Lossiness lossiness;
     private final Clock clock;
     private final Outbox outbox;
     private final Map<Long, Replica> directory;
@@ -45,6 +46,7 @@ final class ReadRounds {
         this.clock = host.clock();
         this.outbox = new Outbox(loop, rpc, Services.READS);
         this.directory = directory;
+        this.lossiness = new Lossiness(clock.monotonicNanos());
         this.nextBatchNanos = clock.monotonicNanos();
     }
 

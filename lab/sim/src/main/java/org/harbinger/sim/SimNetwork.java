@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The wires between machines, and their faults. Any text serves as an address. */
 public final class SimNetwork {
+    private static final long RETRANSMIT_NANOS = 250_000_000;
     private static final String ANY_PORT = ":0";
 
     /** The faults that touch one machine's frames. */
@@ -35,6 +36,7 @@ public final class SimNetwork {
     private Conditions usualConditions = Conditions.CALM;
     private int nextFreePort = 40_000;
     private long fingerprint;
+    private double packetLoss;
     private long bytesSent;
 
     SimNetwork(Simulation simulation, SplittableRandom random) {
@@ -72,9 +74,15 @@ public final class SimNetwork {
         uplink(machine).isolated = false;
     }
 
+    /** Loses this share of packets under TCP, which sends a frame again after a timeout and holds up those behind it. */
+    public void losePackets(double share) {
+        packetLoss = share;
+    }
+
     /** Ends every cut and isolation, and calms all conditions. */
     public void heal() {
         uplinks.clear();
+        packetLoss = 0;
         usualConditions = Conditions.CALM;
     }
 
@@ -118,6 +126,9 @@ public final class SimNetwork {
         }
         // A byte takes a nanosecond.
         long arrivalNanos = drawArrivalNanos(link.sender()) + frame.length;
+        while (happens(packetLoss)) {
+            arrivalNanos += RETRANSMIT_NANOS;
+        }
         if (happens(conditions.duplication())) {
             link.deliverAt(arrivalNanos + random.nextLong(conditions.holdBack().toNanos() + 1), frame);
         }

@@ -1,5 +1,6 @@
 package org.harbinger.lab.load;
 
+import java.util.concurrent.Executor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Answer;
@@ -27,6 +28,11 @@ public interface ClusterUnderTest {
 
     /** The loop on which the driver works, and calls its witness. No fault touches it. */
     Loop loop();
+
+    /** Where the driver's long work runs, so that it delays no query that is due. */
+    default Executor background() {
+        return Runnable::run;
+    }
 
     /** The clock of the field's contact log. No fault moves it. */
     Clock clock();

@@ -77,11 +77,11 @@ final class RegistryEvents {
     }
 
     private CompletableFuture<?> register(int[] sensors) {
-        return put(sensors, this::home).thenCompose(_ -> {
-            List<ClusterUnderTest.Model> fitted =
-                    IntStream.of(sensors).mapToObj(models::fit).toList();
-            return write(Action.UPLOAD_MODEL, sensors, this::home, () -> cluster.putModels(fitted));
-        });
+        return put(sensors, this::home)
+                .thenApplyAsync(_ -> IntStream.of(sensors).mapToObj(models::fit).toList(), cluster.background())
+                .thenComposeAsync(
+                        fitted -> write(Action.UPLOAD_MODEL, sensors, this::home, () -> cluster.putModels(fitted)),
+                        cluster.loop());
     }
 
     private CompletableFuture<?> move(int[] sensors) {

@@ -1,5 +1,7 @@
 package org.harbinger.lab.trial;
 
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executor;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
@@ -85,6 +87,11 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     @Override
     public Loop loop() {
         return loop;
+    }
+
+    @Override
+    public Executor background() {
+        return ForkJoinPool.commonPool();
     }
 
     @Override
