@@ -1,6 +1,5 @@
 package org.harbinger.index;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Answer;
 import org.harbinger.sim.Conditions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,7 +34,9 @@ class LossyNetworkTest {
         TestCluster cluster = new TestCluster(servers, servers);
         cluster.register(200);
         cluster.settle();
-        cluster.sim.network().setConditions(new Conditions(Duration.ofMillis(20), Duration.ofMillis(20), 0, 0, 0, Duration.ZERO));
+        cluster.sim
+                .network()
+                .setConditions(new Conditions(Duration.ofMillis(20), Duration.ofMillis(20), 0, 0, 0, Duration.ZERO));
         cluster.sim.network().losePackets(0.1);
 
         searchFor(cluster, 3);

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FairQueue {
     private static final long TURN_NANOS = 1_000_000;
-    /** When refusals take much of the loop, turns grow to match, up to this. */
-    private static final long LONGEST_TURN_NANOS = 8_000_000;
+    /** When refusals take much of the loop, turns grow to twice their time, up to this. */
+    private static final long LONGEST_TURN_NANOS = 16_000_000;
     /** What any step is charged, so that lines take turns on a clock that work does not move. */
     private static final long LEAST_STEP_NANOS = 5_000;
 
@@ -119,7 +119,7 @@ public final class FairQueue {
     private void turn() {
         long nowNanos = clock.monotonicNanos();
         long leftNanos =
-                Math.clamp(turnEndedNanos == 0 ? 0 : nowNanos - turnEndedNanos, TURN_NANOS, LONGEST_TURN_NANOS);
+                Math.clamp(turnEndedNanos == 0 ? 0 : 2 * (nowNanos - turnEndedNanos), TURN_NANOS, LONGEST_TURN_NANOS);
         boolean networkFull = false;
         while (leftNanos > 0 && !waiting.isEmpty()) {
             if (uplink.queuedBytes() >= WINDOW_BYTES) {
@@ -170,10 +170,20 @@ public final class FairQueue {
         private int stepsInPeriod;
         private int stepsInLastPeriod;
 
+        /** Jobs lately admitted whose first step has yet to come. One look at the sockets can bring thousands. */
+        private int coming;
+
+        private long comingFromNanos = overloadedUntilNanos;
+
         boolean admits(long nowNanos) {
             long allowed = Math.max(stepsInLastPeriod, stepsInPeriod) * OVERLOAD_WAIT_NANOS / PACE_PERIOD_NANOS;
+            if (nowNanos - comingFromNanos >= OVERLOAD_PATIENCE_NANOS) {
+                comingFromNanos = nowNanos;
+                coming = 0;
+            }
             if (jobs < MOST_JOBS
-                    && (!isOverloaded(nowNanos) || steps.size() < Math.max(FEWEST_ALLOWED_STEPS, allowed))) {
+                    && (!isOverloaded(nowNanos) || steps.size() + coming < Math.max(FEWEST_ALLOWED_STEPS, allowed))) {
+                coming++;
                 return true;
             }
             overloadedUntilNanos = nowNanos + CALM_NANOS;
@@ -187,6 +197,7 @@ public final class FairQueue {
                 waiting.add(this);
             }
             steps.add(step);
+            coming = step.job.begun ? coming : Math.max(0, coming - 1);
         }
 
         void runNext(long nowNanos) {

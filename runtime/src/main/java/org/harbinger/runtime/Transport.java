@@ -1,5 +1,6 @@
 package org.harbinger.runtime;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -16,6 +17,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Netty's epoll transport where Netty offers it, and its portable one elsewhere. The two do not mix. */
 public final class Transport {
+    /** A loop that read thousands of sockets between its tasks would refuse them all, for having done no work. */
+    private static final int SOCKETS_A_LOOK = 128;
+
     private Transport() {}
 
     /** Starts event loops on daemon threads named after {@code name}. */
@@ -25,7 +29,9 @@ public final class Transport {
 
     /** Starts loops that, while their sockets are busy, look at them only this often. */
     static EventLoopGroup newEventLoops(String name, int threads, int priority, long restNanos) {
-        IoHandlerFactory sockets = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        IoHandlerFactory sockets = Epoll.isAvailable()
+                ? EpollIoHandler.newFactory(SOCKETS_A_LOOK, DefaultSelectStrategyFactory.INSTANCE)
+                : NioIoHandler.newFactory();
         return new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory(name, true, priority),

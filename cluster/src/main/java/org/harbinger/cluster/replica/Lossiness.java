@@ -1,6 +1,7 @@
 package org.harbinger.cluster.replica;
 
 import java.util.Arrays;
+
 /**
  * Tells a network that loses packets from a leader that has stopped. TCP takes 200 ms or more to make good a loss, and
  * holds up all that follows it; but then the answer comes, in the same term. While that keeps happening, a silence is

@@ -18,6 +18,11 @@ import org.slf4j.LoggerFactory;
 public record Reply(HttpResponseStatus status, HttpHeaders headers, Content content) {
     private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
 
+    private record Encoded(Problem problem, byte[] body) {}
+
+    /** In an overload most replies are the same refusal. */
+    private static volatile @Nullable Encoded lastProblem;
+
     public static Reply of(HttpResponseStatus status, String mediaType, Content content) {
         return new Reply(status, new DefaultHttpHeaders(), content)
                 .with(HttpHeaderNames.CONTENT_TYPE, mediaType)
@@ -30,17 +35,18 @@ public record Reply(HttpResponseStatus status, HttpHeaders headers, Content cont
     }
 
     public static Reply json(HttpResponseStatus status, Object value) {
-        return json(status, "application/json", value);
-    }
-
-    private static Reply json(HttpResponseStatus status, String mediaType, Object value) {
-        return of(status, mediaType, Content.of(Json.lines(List.of(value))));
+        return of(status, "application/json", Content.of(Json.lines(List.of(value))));
     }
 
     static Reply problem(HttpResponseStatus status, String detail, @Nullable String parameter) {
         Problem problem = new Problem(
                 Problem.typeOf(status.code(), parameter), status.reasonPhrase(), status.code(), detail, parameter);
-        Reply reply = json(status, Problem.MEDIA_TYPE, problem);
+        Encoded encoded = lastProblem;
+        if (encoded == null || !encoded.problem.equals(problem)) {
+            encoded = new Encoded(problem, Json.lines(List.of(problem)));
+            lastProblem = encoded;
+        }
+        Reply reply = of(status, Problem.MEDIA_TYPE, Content.of(encoded.body));
         return switch (status.code()) {
             case 401 -> reply.with(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
             case 429, 503 -> reply.with(HttpHeaderNames.RETRY_AFTER, "1");

@@ -1,8 +1,8 @@
 package org.harbinger.lab.load;
 
-import java.util.concurrent.Executor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
