@@ -196,6 +196,21 @@ class ArmsTest {
         }
     }
 
+    @Test
+    void shouldGiveADeviceThatRefusesAnArmItsWholeBudgetForReads() {
+        cluster.radios = cluster::plainRadio;
+        cluster.gateway("south").crash();
+        cluster.startGateway("south");
+        Sensor plain = Sensor.of("p", TestCluster.KIND, "south", 51.6, -0.12).withReports(true);
+        cluster.await(cluster.registry().put(plain));
+        for (int step = 0; step < 120; step++) {
+            cluster.demand(plain);
+            cluster.runSeconds(30);
+        }
+
+        assertThat(cluster.transmissions.get("p")).hasSizeGreaterThan(20);
+    }
+
     private static Sensor paused(Sensor old) {
         return new SensorDraft(old.id(), old.kind(), old.gateway(), old.lat(), old.lon(), null, null, null, true)
                 .over(old);

@@ -251,7 +251,7 @@ public final class TestCluster {
                         new Relay(id, 1_000, radio, host.clock(), host.loops().getFirst(), host.newRandom()));
     }
 
-    private Radio plainRadio(Host host) {
+    Radio plainRadio(Host host) {
         return new Radio() {
             @Override
             public boolean reaches(String sensor) {

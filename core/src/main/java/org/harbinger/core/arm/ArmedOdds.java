@@ -1,5 +1,6 @@
 package org.harbinger.core.arm;
 
+import java.util.stream.Stream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.EvidenceAge;
@@ -8,15 +9,16 @@ import org.harbinger.core.search.ShardSearch;
 /**
  * Forecasts that take an armed sensor's silence as evidence. Any thread may ask; the table's writer tests.
  *
- * <p>Had the sensor crossed an edge, it would be silent only with some chance w: its report may be on its way or lost,
- * its arm lost or its battery dead. By Bayes' rule silence multiplies the forecast's odds of a crossing by w. Each read
- * of an armed sensor shows whether its silence was true, which is how a shard learns w for its fleet. A range that the
- * arm's edges do not decide gets the plain forecast.
+ * <p>A sensor that has crossed an edge is silent only if its report is on its way or lost, or its arm or its battery is
+ * gone. So the chance of a crossing is the plain forecast's, times the chance of that. Each read of an armed sensor shows
+ * whether its silence was true, which is how a shard learns how reliable its fleet is. A range that the arm's edges do not
+ * decide gets the plain forecast.
+ *
+ * <p>A sensor that has spent its savings is muted, and its silence says nothing. It is also one that flutters, which the
+ * plain forecast does not know. Whether it reports as soon as it may shows by how much that forecast is off.
  */
 public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
-    /** While an arm decides a range, the last word lasts this many times the kind's limit, up to the longest. */
-    private static final int LIFE_FACTOR = 4;
-
+    /** No last word lasts longer, unless the kind's own limit does. */
     static final long LONGEST_LIFE_MILLIS = 6 * 3_600_000;
 
     /** The mean time from a crossing to its commit, with the odd repeat. */
@@ -27,21 +29,28 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
     private static final float LOST_IN_MILLIS = 200 * 3_600_000f;
     /** The part of reports that a crowded gateway is taken to miss. */
     private static final float LOST_IN_A_CROWD = 0.25f;
-
-    private static final float PRIOR_FAILURES = 3;
-    private static final float REMEMBERED_FAILURES = 100;
-    /** A forecast that has been contradicted by hours of silence is not believed beyond this. */
-    private static final float MOST_ODDS = 10;
+    /** A sensor's last saved transmission may be lost, or may have gone on a repeat that nobody heard. */
+    private static final float LOST_WITH_NO_SPARE = 0.08f;
+    /** Whatever cost a sensor its arm or its gateway may have moved it too, however sure its forecast is. */
+    private static final float LEAST_RISK_IF_LOST = 0.02f;
+    /** When silence contradicts a forecast, it is mostly the forecast that is wrong. */
+    private static final float MOST_RISK_IF_LOST = 0.3f;
+    /** Muted forecasts are tested as the gap ends. Earlier they overstate, since a sensor samples only now and then. */
+    private static final float HOLDS_AT_FIRST = 0.2f;
 
     private static final float LEAST_RISK = 1e-4f;
+    /** A report this soon after a sensor could make one was waiting to be made. */
+    private static final long PROMPT_MILLIS = 10_000;
+
+    private static final int MUTED_BINS = 10;
 
     private final Kind kind;
     private final Arms arms;
     private final ShardSearch.Odds plain;
-    private float failures = PRIOR_FAILURES;
-    private float expectedFailures = PRIOR_FAILURES;
-    /** How much oftener than at first expected silence has proved false. */
-    private volatile float unreliability = 1;
+    private final Correction losses = new Correction();
+    /** By the square root of the plain forecast's risk. */
+    private final Correction[] whileMuted =
+            Stream.generate(Correction::new).limit(MUTED_BINS).toArray(Correction[]::new);
 
     public ArmedOdds(Kind kind, Arms arms, ShardSearch.Odds plain) {
         this.kind = kind;
@@ -51,7 +60,7 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
 
     /** How long a sensor's last word can last, for a kind with this limit. */
     public static long lifeMillis(long maxAgeMillis) {
-        return Math.min(LIFE_FACTOR * maxAgeMillis, LONGEST_LIFE_MILLIS);
+        return Math.min(EvidenceAge.ARMED_AGES * maxAgeMillis, LONGEST_LIFE_MILLIS);
     }
 
     @Override
@@ -64,57 +73,85 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
         for (int i = from; i < to; i++) {
             HeldArm arm = arms.get(slots[i]);
             if (arm != null && arm.isInside(asked)) {
-                out[i] = 1 - risk(1 - out[i], silenceDespiteCrossing(arm, nowMillis, unreliability));
+                out[i] = 1 - risk(arm, 1 - out[i], nowMillis);
             } else if (arm != null && arm.isOutside(asked)) {
-                out[i] = risk(out[i], silenceDespiteCrossing(arm, nowMillis, unreliability));
+                out[i] = risk(arm, out[i], nowMillis);
             }
         }
     }
 
-    private static float risk(float plainRisk, float silence) {
-        if (silence == 1) {
+    private float risk(HeldArm arm, float plainRisk, long nowMillis) {
+        boolean usedUp = arm.state() == HeldArm.State.USED_UP;
+        if (!(arm.wasWatched() || usedUp) || Float.isNaN(plainRisk)) {
             return plainRisk;
         }
-        float odds = silence * Math.min(MOST_ODDS, plainRisk / (1 - plainRisk));
-        return Math.max(Math.min(LEAST_RISK, plainRisk), odds / (1 + odds));
+        float ageMillis = Math.max(1, (float) (nowMillis - arm.wordMillis()));
+        float risk = usedUp || nowMillis < arm.mutedUntilMillis()
+                ? mutedRisk(arm, plainRisk, ageMillis)
+                : watchedRisk(arm, plainRisk, ageMillis, nowMillis);
+        return Math.max(Math.min(LEAST_RISK, plainRisk), risk);
     }
 
-    private static float silenceDespiteCrossing(HeldArm arm, long nowMillis, float unreliability) {
-        float ageMillis = (float) (nowMillis - arm.wordMillis());
-        if (ageMillis <= DELAY_MILLIS || nowMillis < arm.mutedUntilMillis() + (long) DELAY_MILLIS) {
-            return 1;
-        }
-        float unheard = (DELAY_MILLIS + (float) arm.blindMillisAt(nowMillis)) / ageMillis;
-        float lost = unreliability * (LOST_AT_ONCE + ageMillis / LOST_IN_MILLIS);
-        return Math.min(1, unheard + lost + (arm.state() == HeldArm.State.CROWDED ? LOST_IN_A_CROWD : 0));
+    private float mutedRisk(HeldArm arm, float plainRisk, float ageMillis) {
+        float early = Math.max(0, 1 - ageMillis / (float) arm.terms().gapMillis());
+        float factor = mutedBin(plainRisk).factor() * (1 - HOLDS_AT_FIRST * early);
+        return Math.min(factor * plainRisk, Math.max(0.5f, plainRisk));
     }
 
-    /** Tests a sensor's silence against a reading that the forecasts have not yet learnt. */
-    public void test(int slot, double value, long atMillis) {
+    private float watchedRisk(HeldArm arm, float plainRisk, float ageMillis, long nowMillis) {
+        float crowd = arm.state() == HeldArm.State.CROWDED ? LOST_IN_A_CROWD : 0;
+        float unheard = Math.min(1, (float) arm.blindMillisAt(nowMillis) / ageMillis + crowd);
+        float late = Math.min(1, DELAY_MILLIS / ageMillis + (arm.hasNoSpare(nowMillis) ? LOST_WITH_NO_SPARE : 0));
+        float lost = Math.min(1, unreliability() * usuallyLost(ageMillis));
+        float ifHeard = lost * riskIfLost(plainRisk) + (1 - lost) * late * plainRisk;
+        return unheard * Math.max(plainRisk, LEAST_RISK_IF_LOST) + (1 - unheard) * ifHeard;
+    }
+
+    private static float riskIfLost(float plainRisk) {
+        return Math.clamp(plainRisk, LEAST_RISK_IF_LOST, MOST_RISK_IF_LOST);
+    }
+
+    private static float usuallyLost(float ageMillis) {
+        return LOST_AT_ONCE + ageMillis / LOST_IN_MILLIS;
+    }
+
+    private Correction mutedBin(float plainRisk) {
+        return whileMuted[Math.min(MUTED_BINS - 1, (int) (MUTED_BINS * Math.sqrt(plainRisk)))];
+    }
+
+    /** Tests what a sensor's silence was taken to mean against its next word, before the forecasts learn that. */
+    public void test(int slot, double value, long atMillis, boolean reported) {
         HeldArm arm = arms.get(slot);
-        if (arm == null || arm.state() != HeldArm.State.LIVE || atMillis < arm.mutedUntilMillis()) {
+        if (arm == null || arm.state() != HeldArm.State.LIVE) {
             return;
         }
         Band band = new Band(arm.low(), arm.high());
-        float[] stayed = new float[1];
-        plain.probabilities(new int[] {slot}, 0, 1, band.range(), atMillis, stayed);
-        if (Float.isNaN(stayed[0])) {
-            return;
+        boolean crossed = !band.contains(value);
+        long unmutedMillis = arm.mutedUntilMillis();
+        if (unmutedMillis > arm.wordMillis() + PROMPT_MILLIS) {
+            float plainRisk = chanceOfLeaving(slot, band, Math.min(atMillis, unmutedMillis));
+            mutedBin(plainRisk).note(plainRisk, crossed && atMillis < unmutedMillis + PROMPT_MILLIS);
         }
-        float kept = Math.min(1, REMEMBERED_FAILURES / Math.max(failures, expectedFailures));
-        failures = kept * failures + (band.contains(value) ? 0 : 1);
-        expectedFailures = kept * expectedFailures + risk(1 - stayed[0], silenceDespiteCrossing(arm, atMillis, 1));
-        unreliability = Math.max(0.25f, failures / expectedFailures);
+        if (!reported && !arm.hasNoSpare(atMillis) && arm.blindMillisAt(atMillis) == 0) {
+            float riskIfLost = riskIfLost(chanceOfLeaving(slot, band, atMillis));
+            losses.note(usuallyLost((float) (atMillis - arm.wordMillis())) * riskIfLost, crossed);
+        }
     }
 
+    private float chanceOfLeaving(int slot, Band band, long atMillis) {
+        float[] stays = new float[1];
+        plain.probabilities(new int[] {slot}, 0, 1, band.range(), atMillis, stays);
+        return Float.isNaN(stays[0]) ? 0 : 1 - stays[0];
+    }
+
+    /** How much oftener than at first expected silence has proved false. Losses come in lumps, so luck earns no trust. */
     public float unreliability() {
-        return unreliability;
+        return Math.max(1, losses.factor());
     }
 
     /** Starts from what another replica had learnt. */
     public void setUnreliability(float learnt) {
-        failures = expectedFailures * learnt;
-        unreliability = learnt;
+        losses.start(learnt);
     }
 
     @Override
@@ -122,6 +159,10 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
         HeldArm arm = arms.get(slot);
         if (arm == null) {
             return maxAgeMillis;
+        }
+        if (arm.state() == HeldArm.State.USED_UP) {
+            // It flutters, and what is known of such forecasts reaches no further than a gap. So it is soon armed anew.
+            return Math.min(maxAgeMillis, arm.terms().gapMillis());
         }
         Band asked = Band.of(range, kind);
         if (!arm.isInside(asked) && !arm.isOutside(asked)) {

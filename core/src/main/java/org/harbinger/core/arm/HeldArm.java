@@ -30,7 +30,9 @@ public record HeldArm(
         /** Its gateway has lately had more reports than it could hear. */
         CROWDED,
         /** The sensor may have dropped it. Its silence until then still counts. */
-        ENDED
+        ENDED,
+        /** It has made the last of many reports. */
+        USED_UP
     }
 
     /** A sensor has answered a probe with a value, and confirmed its arm. One that saves a single report starts afresh. */
@@ -56,6 +58,30 @@ public record HeldArm(
         return with(blindMillis, Math.clamp(atMillis, wordMillis, Math.max(wordMillis, blindSinceMillis)), State.ENDED);
     }
 
+    /** The report with this number, which has been taken in, was its last. */
+    public HeldArm endedBy(long reportSeq) {
+        boolean usedUp = terms.mostReports() > 1 && reportSeq == seq + terms.mostReports();
+        return with(0, wordMillis, usedUp ? State.USED_UP : State.ENDED);
+    }
+
+    public boolean isOver() {
+        return state == State.ENDED || state == State.USED_UP;
+    }
+
+    /** A later reading left the sensor unarmed. All that still holds is what terms it can take. */
+    public HeldArm overtaken(long atMillis) {
+        return new HeldArm(
+                terms,
+                seq,
+                Double.NEGATIVE_INFINITY,
+                Double.POSITIVE_INFINITY,
+                atMillis,
+                savedUpMillis,
+                0,
+                atMillis,
+                State.ENDED);
+    }
+
     /** Its gateway has not been heard since a moment. */
     public HeldArm unheard(long sinceMillis) {
         return blindSinceMillis == WATCHED ? with(blindMillis, Math.max(sinceMillis, wordMillis), state) : this;
@@ -63,9 +89,7 @@ public record HeldArm(
 
     /** Its gateway is being heard. */
     public HeldArm heard(long atMillis, boolean crowded) {
-        return state == State.ENDED
-                ? this
-                : with(blindMillisAt(atMillis), WATCHED, crowded ? State.CROWDED : State.LIVE);
+        return isOver() ? this : with(blindMillisAt(atMillis), WATCHED, crowded ? State.CROWDED : State.LIVE);
     }
 
     private HeldArm with(long blind, long blindSince, State next) {
@@ -89,6 +113,11 @@ public record HeldArm(
     /** Until then the sensor has nothing saved, and cannot report. */
     long mutedUntilMillis() {
         return savedUpMillis - (long) (terms.burst() - 1) * terms.gapMillis();
+    }
+
+    /** Whether it could report, but not repeat that. */
+    boolean hasNoSpare(long nowMillis) {
+        return nowMillis < mutedUntilMillis() + terms.gapMillis();
     }
 
     boolean isInside(Band asked) {

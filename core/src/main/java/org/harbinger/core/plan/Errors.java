@@ -151,6 +151,10 @@ final class Errors {
         }
         double spoilt = Math.min(stakes[slot], stakeMillis[slot] / (float) Math.max(1, ageMillis));
         double pollersSpoilt = stakes[slot] * Math.min(1, (double) pollerAgeMillis() / Math.max(1, ageMillis));
+        if (table.has(slot, SensorTable.REPORTING)) {
+            noteCrossings(slot, value);
+            pollersSpoilt = 0;
+        }
         for (int entry = 0; entry < Demand.RANGES; entry++) {
             float share = demand.share(slot, entry);
             if (share > 0 && !Float.isNaN(chances[entry])) {
@@ -170,15 +174,20 @@ final class Errors {
      * the poller's risk were forecast from it; but each crossing is seen, and a poller would have seen it late.
      */
     void noteReport(int slot, double value) {
+        noteCrossings(slot, value);
+        close(slot);
+    }
+
+    /** Reads find crossings too. Were those left out, each read would shrink the allowance, and so buy more reads. */
+    private void noteCrossings(int slot, double value) {
         for (int entry = 0; entry < Demand.RANGES; entry++) {
             Range range = demand.range(slot, entry);
             boolean claimed = range.contains(table.value(slot));
-            if (claimed != range.contains(value)) {
+            if (table.seq(slot) != 0 && claimed != range.contains(value)) {
                 double late = demand.listedPerSecond(slot) * demand.share(slot, entry) * pollerAgeMillis() / 1000;
                 addError(slot, claimed, late, Figure.POLLER_MISSED, Figure.POLLER_FALSE);
             }
         }
-        close(slot);
     }
 
     private void close(int slot) {

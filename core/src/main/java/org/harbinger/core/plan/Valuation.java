@@ -107,12 +107,16 @@ final class Valuation {
 
     /**
      * What it is worth to replace a listed sensor's evidence because it is old, or to settle whether a sensor has
-     * fallen silent. One that has is tried twice as often as it would be renewed.
+     * fallen silent. One that has is tried twice as often as it would be renewed, armed if it can be.
      */
     float renewal(int slot, long dueMillis, long nowMillis) {
         int misses = table.misses(slot);
         if (misses >= Silences.CONFIRMED_MISSES) {
-            return silences.isOverdue(slot, dueMillis, nowMillis) ? prices.price() : 0;
+            boolean armable = table.has(slot, SensorTable.REPORTS)
+                    && !table.has(slot, SensorTable.UNARMABLE | SensorTable.OFFENDER);
+            long renewedMillis =
+                    armable ? Math.max(dueMillis, EvidenceAge.ARMED_AGES * evidence.maxAgeMillis()) : dueMillis;
+            return silences.isOverdue(slot, renewedMillis, nowMillis) ? prices.price() : 0;
         }
         return prices.price()
                 * (misses > 0 ? Renewals.MOST_PRICES : Renewals.prices(evidenceMillis(slot, nowMillis), dueMillis));

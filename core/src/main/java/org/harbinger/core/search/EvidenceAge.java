@@ -14,6 +14,9 @@ public final class EvidenceAge {
     /** The age of evidence that does not exist, or that is dated in the future. It is safe to add to. */
     public static final long UNKNOWN_MILLIS = Long.MAX_VALUE / 2;
 
+    /** While an arm decides a range, a sensor's last word lasts this many times its kind's limit. */
+    public static final int ARMED_AGES = 4;
+
     /** One contact is often lost on the radio; two in a row seldom are. */
     private static final int SILENT_MISSES = 2;
     /** Servers' clocks may differ by this much. A reading that is further ahead was dated by a clock since set back. */

@@ -16,6 +16,7 @@ import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
+import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.runtime.Clock;
@@ -147,6 +148,12 @@ public final class Reporter {
                         .setQueriesPerS((float) rate.queries().perSecond())
                         .setCores((float) (rate.cpuNanos().perSecond() / 1e9))
                         .setBytesPerS((float) rate.bytes().perSecond());
+                if (group.isLeading()) {
+                    FieldFaults faults = shard.faults();
+                    report.addAllSilentGateways(faults.silentGateways())
+                            .setOffenders(faults.offenders())
+                            .addAllSomeOffenders(faults.someOffenders());
+                }
             }
             heartbeat.addReplicas(report);
             sensors += report.getSensors();

@@ -28,20 +28,20 @@ final class LeaderArms {
     private LeaderArms() {}
 
     /** An arm, a cancel, or null for a plain read. */
-    static @Nullable ArmTerms choose(ShardState state, int slot, GatewayLink link) {
+    static @Nullable ArmTerms choose(ShardState state, int slot, GatewayLink link, long wallMillis) {
         Contents contents = state.contents();
         SensorTable table = contents.table();
         if (!table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING) || !link.canArm()) {
             return null;
         }
         Terms terms = Arming.isArmable(table, slot)
-                ? new ArmPolicy(contents.kind(), contents.planner().demand())
+                ? new ArmPolicy(contents.kind(), table, contents.planner().demand())
                         .choose(
                                 slot,
-                                table.readsPerHour(slot),
                                 state.arm(slot),
                                 contents.planner().price(),
-                                contents.search().evidence().maxAgeMillis())
+                                contents.search().evidence().maxAgeMillis(),
+                                wallMillis)
                 : null;
         if (terms != null) {
             return ArmRows.stored(terms);
@@ -95,9 +95,6 @@ final class LeaderArms {
         SensorTable table = state.contents().table();
         int slot = table.slotOf(crossing.getReport().getId());
         HeldArm arm = state.arm(slot);
-        return arm != null
-                && arm.state() != HeldArm.State.ENDED
-                && Arming.isArmable(table, slot)
-                && !table.has(slot, SensorTable.PAUSED);
+        return arm != null && !arm.isOver() && Arming.isArmable(table, slot) && !table.has(slot, SensorTable.PAUSED);
     }
 }

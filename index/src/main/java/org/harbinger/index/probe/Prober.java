@@ -262,7 +262,7 @@ public final class Prober implements Reads {
                 .setPurpose(purpose.ordinal())
                 .setApp(askingApp)
                 .setChargedAtMs(clock.wallMillis());
-        ArmTerms arm = LeaderArms.choose(state, slot, link);
+        ArmTerms arm = LeaderArms.choose(state, slot, link, clock.wallMillis());
         nextEntry.addCharges(Charge.newBuilder().setId(id).setCharge(arm == null ? charge : charge.setArm(arm)));
         queueFlush();
         return true;

@@ -10,7 +10,7 @@ import org.harbinger.index.shard.wire.StoredArm;
 
 /** Turns arms into what the log and the snapshots store, and back. */
 public final class ArmRows {
-    /** A slot with none of these has nothing to store. */
+    /** A slot with none of these and no arm has nothing to store. */
     static final int FLAGS = SensorTable.REPORTING | SensorTable.UNARMABLE | SensorTable.OFFENDER;
 
     private static final HeldArm.State[] STATES = HeldArm.State.values();

@@ -88,11 +88,12 @@ public final class Arming {
                 && !charge.getMoved()
                 && state.table.gatewayId(slot).equals(charge.getGateway());
         if (!armed) {
-            arms.set(slot, null);
+            arms.set(slot, before == null ? null : before.overtaken(atMillis));
             return;
         }
         Terms terms = arms.shared(ArmRows.terms(charge.getArm()).limitedTo(close.getEdges(), close.getBurst()));
-        HeldArm arm = HeldArm.confirmed(terms, close.getSeq(), state.table.value(slot), atMillis, before);
+        HeldArm arm = HeldArm.confirmed(
+                terms, close.getSeq(), state.table.value(slot), atMillis, charge.getSkipped() > 0 ? before : null);
         arms.set(slot, behind(gateway, arm));
     }
 
@@ -125,10 +126,9 @@ public final class Arming {
         HeldArm arm = state.arms.get(slot);
         boolean learnt = Readings.learnReport(state, slot, report, crossing.getHeardAtMs());
         if (arm != null) {
-            long atMillis = table.takenAtMillis(slot);
-            HeldArm next = learnt ? arm.reported(table.value(slot), atMillis) : arm.ended(arm.wordMillis());
-            boolean goesOn = report.getHeld() == Held.HELD_ARMED && arm.numbers(report.getSeq());
-            state.arms.set(slot, goesOn ? next : next.ended(atMillis));
+            HeldArm next = learnt ? arm.reported(table.value(slot), table.takenAtMillis(slot)) : arm;
+            boolean goesOn = learnt && report.getHeld() == Held.HELD_ARMED && arm.numbers(report.getSeq());
+            state.arms.set(slot, goesOn ? next : next.endedBy(report.getSeq()));
         }
         return Fate.TAKEN;
     }

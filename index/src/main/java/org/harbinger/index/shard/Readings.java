@@ -35,7 +35,7 @@ final class Readings {
         contents.planner().onOutcome(slot, value, takenMillis);
         HeldArm arm = state.arms.get(slot);
         if (arm != null && arm.wasWatched()) {
-            state.armedOdds.test(slot, value, takenMillis);
+            state.armedOdds.test(slot, value, takenMillis, false);
             contents.forecaster().observe(slot, value, takenMillis);
         } else {
             contents.forecaster().learn(slot, value, takenMillis);
@@ -54,6 +54,7 @@ final class Readings {
         }
         long takenMillis = Math.max(heardMillis - report.getAgeMs(), table.takenAtMillis(slot) + 1);
         state.contents.planner().onReport(slot, value, takenMillis);
+        state.armedOdds.test(slot, value, takenMillis, true);
         state.contents.forecaster().observe(slot, value, takenMillis);
         keep(table, slot, value, report.getSeq(), takenMillis, 0);
         return true;

@@ -64,7 +64,7 @@ record SensorRows(
                     .setSeq(table.seq(slot))
                     .setTakenAtMs(table.takenAtMillis(slot)));
         }
-        if (table.has(slot, ArmRows.FLAGS)) {
+        if (table.has(slot, ArmRows.FLAGS) || arms.get(slot) != null) {
             carried.setReporting(ArmRows.read(table, arms, slot));
         }
         if (withModel) {

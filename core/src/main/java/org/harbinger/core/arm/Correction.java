@@ -1,0 +1,28 @@
+package org.harbinger.core.arm;
+
+/** How many times oftener than stated something has lately happened. One thread writes; any may read. */
+final class Correction {
+    private static final float PRIOR_CASES = 5;
+    private static final float REMEMBERED_CASES = 200;
+
+    private float seen = PRIOR_CASES;
+    private float stated = PRIOR_CASES;
+    private volatile float factor = 1;
+
+    float factor() {
+        return factor;
+    }
+
+    void note(float chance, boolean happened) {
+        float kept = Math.min(1, REMEMBERED_CASES / Math.max(seen, stated));
+        seen = kept * seen + (happened ? 1 : 0);
+        stated = kept * stated + chance;
+        factor = seen / stated;
+    }
+
+    /** Starts from what was learnt elsewhere. */
+    void start(float learnt) {
+        seen = stated * learnt;
+        factor = learnt;
+    }
+}

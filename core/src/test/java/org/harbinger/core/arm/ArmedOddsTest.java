@@ -1,0 +1,85 @@
+package org.harbinger.core.arm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.Arrays;
+import java.util.List;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+import org.harbinger.core.search.ShardSearch;
+import org.junit.jupiter.api.Test;
+
+/** A dock that read 7 at time 0 and was armed at 4.5, under a plain forecast that gives every range 0.6. */
+class ArmedOddsTest implements ShardSearch.Odds {
+    private static final int GAP_MILLIS = 300_000;
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final HeldArm ARM = HeldArm.confirmed(new Terms(List.of(4.5), 63, GAP_MILLIS, 3), 1, 7, 0, null);
+
+    private final Arms arms = new Arms();
+    private final ArmedOdds odds = new ArmedOdds(Kind.BIKE_DOCK, arms, this);
+
+    @Test
+    void silenceDecidesOnlyTheRangesThatTheEdgesDo() {
+        arms.set(0, ARM);
+
+        assertThat(chance(Range.atLeast(5), HOUR_MILLIS)).isBetween(0.99f, 0.9999f);
+        assertThat(chance(Range.atLeast(2), HOUR_MILLIS)).isBetween(0.99f, 0.9999f);
+        assertThat(chance(Range.atMost(4), HOUR_MILLIS)).isBetween(0.0001f, 0.01f);
+        assertThat(chance(Range.atLeast(6), HOUR_MILLIS)).isEqualTo(0.6f);
+    }
+
+    @Test
+    void silenceSaysNothingWhileNoReportCouldBeMadeOrHeard() {
+        arms.set(0, ARM);
+        assertThat(chance(Range.atLeast(5), GAP_MILLIS - 1)).isCloseTo(0.6f, within(1e-6f));
+
+        arms.set(0, ARM.unheard(HOUR_MILLIS / 2));
+        assertThat(chance(Range.atLeast(5), HOUR_MILLIS)).isCloseTo(0.8f, within(0.01f));
+        assertThat(odds.limitMillis(0, Range.atLeast(5), HOUR_MILLIS)).isEqualTo(HOUR_MILLIS * 3 / 2);
+
+        arms.set(0, ARM.heard(HOUR_MILLIS, true));
+        assertThat(chance(Range.atLeast(5), HOUR_MILLIS)).isCloseTo(0.9f, within(0.01f));
+    }
+
+    @Test
+    void aFleetThatLosesItsArmsIsBelievedLess() {
+        arms.set(0, ARM);
+        for (int read = 0; read < 20_000; read++) {
+            odds.test(0, read % 10 == 0 ? 2 : 7, HOUR_MILLIS, false);
+        }
+
+        assertThat(chance(Range.atLeast(5), HOUR_MILLIS)).isCloseTo(0.9f, within(0.03f));
+    }
+
+    @Test
+    void aLastWordLastsFourAgesAndAtMostSixHours() {
+        arms.set(0, ARM);
+
+        assertThat(odds.limitMillis(0, Range.atLeast(5), HOUR_MILLIS)).isEqualTo(4 * HOUR_MILLIS);
+        assertThat(odds.limitMillis(0, Range.atLeast(5), 2 * HOUR_MILLIS)).isEqualTo(6 * HOUR_MILLIS);
+        assertThat(odds.limitMillis(0, Range.atLeast(5), 9 * HOUR_MILLIS)).isEqualTo(9 * HOUR_MILLIS);
+        assertThat(odds.limitMillis(0, Range.atLeast(6), HOUR_MILLIS)).isEqualTo(HOUR_MILLIS);
+    }
+
+    private float chance(Range range, long atMillis) {
+        float[] chance = new float[1];
+        odds.probabilities(new int[] {0}, 0, 1, range, atMillis, chance);
+        return chance[0];
+    }
+
+    @Override
+    public void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
+        Arrays.fill(out, from, to, 0.6f);
+    }
+
+    @Override
+    public long lastReadMillis(int slot) {
+        return 0;
+    }
+
+    @Override
+    public boolean isStuck(int slot) {
+        return false;
+    }
+}

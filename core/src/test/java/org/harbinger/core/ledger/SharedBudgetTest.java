@@ -1,0 +1,51 @@
+package org.harbinger.core.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class SharedBudgetTest {
+    private static final int STEP_MILLIS = 2_000;
+
+    /** Both sides hoard and then spend all they may, while probes arm and cancel at random, or are lost. */
+    @Property(seed = "3", tries = 150)
+    void noHourHoldsMoreThanTheBudgetHoweverReadsReportsAndCancelsFall(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int budget = random.nextBoolean() ? 30 : random.nextInt(SharedBudget.LEAST_BUDGET, 30);
+        int changeOdds = 1 + random.nextInt(30);
+        long gap = SharedBudget.leastGapMillis(budget);
+        List<Long> contacts = new ArrayList<>();
+        long fullAt = 0;
+        long spentUntil = Long.MAX_VALUE / 2;
+        boolean wanted = false;
+        boolean shared = false;
+        boolean hoarding = false;
+        for (long now = 0; now < 30 * 3_600_000L; now += STEP_MILLIS) {
+            hoarding ^= random.nextInt(hoarding ? 500 : 2_500) == 0;
+            while (!hoarding && now >= spentUntil + gap) {
+                spentUntil = Math.max(spentUntil, now - SharedBudget.burst(budget) * gap) + gap;
+                contacts.add(now);
+            }
+            if (!hoarding && Ledger.allows(fullAt, now)) {
+                contacts.add(now);
+                wanted ^= random.nextInt(changeOdds) == 0;
+                shared |= wanted;
+                fullAt = Ledger.afterContact(fullAt, now, shared ? SharedBudget.readsPerHour(budget) : budget);
+                if (random.nextInt(10) > 0) {
+                    spentUntil = wanted ? Math.min(spentUntil, now) : Long.MAX_VALUE / 2;
+                    if (shared && !wanted && random.nextInt(10) > 0) {
+                        shared = false;
+                        fullAt = SharedBudget.afterCancel(fullAt, now, budget);
+                    }
+                }
+            }
+        }
+        for (int i = budget; i < contacts.size(); i++) {
+            assertThat(contacts.get(i) - contacts.get(i - budget)).isGreaterThanOrEqualTo(3_640_000);
+        }
+    }
+}
