@@ -49,6 +49,7 @@ public final class LocalReplicas implements Replicas {
     private final LocalServer server;
     private final List<ReplicaLane> lanes;
     private final Outages outages;
+    private final StandIn standIn;
     private final Map<Long, Replica> directory = new ConcurrentHashMap<>();
     private final CompletableFuture<StateMachine.Factory> machines = new CompletableFuture<>();
     private final CompletableFuture<Witnesses> witnesses = new CompletableFuture<>();
@@ -72,6 +73,7 @@ public final class LocalReplicas implements Replicas {
         this.lanes = host.loops().stream()
                 .map(loop -> new ReplicaLane(server, loop, directory))
                 .toList();
+        this.standIn = new StandIn(host, rpc, lanes, directory);
     }
 
     /** Loads the stored replicas, and only then answers other servers, who would otherwise be told that there are none. */
@@ -105,7 +107,7 @@ public final class LocalReplicas implements Replicas {
             return onLane(request.getGroup(), lane -> Takeover.serve(lane, request))
                     .thenApply(Envelope::toByteString);
         });
-        new StandIn(host, rpc, lanes, directory).start();
+        standIn.start();
         return onEveryLane(_ -> {});
     }
 
@@ -264,6 +266,7 @@ public final class LocalReplicas implements Replicas {
                 }
             }
             if (!share.isEmpty()) {
+                standIn.answerIfStalled(lane, from, share);
                 lane.loop.execute(() -> share.forEach(envelope -> lane.receive(from, envelope)));
             }
         }

@@ -38,6 +38,15 @@ final class Messages {
         };
     }
 
+    /** An envelope addressed back to the sender of {@code in}, from the seat that it meant. */
+    static Envelope.Builder replyTo(Envelope in) {
+        return Envelope.newBuilder()
+                .setGroup(in.getGroup())
+                .setGeneration(in.getGeneration())
+                .setFromId(in.getToId())
+                .setToId(in.getFromId());
+    }
+
     static RaftMessage append(Seat from, Envelope in, List<Entry> entries) {
         Append append = in.getAppend();
         return Models.FACTORY

@@ -179,11 +179,7 @@ final class ReplicaLane {
     }
 
     private void answerForNobody(String fromServer, Envelope in) {
-        Envelope.Builder answer = Envelope.newBuilder()
-                .setGroup(in.getGroup())
-                .setGeneration(in.getGeneration())
-                .setFromId(in.getToId())
-                .setToId(in.getFromId());
+        Envelope.Builder answer = Messages.replyTo(in);
         if (in.hasSurvey()) {
             send(
                     fromServer,

@@ -38,27 +38,40 @@ final class StandIn {
         loop.repeat(ReplicaLane.TICK_NANOS, this::tick);
     }
 
+    /** Answers leaders for the followers of a lane that is stalled, or still loading them. Thread-safe. */
+    void answerIfStalled(ReplicaLane lane, String fromServer, List<Envelope> envelopes) {
+        if (isStalled(lane)) {
+            loop.execute(() -> envelopes.stream()
+                    .filter(in -> in.hasAppend() || in.hasPulse() || in.hasOffer())
+                    .forEach(in -> outbox.add(
+                            fromServer,
+                            Messages.replyTo(in)
+                                    .setTerm(in.getTerm())
+                                    .setAlive(Alive.getDefaultInstance())
+                                    .build())));
+        }
+    }
+
     private void tick() {
-        long nowNanos = host.clock().monotonicNanos();
         for (ReplicaLane lane : lanes) {
-            long stalledNanos = nowNanos - lane.lastTickNanos();
-            if (stalledNanos > LATE_NANOS && stalledNanos < LONGEST_NANOS) {
+            if (isStalled(lane)) {
                 directory.values().stream()
                         .filter(replica -> replica.lane.equals(lane))
-                        .forEach(this::speakFor);
+                        .forEach(this::pulseIfLeading);
             }
         }
     }
 
-    private void speakFor(Replica replica) {
+    private boolean isStalled(ReplicaLane lane) {
+        long stalledNanos = host.clock().monotonicNanos() - lane.lastTickNanos();
+        return stalledNanos > LATE_NANOS && stalledNanos < LONGEST_NANOS;
+    }
+
+    private void pulseIfLeading(Replica replica) {
         ReadState state = replica.reads.published();
-        Envelope.Builder body = Envelope.newBuilder().setTerm(state.term());
-        Seat leader = state.leader();
         if (state.leading()) {
-            body.setPulse(true);
-            state.otherVoters().forEach(voter -> outbox.add(voter.server(), replica.address(voter, body)));
-        } else if (leader != null && !leader.equals(replica.seat)) {
-            outbox.add(leader.server(), replica.address(leader, body.setAlive(Alive.getDefaultInstance())));
+            Envelope.Builder pulse = Envelope.newBuilder().setTerm(state.term()).setPulse(true);
+            state.otherVoters().forEach(voter -> outbox.add(voter.server(), replica.address(voter, pulse)));
         }
     }
 }

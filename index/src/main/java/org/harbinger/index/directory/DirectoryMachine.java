@@ -1,6 +1,9 @@
 package org.harbinger.index.directory;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -56,12 +59,14 @@ public final class DirectoryMachine implements StateMachine {
         List<KindFence> fenced = List.copyOf(fences.values());
         return out -> {
             out.write(FORMAT);
+            CodedOutputStream coded = CodedOutputStream.newInstance(out);
             for (KindFence fence : fenced) {
-                Row.newBuilder().setFence(fence).build().writeDelimitedTo(out);
+                coded.writeMessageNoTag(Row.newBuilder().setFence(fence).build());
             }
             for (int number = 0; number < rows.size(); number++) {
-                rows.row(number).writeDelimitedTo(out);
+                coded.writeMessageNoTag(rows.row(number));
             }
+            coded.flush();
         };
     }
 
@@ -72,7 +77,9 @@ public final class DirectoryMachine implements StateMachine {
         }
         table = new DirectoryTable();
         fences.clear();
-        for (Row row = Row.parseDelimitedFrom(in); row != null; row = Row.parseDelimitedFrom(in)) {
+        CodedInputStream coded = CodedInputStream.newInstance(in);
+        while (!coded.isAtEnd()) {
+            Row row = coded.readMessage(Row.parser(), ExtensionRegistryLite.getEmptyRegistry());
             if (row.hasFence()) {
                 fences.put(row.getFence().getKind(), row.getFence());
             } else {
