@@ -126,7 +126,9 @@ class ArmsTest {
         radio.crowd();
         cluster.runSeconds(5);
         assertThat(1 - look().probability(0)).isGreaterThan(5 * (1 - sure));
-        cluster.runSeconds(100);
+        cluster.runSeconds(15);
+        cluster.demand(sensor);
+        cluster.runSeconds(10);
         sure = look().probability(0);
 
         cluster.sim.network().isolate(cluster.gateway("north"));

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ArmPolicy {
     private static final int MOST_EDGES = 4;
-    /** A report ends a wrong spell that would have lasted about a quarter of a gap. */
-    private static final double GAP_OVER_GAIN = 4;
+    /** A report ends a wrong spell that would have lasted about half a gap. */
+    private static final double GAP_OVER_GAIN = 2;
     /** Terms last for hours, and a price that has risen this far because errors are rare may not. */
-    private static final double MOST_PRICE = 0.2;
+    private static final double MOST_PRICE = 0.3;
     /** A sensor whose report would take this many of its kind's ages to pay may never be asked about again. */
     private static final double ONCE_AGES = 12;
     /** With a long gap, savings only pay for flutter. One is kept for a repeat. */

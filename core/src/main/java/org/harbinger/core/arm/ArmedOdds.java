@@ -27,8 +27,10 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
     private static final float LOST_AT_ONCE = 0.003f;
 
     private static final float LOST_IN_MILLIS = 200 * 3_600_000f;
-    /** The part of reports that a crowded gateway is taken to miss. */
-    private static final float LOST_IN_A_CROWD = 0.25f;
+    /** The part of reports that a crowded gateway misses until their sensors have earned a repeat, and for good. */
+    private static final float LOST_IN_A_CROWD = 0.4f;
+
+    private static final float LOST_AFTER_A_CROWD = 0.05f;
     /** A sensor's last saved transmission may be lost, or may have gone on a repeat that nobody heard. */
     private static final float LOST_WITH_NO_SPARE = 0.08f;
     /** Whatever cost a sensor its arm or its gateway may have moved it too, however sure its forecast is. */
@@ -99,7 +101,8 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
     }
 
     private float watchedRisk(HeldArm arm, float plainRisk, float ageMillis, long nowMillis) {
-        float crowd = arm.state() == HeldArm.State.CROWDED ? LOST_IN_A_CROWD : 0;
+        boolean repeated = nowMillis - arm.terms().gapMillis() > arm.crowdedUntilMillis();
+        float crowd = arm.crowdedUntilMillis() == 0 ? 0 : repeated ? LOST_AFTER_A_CROWD : LOST_IN_A_CROWD;
         float unheard = Math.min(1, (float) arm.blindMillisAt(nowMillis) / ageMillis + crowd);
         float late = Math.min(1, DELAY_MILLIS / ageMillis + (arm.hasNoSpare(nowMillis) ? LOST_WITH_NO_SPARE : 0));
         float lost = Math.min(1, unreliability() * usuallyLost(ageMillis));
@@ -132,7 +135,10 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
             float plainRisk = chanceOfLeaving(slot, band, Math.min(atMillis, unmutedMillis));
             mutedBin(plainRisk).note(plainRisk, crossed && atMillis < unmutedMillis + PROMPT_MILLIS);
         }
-        if (!reported && !arm.hasNoSpare(atMillis) && arm.blindMillisAt(atMillis) == 0) {
+        if (!reported
+                && !arm.hasNoSpare(atMillis)
+                && arm.blindMillisAt(atMillis) == 0
+                && arm.crowdedUntilMillis() == 0) {
             float riskIfLost = riskIfLost(chanceOfLeaving(slot, band, atMillis));
             losses.note(usuallyLost((float) (atMillis - arm.wordMillis())) * riskIfLost, crossed);
         }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param savedUpMillis when the sensor will have its whole burst saved again
  * @param blindMillis for how long since the last word a report would have gone unheard, before the present spell
  * @param blindSinceMillis when the present such spell began, or {@link #WATCHED}
+ * @param crowdedUntilMillis when its gateway last had more reports than it could hear, if that was since the last word;
+ *     otherwise 0
  */
 public record HeldArm(
         Terms terms,
@@ -21,14 +23,15 @@ public record HeldArm(
         long savedUpMillis,
         long blindMillis,
         long blindSinceMillis,
+        long crowdedUntilMillis,
         State state) {
     public static final long WATCHED = Long.MAX_VALUE;
+
+    private static final long STILL = Long.MAX_VALUE;
 
     /** The order is stored. */
     public enum State {
         LIVE,
-        /** Its gateway has lately had more reports than it could hear. */
-        CROWDED,
         /** The sensor may have dropped it. Its silence until then still counts. */
         ENDED,
         /** It has made the last of many reports. */
@@ -42,7 +45,7 @@ public record HeldArm(
                 : (double) Math.max(0, before.savedUpMillis - atMillis) / before.terms.gapMillis();
         long savedUpMillis = atMillis + (long) (Math.min(lacking, terms.burst()) * terms.gapMillis());
         Band band = terms.bandOf(value);
-        return new HeldArm(terms, seq, band.low(), band.high(), atMillis, savedUpMillis, 0, WATCHED, State.LIVE);
+        return new HeldArm(terms, seq, band.low(), band.high(), atMillis, savedUpMillis, 0, WATCHED, 0, State.LIVE);
     }
 
     /** The sensor has reported a value. */
@@ -51,7 +54,17 @@ public record HeldArm(
         long fullMillis = (long) terms.burst() * terms.gapMillis();
         long savedUp = Math.min(Math.max(savedUpMillis, atMillis) + terms.gapMillis(), atMillis + fullMillis);
         long since = blindSinceMillis == WATCHED ? WATCHED : atMillis;
-        return new HeldArm(terms, seq, band.low(), band.high(), atMillis, savedUp, 0, since, state);
+        return new HeldArm(
+                terms,
+                seq,
+                band.low(),
+                band.high(),
+                atMillis,
+                savedUp,
+                0,
+                since,
+                crowdedUntilMillis == STILL ? STILL : 0,
+                state);
     }
 
     public HeldArm ended(long atMillis) {
@@ -79,6 +92,7 @@ public record HeldArm(
                 savedUpMillis,
                 0,
                 atMillis,
+                0,
                 State.ENDED);
     }
 
@@ -89,11 +103,17 @@ public record HeldArm(
 
     /** Its gateway is being heard. */
     public HeldArm heard(long atMillis, boolean crowded) {
-        return isOver() ? this : with(blindMillisAt(atMillis), WATCHED, crowded ? State.CROWDED : State.LIVE);
+        if (isOver()) {
+            return this;
+        }
+        long until = crowded ? STILL : crowdedUntilMillis == STILL ? atMillis : crowdedUntilMillis;
+        return new HeldArm(
+                terms, seq, low, high, wordMillis, savedUpMillis, blindMillisAt(atMillis), WATCHED, until, state);
     }
 
     private HeldArm with(long blind, long blindSince, State next) {
-        return new HeldArm(terms, seq, low, high, wordMillis, savedUpMillis, blind, blindSince, next);
+        return new HeldArm(
+                terms, seq, low, high, wordMillis, savedUpMillis, blind, blindSince, crowdedUntilMillis, next);
     }
 
     /** Whether the sensor's silence since its last word has told anything. */

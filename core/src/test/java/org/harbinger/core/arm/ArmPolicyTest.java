@@ -40,11 +40,11 @@ class ArmPolicyTest {
     void lessDemandBuysALongerGapThenOneReportThenNoArm() {
         List<Range> free = List.of(Range.atLeast(1));
         Terms busy = choose(Kind.PARKING_BAY, 1, new Asked(0.1f, free));
-        Terms quiet = choose(Kind.PARKING_BAY, 1, new Asked(1e-4f, free));
+        Terms quiet = choose(Kind.PARKING_BAY, 1, new Asked(5e-5f, free));
 
         assertThat(busy.gapMillis()).isLessThan(quiet.gapMillis());
         assertThat(quiet.mostReports()).isGreaterThan(1);
-        assertThat(choose(Kind.PARKING_BAY, 1, new Asked(1e-6f, free)).mostReports())
+        assertThat(choose(Kind.PARKING_BAY, 1, new Asked(1e-7f, free)).mostReports())
                 .isEqualTo(1);
         assertThat(choose(Kind.PARKING_BAY, 1, new Asked(0, List.of()))).isNull();
     }

@@ -30,8 +30,8 @@ final class GatewayLink {
     private static final long LASTING_SILENCE_MILLIS = 3_000;
     /** New crossings are sent unasked. A watch brings any that were missed, and shows that the gateway listens. */
     private static final long WATCH_PERIOD_MILLIS = 2_000;
-    /** After a crowd, sensors take about this long to repeat what went unheard. */
-    private static final long CROWDED_MILLIS = 90_000;
+    /** A gateway counts as crowded until it has missed nothing for this long. */
+    private static final long CROWDED_MILLIS = 10_000;
 
     private static final long NEVER = Long.MIN_VALUE / 2;
 

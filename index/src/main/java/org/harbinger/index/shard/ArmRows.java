@@ -47,6 +47,7 @@ public final class ArmRows {
                 .setWordMs(arm.wordMillis())
                 .setSavedUpMs(arm.savedUpMillis())
                 .setBlindMs(arm.blindMillis())
+                .setCrowdedUntilMs(arm.crowdedUntilMillis())
                 .setState(arm.state().ordinal());
         return row.setArm(
                 arm.blindSinceMillis() == HeldArm.WATCHED ? stored : stored.setBlindSinceMs(arm.blindSinceMillis()));
@@ -70,6 +71,7 @@ public final class ArmRows {
                             arm.getSavedUpMs(),
                             arm.getBlindMs(),
                             arm.hasBlindSinceMs() ? arm.getBlindSinceMs() : HeldArm.WATCHED,
+                            arm.getCrowdedUntilMs(),
                             STATES[arm.getState()]));
         }
     }
