@@ -37,7 +37,7 @@ final class Faults {
         READ_ERROR
     }
 
-    private final TestCluster cluster;
+    private final RegisterCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
     private final List<Kind> kinds = new ArrayList<>();
@@ -45,7 +45,7 @@ final class Faults {
     private String badDisk;
 
     /** The seed also picks the mix, since some bugs show only when most kinds of fault are absent. */
-    Faults(TestCluster cluster) {
+    Faults(RegisterCluster cluster) {
         this.cluster = cluster;
         this.simulation = cluster.simulation;
         this.random = simulation.newRandom();

@@ -17,7 +17,7 @@ class MembershipTest {
     private static final long GROUP = 1;
     private static final Duration SILENCE = Duration.ofSeconds(10);
 
-    private final TestCluster cluster = new TestCluster(5);
+    private final RegisterCluster cluster = new RegisterCluster(5);
 
     @ParameterizedTest
     @CsvSource({"a, b", "a, c", "c, a", "c, b", "c, a b"})
@@ -139,7 +139,7 @@ class MembershipTest {
                 .toList();
         boolean finished = false;
         for (long micros = 0; !finished; micros += 250 + micros / 50) {
-            TestCluster moving = new TestCluster(micros, 5, 4_096);
+            RegisterCluster moving = new RegisterCluster(micros, 5, 4_096);
             moving.create(GROUP, "a", "b", "c");
             moving.write("a", GROUP, 7);
             moving.simulation.runFor(Duration.ofMillis(500));

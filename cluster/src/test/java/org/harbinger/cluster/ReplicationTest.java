@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplicationTest {
     private static final long GROUP = 1;
 
-    private final TestCluster cluster = new TestCluster(5);
+    private final RegisterCluster cluster = new RegisterCluster(5);
 
     @Test
     void aSingleServerCommitsReadsAndRestarts() {
@@ -56,7 +56,7 @@ class ReplicationTest {
     void aVoterThatDiesDuringAMoveStrandsTheGroupOnlyWithinOneRoundTrip() {
         int stranded = 0;
         for (int delayMillis = 0; delayMillis < 200; delayMillis += 2) {
-            TestCluster moving = new TestCluster(4);
+            RegisterCluster moving = new RegisterCluster(4);
             moving.create(GROUP, "a", "b", "c");
             moving.on("a").place(GROUP, moving.names, List.of("a", "c", "d"), Duration.ofSeconds(5));
             moving.simulation.runFor(Duration.ofMillis(delayMillis));
@@ -137,7 +137,7 @@ class ReplicationTest {
     void aHandoverFailsNoRead() {
         cluster.create(GROUP, "a", "b", "c");
         cluster.read("c", GROUP);
-        CompletableFuture<Void> moved = cluster.on("d").moveLeader(GROUP, cluster.names, "b", TestCluster.PATIENCE);
+        CompletableFuture<Void> moved = cluster.on("d").moveLeader(GROUP, cluster.names, "b", RegisterCluster.PATIENCE);
         while (!moved.isDone()) {
             cluster.await(cluster.replica("c", GROUP).confirmRead());
         }
@@ -184,7 +184,7 @@ class ReplicationTest {
     /** Servers b and d have two loops, of which the second runs this group. */
     @Test
     void aStalledLoopCausesNoElectionUnlessItStaysStalled() {
-        TestCluster busy = new TestCluster(5);
+        RegisterCluster busy = new RegisterCluster(5);
         busy.create(1, "b", "d", "a");
         busy.simulation.runFor(Duration.ofSeconds(1));
         int term = busy.replica("b", 1).status().term();

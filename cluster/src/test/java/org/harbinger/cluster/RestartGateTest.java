@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class RestartGateTest {
     private static final long GROUP = 1;
 
-    private final TestCluster cluster = new TestCluster(5);
+    private final RegisterCluster cluster = new RegisterCluster(5);
 
     @Test
     void anOldDiskAndALaggingReplicaDoNotElectALeader() {

@@ -19,7 +19,7 @@ class RpcTest {
     private static final int SERVICE = Rpc.FIRST_FREE_SERVICE;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    private final TestCluster cluster = new TestCluster(2);
+    private final RegisterCluster cluster = new RegisterCluster(2);
 
     private CompletableFuture<ByteString> call(String from, String to) {
         return cluster.rpc(from).call(to, SERVICE, ByteString.copyFromUtf8("hello "), TIMEOUT);

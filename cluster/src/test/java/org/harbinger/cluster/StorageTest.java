@@ -24,7 +24,7 @@ class StorageTest {
     private static final long GROUP = 1;
     private static final String FIRST_SEGMENT = "log-000000000001";
 
-    private final TestCluster cluster = new TestCluster(3);
+    private final RegisterCluster cluster = new RegisterCluster(3);
 
     @Test
     void theDiskStaysBoundedThoughOneGroupIsIdle() {
@@ -46,16 +46,16 @@ class StorageTest {
     /** The idle groups hold 54 MB, which takes several blocks and segments to write again. */
     @Test
     void theDiskStaysBoundedWhenManyIdleGroupsLagAtOnce() {
-        TestCluster lone = new TestCluster(1, 1, 1 << 20);
+        RegisterCluster lone = new RegisterCluster(1, 1, 1 << 20);
         List<String> server = lone.names;
         for (int group = 1; group <= 61; group++) {
             lone.create(group, "a");
         }
         for (int idle = 2; idle <= 61; idle++) {
-            lone.await(lone.on("a").submit(idle, server, Register.write(idle, 900_000), TestCluster.PATIENCE));
+            lone.await(lone.on("a").submit(idle, server, Register.write(idle, 900_000), RegisterCluster.PATIENCE));
         }
         for (int value = 1; value <= 60; value++) {
-            var write = lone.on("a").submit(GROUP, server, Register.write(value, 3 << 20), TestCluster.PATIENCE);
+            var write = lone.on("a").submit(GROUP, server, Register.write(value, 3 << 20), RegisterCluster.PATIENCE);
             lone.runUntil(() -> write.isDone() || lone.machine("a").disk().usedBytes() > 250_000_000);
             assertThat(lone.machine("a").disk().usedBytes()).isLessThan(250_000_000);
             lone.runUntil(() -> lone.replica("a", GROUP).status().tailBytes() == 0);
@@ -70,8 +70,8 @@ class StorageTest {
     void largeCommandsAreCommittedAndThenLeaveTheHeap() {
         cluster.create(GROUP, "a", "b", "c");
         for (int value = 1; value <= 3; value++) {
-            cluster.await(
-                    cluster.on("b").submit(GROUP, cluster.names, Register.write(value, 5 << 20), TestCluster.PATIENCE));
+            cluster.await(cluster.on("b")
+                    .submit(GROUP, cluster.names, Register.write(value, 5 << 20), RegisterCluster.PATIENCE));
         }
 
         assertThat(cluster.read("c", GROUP)).isEqualTo(3);
@@ -228,7 +228,7 @@ class StorageTest {
 
     @Test
     void anOnlyCopyThatCannotBeReadIsNamedAndLeftAlone() {
-        TestCluster lone = new TestCluster(1);
+        RegisterCluster lone = new RegisterCluster(1);
         lone.create(GROUP, "a");
         lone.crash("a");
         lone.machine("a").disk().makeUnreadable("log-");

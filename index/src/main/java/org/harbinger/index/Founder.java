@@ -19,7 +19,7 @@ import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.WatchReply;
 import org.harbinger.index.placement.GroupRole;
-import org.harbinger.index.placement.Layout;
+import org.harbinger.index.placement.PlacementDraft;
 
 /**
  * Creates a cluster: the map's group, and one first change that holds the settings, the founding servers, the built-in
@@ -68,7 +68,7 @@ final class Founder {
         entries.add(Entries.of(Entries.withSettings(ClusterEntry.getDefaultInstance(), founding.settings())
                 .setOperatorTokenHash(founding.operatorTokenHash())));
         founders.forEach(reply -> entries.add(Entries.of(Entries.server(reply.getServer()))));
-        Layout layout = new Layout(draft(entries), Map.of(), _ -> true);
+        PlacementDraft layout = new PlacementDraft(draft(entries), Map.of(), _ -> true);
         layout.add(GroupEntry.newBuilder().setCreated(true));
         for (int partition = 0; partition < founding.directoryPartitions(); partition++) {
             layout.add(GroupEntry.newBuilder().setDirectoryPartition(partition));

@@ -149,6 +149,22 @@ class PlacementTest {
     }
 
     @Test
+    void shouldAnswerEveryQueryWholeWhileServersAreAdded() {
+        TestCluster cluster = new TestCluster(10, 3);
+        cluster.register(600);
+        cluster.settle();
+        IntStream.range(3, 9).forEach(n -> cluster.start("s" + n));
+
+        for (int query = 0; query < 600; query++) {
+            Answer answer = cluster.search("s" + query % 3, TestCluster.nearby());
+            assertThat(answer.complete()).as("query %d", query).isTrue();
+            cluster.sim.runFor(Duration.ofMillis(17));
+        }
+
+        assertThat(cluster.status().servers()).hasSize(9).allMatch(server -> server.replicas() >= 3);
+    }
+
+    @Test
     void shouldRebuildADeadServersReplicasSoThatASecondMayDie() {
         TestCluster cluster = new TestCluster(6, 5);
         List<Sensor> sensors = cluster.register(300);

@@ -94,10 +94,10 @@ final class Compaction {
         SnapshotInfo place = SnapshotInfo.newBuilder()
                 .setIndex(index)
                 .setTerm(replica.core.termAt(index))
-                .setMembers(Models.membership(replica.core.state.committedGroupMembers()))
+                .setMembers(RaftModels.membership(replica.core.state.committedGroupMembers()))
                 .build();
         RaftLog log = replica.core.state.log();
-        log.setSnapshot(Models.snapshotEntry(place), Math.max(log.snapshotIndex(), index - KEEP_COVERED_ENTRIES));
+        log.setSnapshot(RaftModels.snapshotEntry(place), Math.max(log.snapshotIndex(), index - KEEP_COVERED_ENTRIES));
         write(new Capture(place, replica.driver.capture()));
     }
 
@@ -134,7 +134,7 @@ final class Compaction {
     private void releaseCovered() {
         RaftLog log = replica.core.state.log();
         for (long index = log.snapshotIndex(); index > releasedIndex && log.containsLogEntry(index); index--) {
-            if (log.getLogEntry(index).getOperation() instanceof Command command) {
+            if (log.getLogEntry(index).getOperation() instanceof EntryHolder command) {
                 command.release();
             }
         }

@@ -80,7 +80,7 @@ final class Followers {
 
     /** The leader has queued an entry for its own disk. */
     void appended(LogEntry entry) {
-        if (!Models.entry(entry).hasCommand()) {
+        if (!RaftModels.entry(entry).hasCommand()) {
             urgentIndex = entry.getIndex();
         }
         replica.store.whenDurable(() -> replica.step(() -> ownLogDurable(entry.getTerm(), entry.getIndex())));
@@ -126,11 +126,11 @@ final class Followers {
         long sizeBytes = 0;
         if (silentTicks(follower) <= RaftCore.ELECTION_TICKS) {
             for (LogEntry logged : request.getLogEntries()) {
-                if (logged.getOperation() instanceof Command command && command.isReleased()) {
+                if (logged.getOperation() instanceof EntryHolder command && command.isReleased()) {
                     sendOffer(follower);
                     return;
                 }
-                Entry entry = Models.entry(logged);
+                Entry entry = RaftModels.entry(logged);
                 if (logged.getIndex() > lastToSend
                         || (sizeBytes > 0 && sizeBytes + entry.getSerializedSize() > MAX_APPEND_BYTES)) {
                     break;

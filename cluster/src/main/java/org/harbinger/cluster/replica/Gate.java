@@ -82,7 +82,7 @@ final class Gate {
     boolean allowsVote(int term, Candidacy candidacy) {
         return bar != null
                 && (candidacy.getPreVote() || term > bar.term())
-                && (open || Models.COMPLETENESS.compare(candidacy.getLast(), bar.last()) >= 0);
+                && (open || RaftModels.COMPLETENESS.compare(candidacy.getLast(), bar.last()) >= 0);
     }
 
     /** Why the survey cannot finish, if this replica has begun one. */
@@ -106,13 +106,14 @@ final class Gate {
             return;
         }
         RaftCore core = replica.core;
-        if (!open && Models.COMPLETENESS.compare(core.last(), bar.last()) >= 0) {
+        if (!open && RaftModels.COMPLETENESS.compare(core.last(), bar.last()) >= 0) {
             open = true;
             replica.store.markComplete();
             replica.elections.gateOpened();
         }
         long applied = core.state.lastApplied();
-        caughtUp = open && Models.COMPLETENESS.compare(Models.position(core.termAt(applied), applied), bar.last()) >= 0;
+        caughtUp = open
+                && RaftModels.COMPLETENESS.compare(RaftModels.position(core.termAt(applied), applied), bar.last()) >= 0;
     }
 
     void tick() {
@@ -178,7 +179,7 @@ final class Gate {
         Membership committed = standing.getCommitted();
         if (committed.getIndex() >= replica.seat.id()
                 && standing.getHasReplica()
-                && !Models.everyone(committed).contains(replica.seat.toMember())) {
+                && !RaftModels.everyone(committed).contains(replica.seat.toMember())) {
             dropped = true;
             if (committed.getVotersCount() >= Replicas.MAX_VOTERS) {
                 replica.lane.delete(replica, "it has been removed from its group");
@@ -211,8 +212,8 @@ final class Gate {
                 .setHasReplica(true)
                 .setIncomplete(replica.store.isIncomplete())
                 .setLast(replica.core.last())
-                .setCommitted(Models.membership(replica.core.state.committedGroupMembers()))
-                .setEffective(Models.membership(replica.core.state.effectiveGroupMembers()))
+                .setCommitted(RaftModels.membership(replica.core.state.committedGroupMembers()))
+                .setEffective(RaftModels.membership(replica.core.state.effectiveGroupMembers()))
                 .setOpen(open)
                 .setHearsLeader(replica.hearsLeader());
     }

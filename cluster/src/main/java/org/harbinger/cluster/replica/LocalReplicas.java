@@ -49,7 +49,7 @@ public final class LocalReplicas implements Replicas {
     private final LocalServer server;
     private final List<ReplicaLane> lanes;
     private final Outages outages;
-    private final StandIn standIn;
+    private final StallHeartbeats standIn;
     private final Map<Long, Replica> directory = new ConcurrentHashMap<>();
     private final CompletableFuture<StateMachine.Factory> machines = new CompletableFuture<>();
     private final CompletableFuture<Witnesses> witnesses = new CompletableFuture<>();
@@ -73,7 +73,7 @@ public final class LocalReplicas implements Replicas {
         this.lanes = host.loops().stream()
                 .map(loop -> new ReplicaLane(server, loop, directory))
                 .toList();
-        this.standIn = new StandIn(host, rpc, lanes, directory);
+        this.standIn = new StallHeartbeats(host, rpc, lanes, directory);
     }
 
     /** Loads the stored replicas, and only then answers other servers, who would otherwise be told that there are none. */

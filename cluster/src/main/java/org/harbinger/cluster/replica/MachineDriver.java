@@ -78,7 +78,7 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
     public Object runOperation(long index, Object operation) {
         noteStepDown();
         replica.reads.beforeApply();
-        Entry entry = ((Command) operation).entry();
+        Entry entry = ((EntryHolder) operation).entry();
         ByteString result =
                 entry.hasCommand() ? guarded(() -> machine.apply(index, entry.getCommand())) : ByteString.EMPTY;
         replica.compaction.applied(index);
@@ -113,7 +113,8 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
 
     @Override
     public Object getNewTermOperation() {
-        return new Command(Entry.newBuilder().setTerm(replica.core.state.term()).build());
+        return new EntryHolder(
+                Entry.newBuilder().setTerm(replica.core.state.term()).build());
     }
 
     private <T> T guarded(Call<T> call) {

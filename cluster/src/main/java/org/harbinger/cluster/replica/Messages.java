@@ -26,11 +26,11 @@ final class Messages {
             case PreVoteRequest m ->
                 out.setCandidacy(Candidacy.newBuilder()
                         .setPreVote(true)
-                        .setLast(Models.position(m.getLastLogTerm(), m.getLastLogIndex())));
+                        .setLast(RaftModels.position(m.getLastLogTerm(), m.getLastLogIndex())));
             case VoteRequest m ->
                 out.setCandidacy(Candidacy.newBuilder()
                         .setSticky(m.isSticky())
-                        .setLast(Models.position(m.getLastLogTerm(), m.getLastLogIndex())));
+                        .setLast(RaftModels.position(m.getLastLogTerm(), m.getLastLogIndex())));
             case PreVoteResponse m ->
                 out.setBallot(Ballot.newBuilder().setPreVote(true).setGranted(m.isGranted()));
             case VoteResponse m -> out.setBallot(Ballot.newBuilder().setGranted(m.isGranted()));
@@ -49,7 +49,7 @@ final class Messages {
 
     static RaftMessage append(Seat from, Envelope in, List<Entry> entries) {
         Append append = in.getAppend();
-        return Models.FACTORY
+        return RaftModels.FACTORY
                 .createAppendEntriesRequestBuilder()
                 .setGroupId(in.getGroup())
                 .setSender(from)
@@ -58,12 +58,12 @@ final class Messages {
                 .setPreviousLogIndex(append.getPreviousIndex())
                 .setCommitIndex(append.getCommitIndex())
                 .setFlowControlSequenceNumber(append.getFlow())
-                .setLogEntries(Models.logEntries(append.getPreviousIndex() + 1, entries))
+                .setLogEntries(RaftModels.logEntries(append.getPreviousIndex() + 1, entries))
                 .build();
     }
 
     static RaftMessage accepted(Seat from, Envelope in) {
-        return Models.FACTORY
+        return RaftModels.FACTORY
                 .createAppendEntriesSuccessResponseBuilder()
                 .setGroupId(in.getGroup())
                 .setSender(from)
@@ -76,7 +76,7 @@ final class Messages {
     /** An offer, or with {@code fetched} the whole snapshot. */
     static RaftMessage offer(Seat from, Envelope in, @Nullable SnapshotInfo fetched) {
         SnapshotInfo offer = in.getOffer();
-        return Models.FACTORY
+        return RaftModels.FACTORY
                 .createInstallSnapshotRequestBuilder()
                 .setGroupId(in.getGroup())
                 .setSender(from)
@@ -85,16 +85,16 @@ final class Messages {
                 .setSnapshotTerm(offer.getTerm())
                 .setSnapshotIndex(offer.getIndex())
                 .setTotalSnapshotChunkCount(1)
-                .setSnapshotChunk(fetched == null ? null : Models.chunk(fetched))
+                .setSnapshotChunk(fetched == null ? null : RaftModels.chunk(fetched))
                 .setSnapshottedMembers(List.of(from))
-                .setGroupMembersView(Models.view(offer.getMembers()))
+                .setGroupMembersView(RaftModels.view(offer.getMembers()))
                 .build();
     }
 
     static RaftMessage candidacy(Seat from, Envelope in) {
         Position last = in.getCandidacy().getLast();
         if (in.getCandidacy().getPreVote()) {
-            return Models.FACTORY
+            return RaftModels.FACTORY
                     .createPreVoteRequestBuilder()
                     .setGroupId(in.getGroup())
                     .setSender(from)
@@ -103,7 +103,7 @@ final class Messages {
                     .setLastLogIndex(last.getIndex())
                     .build();
         }
-        return Models.FACTORY
+        return RaftModels.FACTORY
                 .createVoteRequestBuilder()
                 .setGroupId(in.getGroup())
                 .setSender(from)
@@ -116,7 +116,7 @@ final class Messages {
 
     static RaftMessage ballot(Seat from, Envelope in) {
         if (in.getBallot().getPreVote()) {
-            return Models.FACTORY
+            return RaftModels.FACTORY
                     .createPreVoteResponseBuilder()
                     .setGroupId(in.getGroup())
                     .setSender(from)
@@ -124,7 +124,7 @@ final class Messages {
                     .setGranted(in.getBallot().getGranted())
                     .build();
         }
-        return Models.FACTORY
+        return RaftModels.FACTORY
                 .createVoteResponseBuilder()
                 .setGroupId(in.getGroup())
                 .setSender(from)
@@ -134,7 +134,7 @@ final class Messages {
     }
 
     static RaftMessage takeOver(Seat from, Envelope in) {
-        return Models.FACTORY
+        return RaftModels.FACTORY
                 .createTriggerLeaderElectionRequestBuilder()
                 .setGroupId(in.getGroup())
                 .setSender(from)

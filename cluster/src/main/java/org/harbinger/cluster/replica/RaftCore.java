@@ -70,7 +70,7 @@ final class RaftCore implements RaftNodeExecutor {
         this.replica = replica;
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(replica.id())
-                .setRestoredState(Models.restoredState(replica.seat, checkpoint))
+                .setRestoredState(RaftModels.restoredState(replica.seat, checkpoint))
                 .setConfig(CONFIG)
                 .setExecutor(this)
                 .setTransport(transport)
@@ -157,7 +157,7 @@ final class RaftCore implements RaftNodeExecutor {
     }
 
     Position last() {
-        return Models.position(state.log().lastLogOrSnapshotTerm(), lastIndex());
+        return RaftModels.position(state.log().lastLogOrSnapshotTerm(), lastIndex());
     }
 
     /** The term of an entry at or after the snapshot, or 0 if the log has none there. */

@@ -40,7 +40,7 @@ final class Replica implements Group, Transport {
     final Following following;
     final Followers followers;
     final Elections elections;
-    final Placement placement;
+    final MembershipChanges placement;
     final Compaction compaction;
     final ReadConfirmer reads;
     final MachineDriver driver;
@@ -64,7 +64,7 @@ final class Replica implements Group, Transport {
         this.following = new Following(this);
         this.followers = new Followers(this);
         this.elections = new Elections(this);
-        this.placement = new Placement(this);
+        this.placement = new MembershipChanges(this);
         this.compaction = new Compaction(this);
         this.reads = new ReadConfirmer(this);
         this.driver = new MachineDriver(this, server.machines().create(this));
@@ -299,7 +299,7 @@ final class Replica implements Group, Transport {
                 .setTerm(core.state.term())
                 .setCommand(command)
                 .build();
-        core.node.<ByteString>replicate(new Command(entry)).whenComplete((applied, failure) -> {
+        core.node.<ByteString>replicate(new EntryHolder(entry)).whenComplete((applied, failure) -> {
             if (failure == null) {
                 result.complete(applied.getResult());
             } else {

@@ -188,7 +188,7 @@ final class ReplicaStore implements RaftStore {
     private void append(List<LogEntry> entries) {
         EntryRun.Builder run =
                 EntryRun.newBuilder().setFirstIndex(entries.getFirst().getIndex());
-        entries.forEach(entry -> run.addEntries(Models.entry(entry)));
+        entries.forEach(entry -> run.addEntries(RaftModels.entry(entry)));
         EntryRun built = run.build();
         tail.addAll(built.getEntriesList());
         tailBytes += weigh(built.getEntriesList());

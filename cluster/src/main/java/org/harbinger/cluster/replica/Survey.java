@@ -97,7 +97,7 @@ final class Survey {
     }
 
     private List<String> withLostData() {
-        return Models.servers(latest().getEffective().getVotersList().stream()
+        return RaftModels.servers(latest().getEffective().getVotersList().stream()
                 .filter(this::hasLostData)
                 .toList());
     }
@@ -123,7 +123,7 @@ final class Survey {
     private Standing latest() {
         return answers.values().stream()
                 .map(Envelope::getStanding)
-                .max(Comparator.comparing(Standing::getLast, Models.COMPLETENESS))
+                .max(Comparator.comparing(Standing::getLast, RaftModels.COMPLETENESS))
                 .orElseThrow();
     }
 
@@ -143,8 +143,10 @@ final class Survey {
      * it hears of its promotion only once two of them hold it.
      */
     private static List<String> needed(Membership members) {
-        return Models.servers(
-                members.getVotersCount() >= Replicas.MAX_VOTERS ? members.getVotersList() : Models.everyone(members));
+        return RaftModels.servers(
+                members.getVotersCount() >= Replicas.MAX_VOTERS
+                        ? members.getVotersList()
+                        : RaftModels.everyone(members));
     }
 
     private List<String> silentAmong(Collection<String> servers) {

@@ -26,7 +26,7 @@ final class Takeover {
 
     private static final Comparator<Survivor> BEST = Comparator.<Survivor>comparingLong(
                     survivor -> survivor.answer.getGeneration())
-            .thenComparing(survivor -> survivor.answer.getStanding().getLast(), Models.COMPLETENESS);
+            .thenComparing(survivor -> survivor.answer.getStanding().getLast(), RaftModels.COMPLETENESS);
 
     private Takeover() {}
 

@@ -22,7 +22,7 @@ import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.placement.GroupLoad;
 import org.harbinger.index.placement.GroupRole;
 import org.harbinger.index.placement.HeapBudget;
-import org.harbinger.index.placement.Layout;
+import org.harbinger.index.placement.PlacementDraft;
 import org.harbinger.index.placement.Reporter;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
@@ -287,12 +287,12 @@ final class Diagnosis {
     private long placesFor(GroupEntry group, List<String> withRoom) {
         return Stream.concat(withRoom.stream(), load(group).soundOn().stream())
                 .distinct()
-                .limit(Layout.COPIES)
+                .limit(PlacementDraft.COPIES)
                 .count();
     }
 
     private int expectedCopies() {
-        return Math.min(Layout.COPIES, topology.servers().size());
+        return Math.min(PlacementDraft.COPIES, topology.servers().size());
     }
 
     private GroupStatus describe(GroupEntry group) {

@@ -24,7 +24,7 @@ import org.harbinger.index.map.wire.Change;
 import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.placement.GroupTasks;
-import org.harbinger.index.placement.Layout;
+import org.harbinger.index.placement.PlacementDraft;
 import org.harbinger.index.placement.Reporter;
 import org.harbinger.index.placement.Split;
 import org.harbinger.index.shard.wire.Command;
@@ -200,7 +200,7 @@ final class ForcedRecovery {
 
     /** Raises the floor, marks the lost servers as down, and replaces the groups that are wholly gone. */
     private List<Entry> writeOff(Topology seen, Diagnosis found, List<String> lost, List<GroupEntry> gone) {
-        Layout layout = new Layout(seen, Map.of(), found::answers);
+        PlacementDraft layout = new PlacementDraft(seen, Map.of(), found::answers);
         for (GroupEntry group : gone) {
             GroupEntry now = seen.group(group.getId());
             if (now != null && !now.equals(group)) {

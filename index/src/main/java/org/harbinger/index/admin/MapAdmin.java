@@ -37,7 +37,7 @@ import org.harbinger.index.map.Settings;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.placement.Layout;
+import org.harbinger.index.placement.PlacementDraft;
 import org.harbinger.index.placement.Presplit;
 import org.harbinger.index.placement.Reporter;
 import org.harbinger.index.placement.wire.Heartbeat;
@@ -185,7 +185,7 @@ public final class MapAdmin implements Admin {
             long others = topology.servers().stream()
                     .filter(other -> other.isAvailable() && !other.name().equals(name))
                     .count();
-            if (draining && others < Layout.COPIES) {
+            if (draining && others < PlacementDraft.COPIES) {
                 throw conflict(
                         "draining " + name + " would leave " + others + " servers for 3 copies; start another first");
             }
@@ -261,7 +261,7 @@ public final class MapAdmin implements Admin {
         Kind old = topology.kind(kind.name());
         if (old == null) {
             Refusal.require(topology.kinds().size() < MAX_KINDS, "kind", "cannot be added: the limit is " + MAX_KINDS);
-            Layout layout = new Layout(topology, Map.of(), alive::contains);
+            PlacementDraft layout = new PlacementDraft(topology, Map.of(), alive::contains);
             layout.addKind(kind);
             entries.addAll(layout.changes());
         } else if (old.family() != kind.family()) {

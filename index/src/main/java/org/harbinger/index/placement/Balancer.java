@@ -18,7 +18,7 @@ import org.harbinger.index.map.wire.ShardEntry;
 import org.harbinger.index.placement.wire.Heartbeat;
 
 /**
- * One round of placement: improves a {@link Layout} by as much as may be under way at once. It has no state and does
+ * One round of placement: improves a {@link PlacementDraft} by as much as may be under way at once. It has no state and does
  * no I/O, so a new map leader carries on just where the last one stopped.
  *
  * <p>In order of urgency it restores missing copies, splits large or busy shards, spreads each group over zones, and
@@ -36,13 +36,13 @@ final class Balancer {
     /** If nothing suits a zone's few lightest servers, nothing suits the rest, and each try scans every group. */
     private static final int MAX_MISSES = 3;
 
-    private final Layout layout;
+    private final PlacementDraft layout;
     /** Groups that are splitting or being split off, whose servers are left alone unless they fail. */
     private final Set<Long> splitting = new HashSet<>();
 
     private boolean restoring;
 
-    Balancer(Layout layout) {
+    Balancer(PlacementDraft layout) {
         this.layout = layout;
         for (GroupEntry group : layout.groups()) {
             if (group.getShard().getParent() != 0) {
@@ -124,7 +124,7 @@ final class Balancer {
         GroupLoad load = layout.load(group);
         boolean busy = load.queriesPerSecond() > settings.shardQueriesPerSecond()
                 && load.sensors() > settings.shardSensors() * SMALLEST_BUSY_SPLIT
-                && layout.available().size() > Layout.COPIES;
+                && layout.available().size() > PlacementDraft.COPIES;
         return canSplit(group) && (busy || isOversized(load.sensors(), settings));
     }
 
@@ -159,7 +159,7 @@ final class Balancer {
                 servers.stream().filter(layout.topology()::isDown).findFirst();
         Optional<String> leaving = dead.or(() ->
                 servers.stream().filter(server -> !layout.isAvailable(server)).findFirst());
-        if (dead.isPresent() || (isSettled(group) && (leaving.isPresent() || servers.size() < Layout.COPIES))) {
+        if (dead.isPresent() || (isSettled(group) && (leaving.isPresent() || servers.size() < PlacementDraft.COPIES))) {
             leaving.ifPresent(servers::remove);
             addBest(group, servers);
         }
@@ -175,10 +175,10 @@ final class Balancer {
         return Stream.of(
                         Stream.concat(wanted.stream(), voters.stream()).filter(down.negate()),
                         voters.stream(),
-                        voters.size() == Layout.COPIES - 1 ? wanted.stream() : Stream.<String>empty())
+                        voters.size() == PlacementDraft.COPIES - 1 ? wanted.stream() : Stream.<String>empty())
                 .flatMap(servers -> servers)
                 .distinct()
-                .limit(Layout.COPIES)
+                .limit(PlacementDraft.COPIES)
                 .toList();
     }
 

@@ -145,7 +145,7 @@ public final class Controller {
         if (!full.isEmpty()) {
             return full;
         }
-        Layout layout = heard.layout(topology);
+        PlacementDraft layout = heard.layout(topology);
         Balancer balancer = new Balancer(layout);
         balancer.repair(uncuttable.keySet());
         if (periodic) {
@@ -168,7 +168,7 @@ public final class Controller {
             List<String> newcomers = new ArrayList<>(group.getWantedList());
             newcomers.removeAll(load.voters());
             if (newcomers.isEmpty()
-                    || load.voters().size() > Layout.COPIES
+                    || load.voters().size() > PlacementDraft.COPIES
                     || newcomers.stream().anyMatch(heard::isAlive)) {
                 run(id, () -> tasks.place(id, load));
             }
@@ -222,7 +222,7 @@ public final class Controller {
         if (census == null || !census.isComplete(topology) || topology.version() != request.getMapVersion()) {
             throw Patience.notYet("the map has changed, or has a new leader");
         }
-        Layout layout = census.layout(topology);
+        PlacementDraft layout = census.layout(topology);
         SplitReply reply = SplitReply.newBuilder()
                 .addAllNewGroups(new Balancer(layout).splitBusiest(request.getCount()))
                 .build();

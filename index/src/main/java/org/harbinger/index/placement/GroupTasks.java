@@ -77,7 +77,7 @@ public final class GroupTasks {
         List<String> members = new ArrayList<>(group.getMembersList());
         List<String> newcomers = new ArrayList<>(group.getWantedList());
         newcomers.removeAll(members);
-        if (newcomers.size() < 2 || members.size() != Layout.COPIES) {
+        if (newcomers.size() < 2 || members.size() != PlacementDraft.COPIES) {
             return group.getWantedList();
         }
         members.remove(members.stream()

@@ -47,8 +47,8 @@ final class Heartbeats {
                 .toList());
     }
 
-    Layout layout(Topology topology) {
-        return new Layout(topology, loads(), this::canTakeReplicas);
+    PlacementDraft layout(Topology topology) {
+        return new PlacementDraft(topology, loads(), this::canTakeReplicas);
     }
 
     /** The entry that lists the servers whose heap is full, if that has changed. */

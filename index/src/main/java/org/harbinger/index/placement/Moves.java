@@ -23,10 +23,10 @@ final class Moves {
             .thenComparingInt(Move::seams)
             .thenComparing(Comparator.comparingDouble(Move::gain).reversed());
 
-    private final Layout layout;
+    private final PlacementDraft layout;
     private final double tolerance;
 
-    Moves(Layout layout, double tolerance) {
+    Moves(PlacementDraft layout, double tolerance) {
         this.layout = layout;
         this.tolerance = tolerance;
     }

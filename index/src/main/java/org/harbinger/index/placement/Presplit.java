@@ -56,7 +56,7 @@ public final class Presplit {
 
     private List<Entry> nextSplits(Topology topology) {
         topology.requireKind(kind);
-        Layout layout = new Layout(topology, Map.of(), _ -> true);
+        PlacementDraft layout = new PlacementDraft(topology, Map.of(), _ -> true);
         Set<Long> splitting = splitting(topology);
         for (ShardRange shard : topology.shardsOf(kind)) {
             GroupEntry group = topology.group(shard.group());

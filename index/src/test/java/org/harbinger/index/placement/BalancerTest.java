@@ -39,7 +39,7 @@ class BalancerTest {
 
         settle();
 
-        Layout layout = layout();
+        PlacementDraft layout = layout();
         double average = layout.available().stream()
                 .mapToDouble(layout::burden)
                 .average()
@@ -74,7 +74,7 @@ class BalancerTest {
         settle();
         write(List.of(Entries.of(new Server("s1", "", "zone1", "", false, true))));
 
-        assertThat(round()).isBetween(1, 4 * Layout.MAX_TRANSFERS / 2);
+        assertThat(round()).isBetween(1, 4 * PlacementDraft.MAX_TRANSFERS / 2);
         settle();
 
         assertThat(topology.groups())
@@ -174,7 +174,7 @@ class BalancerTest {
     }
 
     private int round() {
-        Layout layout = layout();
+        PlacementDraft layout = layout();
         Balancer balancer = new Balancer(layout);
         balancer.repair(Set.of());
         balancer.evenOut();
@@ -186,7 +186,7 @@ class BalancerTest {
         return layout.changes().size();
     }
 
-    private Layout layout() {
+    private PlacementDraft layout() {
         Map<Long, GroupLoad> loads = new TreeMap<>();
         sensors.forEach((id, count) -> {
             List<String> live = topology.membersOf(id).stream()
@@ -205,7 +205,7 @@ class BalancerTest {
                             cores.getOrDefault(id, 0.0),
                             0));
         });
-        return new Layout(topology, loads, server -> true);
+        return new PlacementDraft(topology, loads, server -> true);
     }
 
     private void write(List<Entry> entries) {

@@ -41,7 +41,7 @@ final class ModelCity {
         this.random = new Random(seed);
         this.zones = zones;
         addServers(servers);
-        Layout layout = layout();
+        PlacementDraft layout = layout();
         layout.add(GroupEntry.newBuilder());
         layout.add(GroupEntry.newBuilder()
                 .setShard(ShardEntry.newBuilder().setKind(KIND).setToCell(Cells.END)));
@@ -100,7 +100,7 @@ final class ModelCity {
 
     /** The greatest burden over the average. */
     double peak() {
-        Layout layout = layout();
+        PlacementDraft layout = layout();
         var burdens = layout.available().stream().mapToDouble(layout::burden).summaryStatistics();
         return burdens.getMax() / burdens.getAverage();
     }
@@ -148,7 +148,7 @@ final class ModelCity {
     }
 
     private boolean round(boolean evenOut) {
-        Layout layout = layout();
+        PlacementDraft layout = layout();
         Balancer balancer = new Balancer(layout);
         balancer.repair(Set.of());
         if (evenOut) {
@@ -194,7 +194,7 @@ final class ModelCity {
                 group.getShard().getFromCell(), group.getShard().getToCell());
     }
 
-    private Layout layout() {
+    private PlacementDraft layout() {
         Map<Long, GroupLoad> loads = new HashMap<>();
         for (GroupEntry group : topology.groups()) {
             List<String> live = group.getMembersList().stream()
@@ -215,7 +215,7 @@ final class ModelCity {
                             0,
                             0));
         }
-        return new Layout(topology, loads, _ -> true);
+        return new PlacementDraft(topology, loads, _ -> true);
     }
 
     private void write(List<Entry> entries) {

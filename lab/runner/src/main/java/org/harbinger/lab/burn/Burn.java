@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One seed of random faults: seventy minutes of a small town on five or six servers.
  *
- * <p>It passes if no promise is broken, no contact outruns its {@link Pace}, no server halts,
+ * <p>It passes if no promise is broken, no contact outruns its {@link BucketCheck}, no server halts,
  * the sensors are kept busy, queries are answered whole between episodes, every write is acknowledged in the end, and
  * the cluster is healthy again after each episode.
  */
@@ -57,9 +57,9 @@ public final class Burn {
     private final Plan plan;
     private final Replay replay;
     private final Simulation simulation;
-    private final Operator operator;
+    private final SimulatedOperator operator;
     private final Chaos chaos;
-    private final Pace pace = new Pace();
+    private final BucketCheck pace = new BucketCheck();
     private final Consumer<String> trace;
 
     private Burn(long seed, Consumer<String> trace) {
@@ -67,9 +67,10 @@ public final class Burn {
         this.seed = seed;
         this.trace = trace;
         this.plan = Plan.draw(random, Workload.DURATION_MILLIS);
-        this.replay = Town.replay(Workload.of(seed, plan, random), random.nextInt(5, 7), 2_048 << random.nextInt(7));
+        this.replay =
+                BurnTown.replay(Workload.of(seed, plan, random), random.nextInt(5, 7), 2_048 << random.nextInt(7));
         this.simulation = replay.rig().simulation();
-        this.operator = new Operator(replay, this::log);
+        this.operator = new SimulatedOperator(replay, this::log);
         this.chaos = new Chaos(replay.rig(), operator, random.split());
         replay.judge().onContact(pace::check);
         replay.client().onTrouble(trouble -> {
@@ -125,15 +126,15 @@ public final class Burn {
         });
         for (Plan.Strike strike : episode.strikes()) {
             at(strike.fromMillis(), () -> {
-                Chaos.Harm harm = chaos.strike(strike.mishap());
-                log(strike.mishap() + " begins: " + harm.what());
+                Chaos.Harm harm = chaos.strike(strike.kind());
+                log(strike.kind() + " begins: " + harm.what());
                 at(strike.toMillis(), () -> {
-                    log(strike.mishap() + " ends: " + harm.what());
+                    log(strike.kind() + " ends: " + harm.what());
                     harm.undo().run();
                 });
             });
         }
-        if (plan.has(Mishap.OLD_DISK)) {
+        if (plan.has(FaultKind.OLD_DISK)) {
             at(episode.fromMillis() - 5_000, chaos::copyDisks);
         }
         at(episode.toMillis() + 5_000, operator::episodeEnds);

@@ -17,7 +17,7 @@ import org.harbinger.sim.SimDisk;
 import org.harbinger.sim.SimNetwork;
 
 /**
- * Does a {@link Mishap} to machines picked at random, gateways included.
+ * Does a {@link FaultKind} to machines picked at random, gateways included.
  *
  * <p>The one limit is the fault model's: only one server loses data until the operator has seen the cluster repaired.
  * Meanwhile anything else may happen to the others, and a further loss of data becomes a loss of power.
@@ -29,12 +29,12 @@ final class Chaos {
     private static final double GATEWAY_SHARE = 0.2;
 
     private final Rig rig;
-    private final Operator operator;
+    private final SimulatedOperator operator;
     private final RandomGenerator random;
     private final SimNetwork network;
     private final Map<String, List<SimDisk.Image>> oldDisks = new HashMap<>();
 
-    Chaos(Rig rig, Operator operator, RandomGenerator random) {
+    Chaos(Rig rig, SimulatedOperator operator, RandomGenerator random) {
         this.rig = rig;
         this.operator = operator;
         this.random = random;
@@ -42,19 +42,19 @@ final class Chaos {
         rig.stations().forEach(this::setDrift);
     }
 
-    /** Keeps a copy of each server's disk, for {@link Mishap#OLD_DISK} to put back. */
+    /** Keeps a copy of each server's disk, for {@link FaultKind#OLD_DISK} to put back. */
     void copyDisks() {
         rig.servers()
                 .forEach(
                         server -> oldDisksOf(server).add(server.machine().disk().copy()));
     }
 
-    Harm strike(Mishap mishap) {
+    Harm strike(FaultKind kind) {
         SimServer server = pick(rig.servers());
         Station station = random.nextDouble() < GATEWAY_SHARE ? pick(rig.gateways()) : server;
         Machine machine = station.machine();
         SimDisk disk = server.machine().disk();
-        return switch (mishap) {
+        return switch (kind) {
             case CRASH -> harm(machine, station::crash, station::start);
             case POWER_LOSS -> harm(machine, () -> losePower(station), station::start);
             case PAUSE -> harm(machine, machine::pause, station::resume);

@@ -21,7 +21,7 @@ record Plan(List<Episode> episodes) {
     private static final long MOST_EXTRA_CALM_MILLIS = 90_000;
 
     /** One fault, in scenario time. */
-    record Strike(Mishap mishap, long fromMillis, long toMillis) {}
+    record Strike(FaultKind kind, long fromMillis, long toMillis) {}
 
     /** Faults in order of their start. */
     record Episode(List<Strike> strikes) {
@@ -36,13 +36,13 @@ record Plan(List<Episode> episodes) {
 
     /** Draws episodes that, with their calm, fit into {@code durationMillis}. */
     static Plan draw(RandomGenerator random, long durationMillis) {
-        List<Mishap> mishaps = new ArrayList<>(List.of(Mishap.CRASH));
-        Arrays.stream(Mishap.values()).filter(_ -> random.nextBoolean()).forEach(mishaps::add);
+        List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.CRASH));
+        Arrays.stream(FaultKind.values()).filter(_ -> random.nextBoolean()).forEach(kinds::add);
         List<Episode> episodes = new ArrayList<>();
         long calmFromMillis = 0;
         while (true) {
             Episode episode =
-                    drawEpisode(random, mishaps, calmFromMillis + random.nextLong(10_000, MOST_EXTRA_CALM_MILLIS));
+                    drawEpisode(random, kinds, calmFromMillis + random.nextLong(10_000, MOST_EXTRA_CALM_MILLIS));
             calmFromMillis = episode.toMillis() + RECOVERY_MILLIS;
             if (calmFromMillis > durationMillis) {
                 return new Plan(episodes);
@@ -51,8 +51,8 @@ record Plan(List<Episode> episodes) {
         }
     }
 
-    boolean has(Mishap mishap) {
-        return strikes().stream().anyMatch(strike -> strike.mishap() == mishap);
+    boolean has(FaultKind kind) {
+        return strikes().stream().anyMatch(strike -> strike.kind() == kind);
     }
 
     List<Strike> strikes() {
@@ -64,19 +64,19 @@ record Plan(List<Episode> episodes) {
         return Math.round((double) least * StrictMath.pow((double) most / (double) least, random.nextDouble()));
     }
 
-    private static Episode drawEpisode(RandomGenerator random, List<Mishap> mishaps, long fromMillis) {
+    private static Episode drawEpisode(RandomGenerator random, List<FaultKind> kinds, long fromMillis) {
         List<Strike> strikes = new ArrayList<>();
         long atMillis = fromMillis;
         for (int left = random.nextInt(MOST_STRIKES); left >= 0; left--) {
             // Leaning long, since most protocols shrug off a fault shorter than their timeouts.
             long lastsMillis = logUniform(random, logUniform(random, SHORTEST_MILLIS, LONGEST_MILLIS), LONGEST_MILLIS);
-            Mishap mishap = mishaps.get(random.nextInt(mishaps.size()));
-            if (mishap == Mishap.SLOW_DISKS_ALL) {
-                strikes.add(new Strike(mishap, atMillis, atMillis + SLOW_BEFORE_BLACKOUT_MILLIS + 1));
+            FaultKind kind = kinds.get(random.nextInt(kinds.size()));
+            if (kind == FaultKind.SLOW_DISKS_ALL) {
+                strikes.add(new Strike(kind, atMillis, atMillis + SLOW_BEFORE_BLACKOUT_MILLIS + 1));
                 atMillis += SLOW_BEFORE_BLACKOUT_MILLIS;
-                mishap = Mishap.POWER_LOSS_ALL;
+                kind = FaultKind.POWER_LOSS_ALL;
             }
-            strikes.add(new Strike(mishap, atMillis, atMillis + lastsMillis));
+            strikes.add(new Strike(kind, atMillis, atMillis + lastsMillis));
             // The next one falls during this one, or just as the cluster begins to recover from it.
             atMillis += (random.nextInt(3) == 0 ? lastsMillis : 0) + logUniform(random, 1, LONGEST_GAP_MILLIS);
         }

@@ -25,7 +25,7 @@ final class Workload {
     private Workload() {}
 
     static Scenario of(long seed, Plan plan, RandomGenerator random) {
-        Scenario town = Town.scenario(seed, DURATION_MILLIS);
+        Scenario town = BurnTown.scenario(seed, DURATION_MILLIS);
         List<Event> events = new ArrayList<>();
         int rewrites = 0;
         int splits = 0;
@@ -49,7 +49,7 @@ final class Workload {
             }
         }
         events.sort(Comparator.comparingLong(Event::atMillis));
-        return seed % ARMED_ONE_SEED_IN == 0 ? Town.armed(town.withEvents(events), 0.5) : town.withEvents(events);
+        return seed % ARMED_ONE_SEED_IN == 0 ? BurnTown.armed(town.withEvents(events), 0.5) : town.withEvents(events);
     }
 
     private static Event burst(long atMillis, String kind) {

@@ -28,7 +28,7 @@ public enum Drill implements Supplier<Map<String, Long>> {
     ARMED_AT_THE_LIMIT(Duration.ofMinutes(60)) {
         @Override
         Scenario dress(Scenario town) {
-            return Town.armed(town, 1);
+            return BurnTown.armed(town, 1);
         }
     },
 
@@ -134,8 +134,8 @@ public enum Drill implements Supplier<Map<String, Long>> {
 
     @Override
     public Map<String, Long> get() {
-        Replay replay =
-                Town.replay(dress(Town.scenario(1, duration.toMillis()).withEvents(events)), servers(), TAIL_BYTES);
+        Replay replay = BurnTown.replay(
+                dress(BurnTown.scenario(1, duration.toMillis()).withEvents(events)), servers(), TAIL_BYTES);
         replay.setUp();
         CompletableFuture<List<Write>> writes = replay.play(null);
         perform(replay.rig());

@@ -23,7 +23,7 @@ import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
 
 /** Simulated servers that host {@link Register} groups, with a table in place of the map. */
-final class TestCluster {
+final class RegisterCluster {
     static final Duration PATIENCE = Duration.ofSeconds(30);
 
     final Simulation simulation;
@@ -37,7 +37,7 @@ final class TestCluster {
     private final Map<String, Host> hosts = new TreeMap<>();
     private final int tailBytes;
 
-    TestCluster(long seed, int servers, int tailBytes) {
+    RegisterCluster(long seed, int servers, int tailBytes) {
         this.simulation = new Simulation(seed);
         this.tailBytes = tailBytes;
         for (int i = 0; i < servers; i++) {
@@ -48,7 +48,7 @@ final class TestCluster {
         names.forEach(this::boot);
     }
 
-    TestCluster(int servers) {
+    RegisterCluster(int servers) {
         this(1, servers, 4_096);
     }
 

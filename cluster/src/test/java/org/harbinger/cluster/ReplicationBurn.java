@@ -17,7 +17,7 @@ import org.harbinger.sim.Simulation;
  * confirmed read must see every write that was acknowledged or read before it began, and once the faults end every
  * group must come to rest on exactly its servers with nothing lost and no operator's help.
  */
-final class Burn {
+final class ReplicationBurn {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
     /** How much a run did. */
@@ -33,7 +33,7 @@ final class Burn {
         long movingUntilNanos;
     }
 
-    private final TestCluster cluster;
+    private final RegisterCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
     private final List<Track> tracks = new ArrayList<>();
@@ -41,8 +41,8 @@ final class Burn {
     private long reads;
     private long moves;
 
-    private Burn(long seed, int groups) {
-        cluster = new TestCluster(seed, 5, 1_024 << Math.floorMod(seed, 5));
+    private ReplicationBurn(long seed, int groups) {
+        cluster = new RegisterCluster(seed, 5, 1_024 << Math.floorMod(seed, 5));
         simulation = cluster.simulation;
         random = simulation.newRandom();
         for (int group = 0; group < groups; group++) {
@@ -58,7 +58,7 @@ final class Burn {
     }
 
     static Result run(long seed, int groups, Duration length) {
-        return new Burn(seed, groups).run(length);
+        return new ReplicationBurn(seed, groups).run(length);
     }
 
     private Result run(Duration length) {

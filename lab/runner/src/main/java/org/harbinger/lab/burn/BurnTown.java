@@ -21,7 +21,7 @@ import org.harbinger.lab.replay.Replay;
  * A city small enough to run by the thousand. Its apps demand verification of every sensor, which drives the sensors to
  * their limit. Its shards and logs are tiny, so that splits, snapshots and compaction happen as in a large one.
  */
-final class Town {
+final class BurnTown {
     private static final String SCENARIO = """
             name: burn
             seed: 0
@@ -57,7 +57,7 @@ final class Town {
     /** Generating traces costs more than a burn, and the seed still picks how each sensor replays them. */
     private static final Traces TRACES = Traces.load(scenario(0, 1_000), null);
 
-    private Town() {}
+    private BurnTown() {}
 
     static Scenario scenario(long seed, long durationMillis) {
         return Scenario.parse(SCENARIO, "the town").overridden(seed, durationMillis / 1000 + "s");

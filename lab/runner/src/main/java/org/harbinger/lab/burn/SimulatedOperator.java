@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Looks after the cluster between episodes, as the manual says to. The cluster must recover by itself, except where a
  * group waits for a server that is gone for good: then the operator forces it on, and that step is counted.
  */
-final class Operator {
+final class SimulatedOperator {
     private static final Duration LOOK_EVERY = Duration.ofSeconds(3);
 
     /** How long a cluster may stay impaired, with every fault over, before the operator steps in. */
@@ -41,7 +41,7 @@ final class Operator {
     /** Rises with each episode, which ends the watch over the one before. */
     private int watch;
 
-    Operator(Replay replay, Consumer<String> log) {
+    SimulatedOperator(Replay replay, Consumer<String> log) {
         this.replay = replay;
         this.log = log;
     }

@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Enters this server in the map, and keeps the replication layer's idea of servers and groups in step with the map. */
-public final class Membership implements Witnesses {
-    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+public final class ClusterMembership implements Witnesses {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterMembership.class);
     private static final long JOIN_PAUSE_NANOS = 200_000_000;
     private static final long NAME_TAKEN_PAUSE_NANOS = 5_000_000_000L;
     private static final long TIDY_PERIOD_NANOS = 10_000_000_000L;
@@ -35,7 +35,7 @@ public final class Membership implements Witnesses {
     /** Whether the data folder shows that this server has been in the cluster, and so owns its name. */
     private final boolean returning;
 
-    public Membership(Rpc rpc, Replicas replicas, MapCache map, Server self, Map<String, String> seeds) {
+    public ClusterMembership(Rpc rpc, Replicas replicas, MapCache map, Server self, Map<String, String> seeds) {
         this.rpc = rpc;
         this.replicas = replicas;
         this.map = map;

@@ -13,7 +13,7 @@ import org.harbinger.lab.evidence.Contact;
  * <p>The hourly count alone is a blunt check under faults. An outage costs a sensor more reads than a forgotten ledger
  * gives it, so the hour stays under 30. The bucket shows the extra read as it is made.
  */
-final class Pace {
+final class BucketCheck {
     /** The ledger's 130 s, less room for fast clocks. 31 contacts at this pace still span more than an hour. */
     private static final long INTERVAL_MILLIS = 129_000;
 

@@ -1,7 +1,7 @@
 package org.harbinger.lab.burn;
 
 /** The kinds of fault that a burn injects. */
-enum Mishap {
+enum FaultKind {
     CRASH,
     POWER_LOSS,
     PAUSE,

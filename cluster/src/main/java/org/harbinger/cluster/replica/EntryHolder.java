@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  * An entry in MicroRaft's log. That log can be cut only at the moment of a snapshot, so it gets this holder, which can
  * let go of the bytes later.
  */
-final class Command {
+final class EntryHolder {
     private @Nullable Entry entry;
 
-    Command(Entry entry) {
+    EntryHolder(Entry entry) {
         this.entry = entry;
     }
 

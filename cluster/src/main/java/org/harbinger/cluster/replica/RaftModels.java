@@ -27,21 +27,21 @@ import org.harbinger.cluster.wire.ReplicaState;
 import org.harbinger.cluster.wire.SnapshotInfo;
 
 /** Converts between MicroRaft's log and membership objects and their stored form. */
-final class Models {
+final class RaftModels {
     static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
 
     /** Raft's order of logs: the one with the greater last position is the more complete. */
     static final Comparator<Position> COMPLETENESS =
             Comparator.comparingInt(Position::getTerm).thenComparingLong(Position::getIndex);
 
-    private Models() {}
+    private RaftModels() {}
 
     static Position position(int term, long index) {
         return Position.newBuilder().setTerm(term).setIndex(index).build();
     }
 
     static Entry entry(LogEntry entry) {
-        if (entry.getOperation() instanceof Command command) {
+        if (entry.getOperation() instanceof EntryHolder command) {
             return command.entry();
         }
         UpdateRaftGroupMembersOp change = (UpdateRaftGroupMembersOp) entry.getOperation();
@@ -65,7 +65,7 @@ final class Models {
             converted.add(FACTORY.createLogEntryBuilder()
                     .setIndex(firstIndex + converted.size())
                     .setTerm(entry.getTerm())
-                    .setOperation(entry.hasChange() ? operation(entry.getChange()) : new Command(entry))
+                    .setOperation(entry.hasChange() ? operation(entry.getChange()) : new EntryHolder(entry))
                     .build());
         }
         return converted;

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs {@link Burn} on a fixed set of seeds. {@code -Dburn.seeds=10000} runs more, and {@code -Dburn.first} others. */
-class BurnTest {
+/** Runs {@link ReplicationBurn} on a fixed set of seeds. {@code -Dburn.seeds=10000} runs more, and {@code -Dburn.first} others. */
+class ReplicationBurnTest {
     private static final Duration LENGTH = Duration.ofSeconds(Long.getLong("burn.seconds", 120));
     private static final int GROUPS = Integer.getInteger("burn.groups", 3);
 
@@ -23,33 +23,36 @@ class BurnTest {
         long first = Long.getLong("burn.first", 1);
         long seeds = Long.getLong("burn.seeds", 100);
         Queue<String> failures = new ConcurrentLinkedQueue<>();
-        List<Burn.Result> results = LongStream.range(first, first + seeds)
+        List<ReplicationBurn.Result> results = LongStream.range(first, first + seeds)
                 .parallel()
                 .mapToObj(seed -> runRecordingFailure(seed, failures))
                 .flatMap(Optional::stream)
                 .toList();
 
         assertThat(failures).isEmpty();
-        assertThat(results.stream().mapToLong(Burn.Result::writes).sum()).isGreaterThan(100 * seeds);
-        assertThat(results.stream().mapToLong(Burn.Result::reads).sum()).isGreaterThan(100 * seeds);
-        assertThat(results.stream().mapToLong(Burn.Result::moves).sum()).isGreaterThan(seeds);
+        assertThat(results.stream().mapToLong(ReplicationBurn.Result::writes).sum())
+                .isGreaterThan(100 * seeds);
+        assertThat(results.stream().mapToLong(ReplicationBurn.Result::reads).sum())
+                .isGreaterThan(100 * seeds);
+        assertThat(results.stream().mapToLong(ReplicationBurn.Result::moves).sum())
+                .isGreaterThan(seeds);
     }
 
     /** Seeds that once failed: 7, 13 and 26 on a hole in MicroRaft's log, the others with no leader after healing. */
     @ParameterizedTest
     @ValueSource(longs = {7, 13, 22, 26, 32, 554})
     void passesASeedThatOnceFailed(long seed) {
-        assertThat(Burn.run(seed, GROUPS, LENGTH).writes()).isPositive();
+        assertThat(ReplicationBurn.run(seed, GROUPS, LENGTH).writes()).isPositive();
     }
 
     @Test
     void repeatsASeedExactly() {
-        assertThat(Burn.run(7, GROUPS, LENGTH)).isEqualTo(Burn.run(7, GROUPS, LENGTH));
+        assertThat(ReplicationBurn.run(7, GROUPS, LENGTH)).isEqualTo(ReplicationBurn.run(7, GROUPS, LENGTH));
     }
 
-    private static Optional<Burn.Result> runRecordingFailure(long seed, Queue<String> failures) {
+    private static Optional<ReplicationBurn.Result> runRecordingFailure(long seed, Queue<String> failures) {
         try {
-            return Optional.of(Burn.run(seed, GROUPS, LENGTH));
+            return Optional.of(ReplicationBurn.run(seed, GROUPS, LENGTH));
         } catch (RuntimeException | AssertionError | Halt failure) {
             failures.add("seed " + seed + ": " + failure + ", from " + failure.getCause());
             return Optional.empty();

@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
 import org.harbinger.lab.evidence.Contact;
 import org.junit.jupiter.api.Test;
 
-class PaceTest {
+class BucketCheckTest {
     @Test
     void aBurstOfThreeAndThenOneAnIntervalPasses() {
         assertThat(overdraftsAtSeconds(0, 0, 0, 130, 260, 390)).isEmpty();
@@ -24,7 +24,7 @@ class PaceTest {
     }
 
     private static List<String> overdraftsAtSeconds(long... seconds) {
-        Pace pace = new Pace();
+        BucketCheck pace = new BucketCheck();
         LongStream.of(seconds).forEach(second -> pace.check(new Contact(second * 1_000, 0, 0, 0, 0, true)));
         return pace.overdrafts();
     }

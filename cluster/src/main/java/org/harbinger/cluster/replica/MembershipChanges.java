@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * <p>Unasked, a leader drops a member that has fallen silent, since every restart in the group would wait for it at the
  * {@link Gate}. It never goes below two voters. The dropped replica keeps its log, and comes back as any newcomer does.
  */
-final class Placement {
-    private static final Logger LOG = LoggerFactory.getLogger(Placement.class);
+final class MembershipChanges {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipChanges.class);
 
     /** Five seconds: see journal/restart-gate.md. */
     private static final int SILENT_TICKS = 25;
@@ -41,7 +41,7 @@ final class Placement {
 
     private @Nullable Unproven unproven;
 
-    Placement(Replica replica) {
+    MembershipChanges(Replica replica) {
         this.replica = replica;
     }
 
@@ -51,7 +51,7 @@ final class Placement {
         return isSettled()
                 && members.getLearnersCount() == 0
                 && members.getVotersCount() == servers.size()
-                && servers.containsAll(Models.servers(members.getVotersList()));
+                && servers.containsAll(RaftModels.servers(members.getVotersList()));
     }
 
     /** Takes the next step toward these voters, if one is possible now. */
@@ -62,7 +62,7 @@ final class Placement {
         }
         List<String> servers = goal.getServersList();
         List<String> newcomers = new ArrayList<>(servers);
-        newcomers.removeAll(Models.servers(members.getVotersList()));
+        newcomers.removeAll(RaftModels.servers(members.getVotersList()));
         if (members.getLearnersCount() > 0) {
             advanceLearner(Seat.of(members.getLearners(0)), servers);
         } else if (newcomers.isEmpty() || members.getVotersCount() > Replicas.MAX_VOTERS) {
@@ -117,7 +117,7 @@ final class Placement {
     }
 
     private Membership members() {
-        return Models.membership(replica.core.state.committedGroupMembers());
+        return RaftModels.membership(replica.core.state.committedGroupMembers());
     }
 
     private boolean isSilent(Seat member) {
@@ -203,11 +203,11 @@ final class Placement {
         MembershipChange change = MembershipChange.newBuilder()
                 .setKind(kind)
                 .setSubject(seat.toMember())
-                .setResult(Models.changed(members(), kind, seat.toMember()))
+                .setResult(RaftModels.changed(members(), kind, seat.toMember()))
                 .build();
         replica.core
                 .node
-                .replicate(Models.operation(change))
+                .replicate(RaftModels.operation(change))
                 .thenRun(() -> replica.loop().execute(() -> replica.step(() -> changed(seat, kind))));
     }
 

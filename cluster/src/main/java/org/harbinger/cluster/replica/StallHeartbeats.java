@@ -14,7 +14,7 @@ import org.harbinger.runtime.Loop;
  * way to queries, and on a new process to the compiler too, so they can stall for longer than an election's timeout on
  * every server at once. An election then would only add to the work. Pulses promise nothing, so no safety rests on this.
  */
-final class StandIn {
+final class StallHeartbeats {
     private static final long LATE_NANOS = 3 * ReplicaLane.TICK_NANOS / 2;
 
     /** After this the loop may never come back, and its groups are better off with other leaders. */
@@ -26,7 +26,7 @@ final class StandIn {
     private final List<ReplicaLane> lanes;
     private final Map<Long, Replica> directory;
 
-    StandIn(Host host, Rpc rpc, List<ReplicaLane> lanes, Map<Long, Replica> directory) {
+    StallHeartbeats(Host host, Rpc rpc, List<ReplicaLane> lanes, Map<Long, Replica> directory) {
         this.host = host;
         this.loop = host.networkLoop();
         this.outbox = new Outbox(loop, rpc, Services.BATCH);

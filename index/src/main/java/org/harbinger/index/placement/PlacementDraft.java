@@ -28,7 +28,7 @@ import org.harbinger.index.map.wire.ShardEntry;
  * <p>A group weighs a little for existing, 1 for each shard's worth of sensors, and 1 for each average shard's worth of
  * {@link QueryWork}, so memory and CPU count about equally. A server's burden is the weight of the replicas that it should hold.
  */
-public final class Layout {
+public final class PlacementDraft {
     public static final int COPIES = 3;
 
     private static final double EMPTY_WEIGHT = 0.25;
@@ -63,7 +63,7 @@ public final class Layout {
     private long nextId = Topology.MAP_GROUP;
 
     /** Starts from the map. Only servers that are {@code alive} are given anything new. */
-    public Layout(Topology topology, Map<Long, GroupLoad> loads, Predicate<String> alive) {
+    public PlacementDraft(Topology topology, Map<Long, GroupLoad> loads, Predicate<String> alive) {
         this.topology = topology;
         this.loads = loads;
         this.work = new QueryWork(loads.values());
