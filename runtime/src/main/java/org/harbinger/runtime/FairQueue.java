@@ -41,7 +41,7 @@ public final class FairQueue {
     private static final long OVERLOAD_PATIENCE_NANOS = 50_000_000;
     private static final long CALM_NANOS = 4_000_000_000L;
     private static final long PACE_PERIOD_NANOS = 100_000_000;
-    private static final int FEWEST_ALLOWED_STEPS = 4;
+    private static final int FEWEST_ALLOWED_STEPS = 24;
 
     /** The answers that may be queued in a congested network: a tenth of a second of 100 Mbit/s. */
     private static final long WINDOW_BYTES = 1_000_000;

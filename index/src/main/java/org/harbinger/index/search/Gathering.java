@@ -54,8 +54,7 @@ final class Gathering {
 
     private final Map<String, Reason> refused = new HashMap<>();
     private boolean waitIsOver;
-    /** Whoever asks first goes on asking while it has time, so a gateway that has room again is used. */
-    private boolean insists;
+    private int asker = RecentRefusals.NO_ASKER;
 
     Gathering(Coordinator coordinator, Query query, String app, FairQueue.Job job) {
         this.job = job;
@@ -111,7 +110,7 @@ final class Gathering {
                 waitLeftMillis(),
                 finished.containsKey(range.fromCell()) ? 0 : share,
                 app,
-                insists,
+                asker,
                 List.of());
         return coordinator.fetcher().fetch(request, range.members(), job);
     }
@@ -142,7 +141,7 @@ final class Gathering {
                 0,
                 0,
                 app,
-                false,
+                asker,
                 ids);
         return coordinator.fetcher().fetch(request, range.members(), job);
     }
@@ -165,7 +164,7 @@ final class Gathering {
         if (leftMillis == 0) {
             return CompletableFuture.completedFuture(false);
         }
-        insists = true;
+        asker = asker == RecentRefusals.NO_ASKER ? coordinator.refusals().newAsker() : asker;
         int leadersMillis = leftMillis - REPLY_MILLIS;
         ByteString ask = part.wants().toBuilder()
                 .setWaitMs(Math.min(WAVE_MILLIS, leadersMillis))
@@ -197,7 +196,7 @@ final class Gathering {
     private void remember(WantedRead read) {
         Reason reason = refused.get(read.getId());
         if (reason != null && reason != Reason.SHARD_UNAVAILABLE && read.getPurpose() != Purpose.VERIFY.ordinal()) {
-            coordinator.refusals().note(read.getId(), app, read.getValue(), reason);
+            coordinator.refusals().note(read.getId(), app, read.getValue(), reason, asker);
         }
     }
 

@@ -40,7 +40,7 @@ final class PartCodec {
                 .setWaitLeftMs(request.waitLeftMillis())
                 .setDemandShare(request.demandShare())
                 .setApp(request.app())
-                .setInsists(request.insists())
+                .setAsker(request.asker())
                 .setTexts(request.query().projection().hasTexts())
                 .addAllOnlyIds(request.onlyIds());
         return (request.after() == null ? ask : ask.setAfter(request.after())).build();
@@ -58,7 +58,7 @@ final class PartCodec {
                 ask.getWaitLeftMs(),
                 ask.getDemandShare(),
                 ask.getApp(),
-                ask.getInsists(),
+                ask.getAsker(),
                 ask.getOnlyIdsList());
     }
 

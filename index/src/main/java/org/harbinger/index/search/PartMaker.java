@@ -172,8 +172,9 @@ final class PartMaker {
         List<WantedRead> reads = new ArrayList<>(wants.size());
         for (int i = 0; i < wants.size(); i++) {
             String id = table.id(wants.slot(i));
-            boolean insists = request.insists() || wants.purpose(i) == Purpose.VERIFY;
-            Reason refusal = insists ? null : refusals.of(id, request.app(), wants.value(i));
+            Reason refusal = wants.purpose(i) == Purpose.VERIFY
+                    ? null
+                    : refusals.of(id, request.app(), wants.value(i), request.asker());
             if (refusal != null) {
                 scope.noteRefusal(wants.slot(i), refusal);
             } else {

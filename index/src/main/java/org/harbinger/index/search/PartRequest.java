@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitLeftMillis how much longer the query could wait for sensors
  * @param demandShare this shard's part of the query's weight; 0 if it has been counted already
  * @param app whose demand it is
- * @param insists whether it wants even the reads in {@link RecentRefusals}
+ * @param asker the query's number in {@link RecentRefusals}
  * @param onlyIds unless empty, the scope is cut down to these
  */
 record PartRequest(
@@ -29,13 +29,13 @@ record PartRequest(
         int waitLeftMillis,
         float demandShare,
         String app,
-        boolean insists,
+        int asker,
         List<String> onlyIds) {
     static final int NOW = -1;
 
     PartRequest withoutWait() {
         return new PartRequest(
-                query, group, fromCell, toCell, rowLimit, asOfChange, after, 0, demandShare, app, insists, onlyIds);
+                query, group, fromCell, toCell, rowLimit, asOfChange, after, 0, demandShare, app, asker, onlyIds);
     }
 
     PartRequest forRange(long otherGroup, long from, long to) {
@@ -50,7 +50,7 @@ record PartRequest(
                 waitLeftMillis,
                 demandShare,
                 app,
-                insists,
+                asker,
                 onlyIds);
     }
 }
