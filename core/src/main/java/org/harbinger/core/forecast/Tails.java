@@ -8,17 +8,21 @@ package org.harbinger.core.forecast;
  * <p>The correction never reverses the order of two risks, so ranges still agree. Any thread may apply it.
  */
 final class Tails {
-    /** The first level, which is left alone. Each level below is a tenth of the one before. */
+    /** The first level, which is left alone. Each level below is 3.5 times less than the one before. */
     private static final float GREATEST_RISK = 0.5f;
 
-    private static final int LEVELS = 7;
+    private static final int LEVELS = 12;
     private static final int TESTS_PER_UPDATE = 128;
-    private static final float PER_LOG = 1 / Maths.log(10);
+    private static final float PER_LOG = 1 / Maths.log(3.5f);
+    /** A risk over this may also be lowered, to the share below. Rarer ones go untested too long for a lull to mean much. */
+    private static final float COMMON_RISK = 0.02f;
+
+    private static final float LEAST_SHARE = 0.3f;
     private static final float FADE_MILLIS = 3 * Profile.HOUR_MILLIS;
     /** The curve's own word counts as much as this many failures, but no more than this many tests. */
     private static final float PRIOR_FAILURES = 5;
 
-    private static final float MOST_PRIOR_TESTS = 1000;
+    private static final float MOST_PRIOR_TESTS = 500;
 
     /** Fading sums by level, first for rises and then for falls. A test is shared between the two nearest levels. */
     private final float[] tests = new float[2 * LEVELS];
@@ -89,7 +93,8 @@ final class Tails {
             failures[at] *= kept;
             float stated = statedAt(at);
             float prior = Math.min(PRIOR_FAILURES / stated, MOST_PRIOR_TESTS);
-            risks[at] = Math.max(stated, (failures[at] + prior * stated) / (tests[at] + prior));
+            float least = stated > COMMON_RISK ? LEAST_SHARE * stated : stated;
+            risks[at] = Math.max(least, (failures[at] + prior * stated) / (tests[at] + prior));
         }
         float[] logs = new float[2 * LEVELS];
         for (int at = 0; at < logs.length; at++) {
