@@ -184,6 +184,8 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>-Xmx1500m -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <!-- One test JVM for each eight cores, and at least one. -->
+            <forkCount>0.125C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
