@@ -1,5 +1,7 @@
 # Storms
 
+This is the alarm of the first release. [What neighbours share](neighbours.md) has replaced it; its code is last in the parent of commit 377a048.
+
 ## The problem
 
 A front makes every model in a district wrong at once, and a wrong model asks for no reads. We must notice, correct
