@@ -39,3 +39,30 @@ for 4 s. The price is that the first seconds of a real overload are slow.
 - The window lets requests go in bursts, which leaves the model's network idle for 4% of the time. We left that.
 
 The figures are in [docs/scale.md](../docs/results.md#scale).
+
+# One queue in place of five
+
+`Admission`, `Turnstile`, `Backlog`, `Room` and a pool for large parts each bounded one thing. None knew who asked, or what a search would
+cost: 300 city-wide counts a second sat in the pool, which writes needed too, for eight minutes after their callers had gone.
+`FairQueue` (e43417e) replaced them. The echoes stayed, as its signal that the network is full, and their model test passes unchanged in its limits.
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| Where work queues | After its read is confirmed | Before it, admitting costs nothing, so the line would form where the queue cannot see it |
+| What a search costs | The time that its steps took | An estimate from the area is wrong for a crowded point |
+| Large parts | Steps on the loop, one shard each, in a line of their own | A pool is a second queue, and the one that starved the operator |
+| A search that has begun | Never shed | A count has dozens of steps. Shedding the late ones would finish no count at all. |
+| Burst or overload | A line that stands for a second without shrinking, or four if it waits for the network | One patience cannot serve both a herd on a thin network and a refusal in 50 ms |
+
+An overloaded line at first took 25 ms of work. The model network then idled between echoes and carried 18,876 replies where 19,000 are
+required; at 40 ms it passes. A floor of 4 steps refused a few ordinary queries after a surge had ended, and is now 24.
+
+One run each of 12 s, on 500,000 sensors and three two-loop servers, on a machine at a load of 50. Beside each flood another app sent 500 a second.
+
+| Flood, a second | Answered, a second | The other app's refusals | Slowest status and write, ms |
+|---|--:|--:|--:|
+| 900 city-wide counts, each with its own edge | 153 | 0 | 57, 69 |
+| 600 first pages of every bay | 174 | 0 | 21, 94 |
+| 45,000 of the usual mix | 11,448 | 0 | 70, 209 |
+
+A process that is cold sheds too: on that machine, a third of 2,000 a second in its first 6 s.

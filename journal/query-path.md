@@ -192,3 +192,42 @@ machine and with answers of 19 kB. No part of a query but the socket is now over
 - Rows encoded once and kept: encoding is 3% of the CPU in the binary form, and the cache would cost more than the memory goal allows.
 - Sharing work at a hot place: centres differ by up to 100 m, so only the scan could be shared, which is under a tenth.
 - One pass from columns to bytes: finding, labelling and encoding are about 11% together, so it might save 5%.
+
+# The rebuild
+
+The plan was one pass from socket to bytes with no future, timer or row in between, as a prototype had done for local shards alone. We
+profiled first. Shares are of one server on the full city in JSON, saturated, at 60b3cb6:
+
+| Share | Work |
+|--:|---|
+| 24% | Finding (3), nearest (2), forecasting (6), labelling and counting (9), choosing reads (3) |
+| 11% | Encoding |
+| 9% | Writing answers to sockets |
+| 18% | Reading and parsing requests, and refusing over half of them |
+| 3% | The coordinator: futures, timers, pages |
+| 26% | Contacts, planning, confirmations, the log and the collector |
+
+The futures were the wrong suspect. They carry pages, moves, splits and hedges, all of which the simulation has tested, so they stayed.
+Rows stayed too: remote parts, pages and the last age check all need them, and a second encoder from columns would be a fast path beside a slow one.
+
+| Change | Measured |
+|---|---|
+| Tiles of places measured in one loop; one `Labeller` for every mode; counts without rows (60b3cb6) | No gain that the benchmarks could tell from their noise, which was a factor of 1.7 on a busy machine. The Vector API was not tried. |
+| `top` selects as it goes, and compares ids in place (60b3cb6) | 25,000 sensors at one point: 17 ms to 1.5 |
+| `RowDeflater` in place of zlib at level 1 (ad6f1e7; zlib is in ee1f743) | 161 kB: about 1,000 µs to 170, on top of encoding, for 34.5 kB. libdeflate, by an earlier figure, halves zlib's time, and needs native code for each platform. |
+| Labels in a column of their own, and sorted once (bdc94b6) | Inside the noise |
+| Refused reads are remembered for a second (10abbae, 5f43d4f) | See below |
+| The packed form | 1,074 rows: 33.7 kB, beside 50.6 in the binary form and 161 in JSON |
+
+**Remembered refusals.** At first a query that had asked a leader for anything insisted on everything. At a busy place nearly every query
+wants one sensor of its own, and open connections did not fall (2,097 and 2,207). Heeding even one's own refusals was worse: a lone
+query gave up on a busy gateway after 150 ms of its 1,000. Now a query ignores only the refusals that it got itself. Requests to the
+leader are not merged: each would wait for the slowest sensor of all.
+
+**Read leases were not built.** Confirmations were 7% of a saturated server. A busy shard nearly always has an entry that its followers
+have yet to apply, so a lease would mostly have taken the round anyway.
+
+**A wrong guess.** A cold cluster that was offered 40,000 a second answered 18,500, and we blamed the compiler's low priority. Warm, it answered 19,000.
+
+**History.** With `max_age_s`, a trial's hour-old history left 64% of monitors and 71% of gauges unchecked, and every gateway full. Trials
+now get history up to their start, which is kinder than a steady state, since nothing is near its age limit.
