@@ -315,6 +315,22 @@ public final class Forecaster implements ShardSearch.Odds {
         return kind.family() == Family.CONTINUOUS ? Math.nextUp(range.max()) : Math.floor(range.max()) + 1;
     }
 
+    /**
+     * The chance that a sensor was in range soon after its last reading, by its own curve. What neighbours and later
+     * readings have taught since is about greater ages, and would overstate the risk. NaN if it was never read.
+     */
+    public float probabilityAfterReading(int slot, Range range, long ageMillis) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            if (!desk.loadLast(slot)) {
+                return Float.NaN;
+            }
+            load(desk, slot, desk.track.lastMillis + ageMillis);
+            float fromLow = desk.curve.atLeast(desk.track.value, lowEdge(range), ageMillis);
+            return Math.max(0, fromLow - desk.curve.atLeast(desk.track.value, highEdge(range), ageMillis));
+        }
+    }
+
     /** The chance that a sensor is in range at a moment, past or future, given its readings so far. */
     public float probability(int slot, Range range, long atMillis) {
         Desk desk = rows.deskOf(slot);

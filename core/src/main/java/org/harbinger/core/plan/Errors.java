@@ -163,7 +163,7 @@ final class Errors {
                 double surprise = share * ((failed ? 1 : 0) - Stakes.risk(chances[entry]));
                 all().addTest(chances[entry], claimed != failed);
                 addError(slot, claimed, spoilt * surprise, Figure.MISSED, Figure.FALSE);
-                addError(slot, claimed, pollersSpoilt * surprise, Figure.POLLER_MISSED, Figure.POLLER_FALSE);
+                correctPoller(slot, demand.range(slot, entry), value, ageMillis, pollersSpoilt * share);
             }
         }
         close(slot);
@@ -202,6 +202,16 @@ final class Errors {
         stakeMillis[slot] = 0;
     }
 
+    /** The poller's errors are booked from the sensor's own curve, so a surprise is what that curve did not expect. */
+    private void correctPoller(int slot, Range range, double value, long ageMillis, double spoilt) {
+        if (!table.has(slot, SensorTable.REPORTING)) {
+            boolean claimed = forecaster.probabilityAfterReading(slot, range, 0) > 0.5f;
+            double surplus =
+                    (range.contains(value) ? 1 : 0) - forecaster.probabilityAfterReading(slot, range, ageMillis);
+            addError(slot, claimed, spoilt * (claimed ? -surplus : surplus), Figure.POLLER_MISSED, Figure.POLLER_FALSE);
+        }
+    }
+
     private void addPollersRisks(int slot, double weight) {
         if (weight == 0) {
             return;
@@ -234,10 +244,8 @@ final class Errors {
         if (table.has(slot, SensorTable.REPORTING)) {
             return 0;
         }
-        long readMillis = forecaster.lastReadMillis(slot);
-        float p =
-                readMillis == Long.MIN_VALUE ? 0 : forecaster.probability(slot, range, readMillis + pollerAgeMillis());
-        return p > 0.5f ? p - 1 : p;
+        float p = forecaster.probabilityAfterReading(slot, range, pollerAgeMillis());
+        return Float.isNaN(p) ? 0 : p > 0.5f ? p - 1 : p;
     }
 
     /** Half a period, and a period more for each reply lost in a row. */

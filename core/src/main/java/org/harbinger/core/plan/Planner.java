@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Planner {
     /** The reads a sensor-hour that one app's ordinary queries may keep up among a few thousand neighbours. */
-    public static final double DEFAULT_APP_READS_PER_HOUR = 8;
+    public static final double DEFAULT_APP_READS_PER_HOUR = 12;
 
     /** The outcome of a contact comes at most this long after the last turn. */
     private static final int PLAN_MILLIS = 200;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.harbinger.api.Mode;
+import org.harbinger.api.Quality;
 import org.harbinger.api.Query;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +37,7 @@ class QualityTest {
         ask(3 * HOUR);
         assertThat(quality(town.leader).warning()).isNull();
 
-        town.changeSeconds = 300;
+        town.flipEvery(3);
         double wrong = ask(600);
 
         Quality ruined = quality(town.leader);
@@ -76,6 +77,6 @@ class QualityTest {
     }
 
     private static Quality quality(Planner planner) {
-        return Quality.of("parking-bay", List.of(planner.quality()));
+        return QualityReport.of("parking-bay", List.of(planner.quality()));
     }
 }

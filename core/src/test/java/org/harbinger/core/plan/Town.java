@@ -83,7 +83,9 @@ final class Town implements Reads {
     }
 
     Planner newPlanner() {
-        return new Planner(KIND, table, forecaster, search, random.split());
+        Planner planner = new Planner(KIND, table, forecaster, search, random.split());
+        planner.setAppReadsPerHour(8);
+        return planner;
     }
 
     /** The free bays within 200 m of one. */
@@ -148,6 +150,13 @@ final class Town implements Reads {
     /** The ledgers' clock, which never steps. */
     private long tickMillis() {
         return nowMillis + steppedBackMillis;
+    }
+
+    /** Changes one bay in every {@code step}, all at once. As many fill as are freed, so neighbours tell nothing. */
+    void flipEvery(int step) {
+        for (int bay = 0; bay < free.length; bay += step) {
+            free[bay] ^= true;
+        }
     }
 
     /** Frees or fills one bay in every {@code step}, all at once. */

@@ -8,8 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.harbinger.api.Quality;
 import org.harbinger.cluster.Rpc;
-import org.harbinger.core.plan.Quality;
+import org.harbinger.core.plan.QualityReport;
 import org.harbinger.core.plan.wire.ServerQuality;
 import org.harbinger.core.plan.wire.ShardQuality;
 import org.harbinger.index.calls.Futures;
@@ -70,7 +71,7 @@ public final class QualitySurvey {
                 .collect(Collectors.groupingBy(ShardQuality::getKind, TreeMap::new, Collectors.toList()))
                 .entrySet()
                 .stream()
-                .map(kind -> Quality.of(kind.getKey(), kind.getValue()))
+                .map(kind -> QualityReport.of(kind.getKey(), kind.getValue()))
                 .toList();
     }
 }

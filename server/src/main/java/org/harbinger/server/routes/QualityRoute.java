@@ -3,7 +3,7 @@ package org.harbinger.server.routes;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
-import org.harbinger.core.plan.Quality;
+import org.harbinger.api.Quality;
 import org.harbinger.index.IndexNode;
 import org.harbinger.server.http.Route;
 import org.jspecify.annotations.Nullable;

@@ -3,27 +3,15 @@ package org.harbinger.core.plan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.harbinger.api.Quality;
+import org.harbinger.api.Quality.Ages;
+import org.harbinger.api.Quality.Window;
 import org.harbinger.core.plan.Tally.Figure;
 import org.harbinger.core.plan.wire.ShardQuality;
 import org.jspecify.annotations.Nullable;
 
-/**
- * How right one kind's answers are, by the estimate that the planner steers by. Silent sensors are left out. A figure is
- * null if nothing is known of it.
- *
- * @param recent the last ten minutes or so
- * @param ages of the readings that recent answers rested on
- * @param warning how the kind misses its aim, or null if it does not
- */
-public record Quality(
-        String kind,
-        long sensors,
-        Window day,
-        Window recent,
-        @Nullable Ages ages,
-        @Nullable Double contactsPerSensorHour,
-        @Nullable String warning) {
-
+/** Turns shards' sums into a kind's {@link Quality}, and decides when to warn. */
+public final class QualityReport {
     /** Luck decides the errors of fewer answers than this, and the calibration of fewer tests. */
     private static final int FEWEST_CASES = 200;
     /** Recent errors are reported once they are this many times what an hour allows. */
@@ -31,25 +19,7 @@ public record Quality(
     /** Surprises are reported once they are this many deviations beyond a quarter more than expected. */
     private static final double DEVIATIONS = 4;
 
-    /**
-     * Errors as fractions, beside those of a poller at {@code quality_poll_s}.
-     *
-     * @param calibrationError the gap between stated and observed match rates, averaged over tenths of stated chance
-     * @param surprise readings that contradicted their forecast, over how many should have: near 1 for honest forecasts
-     */
-    public record Window(
-            long seconds,
-            long queries,
-            @Nullable Double missed,
-            @Nullable Double wrong,
-            @Nullable Double pollerMissed,
-            @Nullable Double pollerWrong,
-            @Nullable Double unchecked,
-            @Nullable Double calibrationError,
-            @Nullable Double surprise) {}
-
-    /** Percentiles, in seconds. */
-    public record Ages(long p50, long p90, long p99) {}
+    private QualityReport() {}
 
     /** Pools some shards of one kind. There must be at least one. */
     public static Quality of(String kind, List<ShardQuality> shards) {
