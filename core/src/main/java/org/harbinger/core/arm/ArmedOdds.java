@@ -38,7 +38,7 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
     /** When silence contradicts a forecast, it is mostly the forecast that is wrong. */
     private static final float MOST_RISK_IF_LOST = 0.3f;
     /** Muted forecasts are tested as the gap ends. Earlier they overstate, since a sensor samples only now and then. */
-    private static final float HOLDS_AT_FIRST = 0.2f;
+    private static final float HOLDS_AT_FIRST = 0.1f;
 
     private static final float LEAST_RISK = 1e-4f;
     /** A report this soon after a sensor could make one was waiting to be made. */
