@@ -18,7 +18,7 @@ final class Multiplier {
     private static final double ESTIMATE_ERROR = 0.08;
 
     /** Of the tolerance. No price buys answers much better than the poller's. */
-    private static final double MOST_MARGIN = 0.6;
+    private static final double MOST_MARGIN = 0.7;
 
     /** Errors that share a cause mostly fall within one block, so blocks vary as if independent. */
     private static final double BLOCK_SECONDS = 300;
