@@ -53,6 +53,28 @@ class RestoreTest {
     }
 
     @Test
+    void shouldGiveNoCompleteAnswerFromAServerThatMissedTheRestoresStart() {
+        TestCluster cluster = new TestCluster(5, 5);
+        cluster.settle();
+        cluster.runSeconds(2);
+        List<String> holders =
+                cluster.node().topology().shardsOf(TestCluster.KIND).getFirst().members();
+        String absent = cluster.running().stream()
+                .filter(server -> !holders.contains(server))
+                .findFirst()
+                .orElseThrow();
+        cluster.machine(absent).losePower();
+        cluster.runSeconds(60);
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+
+        cluster.start(absent);
+
+        assertThat(cluster.node(absent).topology().cluster().getRestoring()).isFalse();
+        assertThat(cluster.search(absent, TestCluster.everything()).complete()).isFalse();
+    }
+
+    @Test
     void shouldKeepReadingsAndMissesUnderNewNumbers() {
         TestCluster old = new TestCluster(2, 3);
         List<Sensor> sensors = old.register(3);

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class ExtraColumns {
     /** Where an export has them: a JSON object, as a property or in one cell. */
     private static final String EXPORTED = "attributes";
+    /** A gateway reads it from the same file. Any app can read attributes, and could then go round the budget. */
+    private static final String DEVICE_ADDRESS = "url";
 
     private static final int MOST_NAMED = 40;
 
@@ -45,9 +47,9 @@ final class ExtraColumns {
             String name = row.layout().names().get(row.layout().others().get(i)).text();
             String text = row.others().get(i);
             if (name.equals(EXPORTED) && (text.startsWith("{") || text.isEmpty())) {
-                unpack(text).forEach((key, value) -> add(key, value, texts));
+                unpack(text).forEach((key, value) -> add(key, value, true, texts));
             } else {
-                add(keyOf(name), text, texts);
+                add(keyOf(name), text, !keyOf(name).equals(name), texts);
             }
         }
         trim(texts);
@@ -98,8 +100,8 @@ final class ExtraColumns {
         }
     }
 
-    private void add(String key, String text, Map<String, String> texts) {
-        if (chosen != null && !chosen.contains(key)) {
+    private void add(String key, String text, boolean unpacked, Map<String, String> texts) {
+        if (chosen == null ? key.equalsIgnoreCase(DEVICE_ADDRESS) && !unpacked : !chosen.contains(key)) {
             note(notChosen, key);
         } else if (texts.containsKey(key) || !Attributes.allows(key, text)) {
             leaveOut(key, text);

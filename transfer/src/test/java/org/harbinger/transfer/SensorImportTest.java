@@ -196,6 +196,12 @@ class SensorImportTest {
     }
 
     @Test
+    void aDevicesAddressIsNotShownToApps() throws IOException {
+        assertThat(desk.load("id,lat,lon,URL\na,1,2,coap://a/x").summary()).contains("Not kept: URL.");
+        assertThat(desk.sensor("a").attributes()).isEmpty();
+    }
+
+    @Test
     void aRowWithTooManyColumnsKeepsItsShortest() throws IOException {
         String names = IntStream.range(0, 40).mapToObj(n -> ",c" + n).collect(Collectors.joining());
         String cells =

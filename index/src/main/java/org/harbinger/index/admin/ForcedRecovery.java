@@ -96,7 +96,8 @@ final class ForcedRecovery {
                                 ? List.of()
                                 : List.of(raisedFloor(seen, highestSeq)))
                 .thenCompose(topology -> Futures.discard(Futures.each(
-                        topology.kinds(), kind -> shards.submitToAll(kind.name(), distrust(true), patience()))));
+                        topology.kinds(),
+                        kind -> shards.submitToAll(kind.name(), distrustForRestore(topology), patience()))));
     }
 
     /** See {@link Admin#forceRecovery}. The map goes first, since other groups may be waiting only for it. */
@@ -192,7 +193,7 @@ final class ForcedRecovery {
                         group -> revive(
                                 group,
                                 found.last(),
-                                group.hasShard() ? distrust(false).build().toByteString() : ByteString.EMPTY,
+                                group.hasShard() ? distrust().build().toByteString() : ByteString.EMPTY,
                                 log)))
                 .thenRun(() -> gone.forEach(group -> log.add(title(group) + " had no replica left, and starts empty."
                         + (group.hasShard() ? " Import or restore its sensors again." : ""))));
@@ -259,10 +260,15 @@ final class ForcedRecovery {
         return Entries.of(seen.cluster().toBuilder().setSeqFloor(floor));
     }
 
-    private Command.Builder distrust(boolean keepsReadings) {
+    private Command.Builder distrustForRestore(Topology restoring) {
+        Command.Builder command = distrust();
+        command.getDistrustBuilder().setKeepsReadings(true).setMapVersion(restoring.version());
+        return command;
+    }
+
+    private Command.Builder distrust() {
         return Command.newBuilder()
                 .setDistrust(Distrust.newBuilder()
-                        .setKeepsReadings(keepsReadings)
                         .setSeqFloor(map.topology().cluster().getSeqFloor()));
     }
 

@@ -111,7 +111,7 @@ public final class Coordinator {
             return CompletableFuture.failedFuture(Refusal.overloaded());
         }
         Ending ending = new Ending(queue, job);
-        Futures.attempt(() -> gather(query, map, new Gathering(this, query, app, job)))
+        Futures.attempt(() -> gather(query, map, new Gathering(this, query, app, map.version(), job)))
                 .whenComplete(ending);
         return ending;
     }

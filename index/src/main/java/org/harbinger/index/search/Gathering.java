@@ -46,6 +46,7 @@ final class Gathering {
 
     private final Coordinator coordinator;
     private final String app;
+    private final long mapVersion;
     private final FairQueue.Job job;
     private final Loop loop;
     private final long deadlineNanos;
@@ -56,7 +57,8 @@ final class Gathering {
     private boolean waitIsOver;
     private int asker = RecentRefusals.NO_ASKER;
 
-    Gathering(Coordinator coordinator, Query query, String app, FairQueue.Job job) {
+    Gathering(Coordinator coordinator, Query query, String app, long mapVersion, FairQueue.Job job) {
+        this.mapVersion = mapVersion;
         this.job = job;
         this.coordinator = coordinator;
         this.app = app;
@@ -111,6 +113,7 @@ final class Gathering {
                 finished.containsKey(range.fromCell()) ? 0 : share,
                 app,
                 asker,
+                mapVersion,
                 List.of());
         return coordinator.fetcher().fetch(request, range.members(), job);
     }
@@ -142,6 +145,7 @@ final class Gathering {
                 0,
                 app,
                 asker,
+                mapVersion,
                 ids);
         return coordinator.fetcher().fetch(request, range.members(), job);
     }

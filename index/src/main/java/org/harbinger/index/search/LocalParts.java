@@ -37,7 +37,7 @@ final class LocalParts {
     private static final long USUAL_ROW_BYTES = 120;
     private static final int MOST_SHARED_TOTALS = 4_096;
 
-    private record TotalsKey(Query query, long group, long fromCell, long toCell) {}
+    private record TotalsKey(Query query, long group, long fromCell, long toCell, long mapVersion) {}
 
     private final Replicas replicas;
     private final Clock clock;
@@ -78,7 +78,7 @@ final class LocalParts {
             return new Read(request, job).start();
         }
         return totals.get(
-                new TotalsKey(query, request.group(), request.fromCell(), request.toCell()),
+                new TotalsKey(query, request.group(), request.fromCell(), request.toCell(), request.mapVersion()),
                 job.loop(),
                 () -> new Read(request, job).start());
     }
@@ -154,7 +154,10 @@ final class LocalParts {
             ShardMachine machine =
                     group != null && group.isSound() && group.machine() instanceof ShardMachine shard ? shard : null;
             Contents contents = machine == null ? null : machine.contents();
-            if (group == null || machine == null || contents == null) {
+            if (group == null
+                    || machine == null
+                    || contents == null
+                    || request.mapVersion() < machine.leastMapVersion()) {
                 result.complete(Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell()));
                 return;
             }

@@ -41,6 +41,7 @@ final class PartCodec {
                 .setDemandShare(request.demandShare())
                 .setApp(request.app())
                 .setAsker(request.asker())
+                .setMapVersion(request.mapVersion())
                 .setTexts(request.query().projection().hasTexts())
                 .addAllOnlyIds(request.onlyIds());
         return (request.after() == null ? ask : ask.setAfter(request.after())).build();
@@ -59,6 +60,7 @@ final class PartCodec {
                 ask.getDemandShare(),
                 ask.getApp(),
                 ask.getAsker(),
+                ask.getMapVersion(),
                 ask.getOnlyIdsList());
     }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param demandShare this shard's part of the query's weight; 0 if it has been counted already
  * @param app whose demand it is
  * @param asker the query's number in {@link RecentRefusals}
+ * @param mapVersion that of the map that the query began with
  * @param onlyIds unless empty, the scope is cut down to these
  */
 record PartRequest(
@@ -30,12 +31,25 @@ record PartRequest(
         float demandShare,
         String app,
         int asker,
+        long mapVersion,
         List<String> onlyIds) {
     static final int NOW = -1;
 
     PartRequest withoutWait() {
         return new PartRequest(
-                query, group, fromCell, toCell, rowLimit, asOfChange, after, 0, demandShare, app, asker, onlyIds);
+                query,
+                group,
+                fromCell,
+                toCell,
+                rowLimit,
+                asOfChange,
+                after,
+                0,
+                demandShare,
+                app,
+                asker,
+                mapVersion,
+                onlyIds);
     }
 
     PartRequest forRange(long otherGroup, long from, long to) {
@@ -51,6 +65,7 @@ record PartRequest(
                 demandShare,
                 app,
                 asker,
+                mapVersion,
                 onlyIds);
     }
 }

@@ -28,6 +28,7 @@ import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.Crossing;
+import org.harbinger.index.shard.wire.Distrust;
 import org.harbinger.index.shard.wire.KindSpec;
 import org.harbinger.index.shard.wire.Open;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -70,6 +71,7 @@ public final class ShardMachine implements StateMachine {
     private @Nullable ShardState state;
     private volatile @Nullable Prober prober;
     private volatile long lastTickMillis;
+    private volatile long leastMapVersion;
     private boolean leading;
 
     ShardMachine(Group group, Shards shards) {
@@ -218,11 +220,7 @@ public final class ShardMachine implements StateMachine {
             case DEPART -> result.addAllRows(registrar.depart(command.getDepart()));
             case UPLOAD_MODELS -> result.addAllRows(registrar.upload(command.getUploadModels()));
             case UPLOAD_KIND_MODEL -> result.addAllRows(registrar.upload(command.getUploadKindModel()));
-            case DISTRUST ->
-                Accounts.distrust(
-                        current,
-                        command.getDistrust().getSeqFloor(),
-                        command.getDistrust().getKeepsReadings());
+            case DISTRUST -> distrust(current, command.getDistrust());
             case OPEN -> redefine(current, command.getOpen().getKind());
             case SEAL ->
                 result.setState(splitting.seal(current, command.getSeal().getAtCell(), leading));
@@ -238,6 +236,18 @@ public final class ShardMachine implements StateMachine {
             case ADOPT -> {}
             case COMMAND_NOT_SET -> throw new IllegalStateException("the log holds a command from a later version");
         }
+    }
+
+    private void distrust(ShardState current, Distrust distrust) {
+        leastMapVersion = Math.max(leastMapVersion, distrust.getMapVersion());
+        current.time =
+                current.time.toBuilder().setLeastMapVersion(leastMapVersion).build();
+        Accounts.distrust(current, distrust.getSeqFloor(), distrust.getKeepsReadings());
+    }
+
+    /** A query that goes by an older map gets no answer here, since it may not know that a restore has begun. */
+    public long leastMapVersion() {
+        return leastMapVersion;
     }
 
     private List<Long> account(ShardState current, Contacts contacts) {
@@ -289,6 +299,7 @@ public final class ShardMachine implements StateMachine {
         tidying.builtFrom(next);
         splitting.abandon();
         state = next;
+        leastMapVersion = next.time.getLeastMapVersion();
         contents = next.contents;
         info = next.info();
         lastTickMillis = next.time.getTickMs();

@@ -14,7 +14,7 @@ class PartCodecTest {
     void aRequestKeepsItsAppOnTheWayToAnotherServer() {
         Query query = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.RELIABLE);
         PartRequest request =
-                new PartRequest(query, 3, 0, 9, 10, PartRequest.NOW, null, 50, 1, "cycle-app", 9, List.of());
+                new PartRequest(query, 3, 0, 9, 10, PartRequest.NOW, null, 50, 1, "cycle-app", 9, 7, List.of());
 
         PartRequest sent = request.withoutWait().forRange(4, 0, 5);
 
