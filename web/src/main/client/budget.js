@@ -26,7 +26,9 @@ class FadingSum {
 
 /** The share of the budget that may go on a request that would otherwise fail. */
 export const RETRY = 1;
-/** The share that may go on asking whether another server is quicker, or does better. */
+/** The share that may go on a second opinion of an incomplete answer. */
+export const SECOND_OPINION = 0.75;
+/** The share that may go on asking whether another server is quicker, or less busy. */
 export const HEDGE = 0.5;
 
 const EARNED_BY_A_REQUEST = 0.1;
@@ -51,7 +53,7 @@ export class Budget {
     return true;
   }
 
-  /** @param {number} share RETRY or HEDGE */
+  /** @param {number} share one of the three above */
   trySpend(share) {
     const allowed = this.#spent.now() + 1 <= share * (EARNED_BY_TIME + this.#earned.now());
     if (allowed) this.#spent.add(1);

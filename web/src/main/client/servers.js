@@ -1,5 +1,5 @@
 /** @import { Options } from "./types.js" */
-import { Budget, HEDGE, RETRY } from "./budget.js";
+import { Budget, HEDGE, RETRY, SECOND_OPINION } from "./budget.js";
 import { nowMs } from "./clock.js";
 
 const FIRST_PAUSE_MS = 200;
@@ -134,7 +134,7 @@ export class Servers {
         deadlineMs = Math.min(deadlineMs, Math.max(nowMs(), startMs + request.waitMs) + 2 * this.#patienceMs);
       }
       if (--opinionsLeft === 0) break;
-      if (underWay.size === 0) askNext(() => this.#budget.trySpend(HEDGE));
+      if (underWay.size === 0) askNext(() => this.#budget.trySpend(incomplete ? SECOND_OPINION : HEDGE));
       if (underWay.size === 0) break;
     }
     if (incomplete) return incomplete;

@@ -161,7 +161,7 @@ final class Call<T> {
                 }
             }
             succeed(reply);
-        } else if (incomplete == null && (!attempts.isEmpty() || askAnother(Need.HEDGE, false, nowNanos))) {
+        } else if (incomplete == null && (!attempts.isEmpty() || askAnother(Need.SECOND_OPINION, false, nowNanos))) {
             incomplete = reply;
             incompleteFrom = from;
         } else {

@@ -9,7 +9,9 @@ final class RetryBudget {
     enum Need {
         /** It would otherwise fail. */
         RETRY(1),
-        /** Another server may be quicker, or do better. */
+        /** Its answer was incomplete. That must be found out in an overload too, or a server that is cut off is kept. */
+        SECOND_OPINION(0.75),
+        /** Another server may be quicker, or less busy. */
         HEDGE(0.5);
 
         private final double share;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FairQueue {
     private static final long TURN_NANOS = 1_000_000;
-    /** When refusals take much of the loop, turns grow to twice their time, up to this. */
+    /** When refusals take much of the loop, turns grow to match, up to this. */
     private static final long LONGEST_TURN_NANOS = 16_000_000;
     /** What any step is charged, so that lines take turns on a clock that work does not move. */
     private static final long LEAST_STEP_NANOS = 5_000;
@@ -119,7 +119,7 @@ public final class FairQueue {
     private void turn() {
         long nowNanos = clock.monotonicNanos();
         long leftNanos =
-                Math.clamp(turnEndedNanos == 0 ? 0 : 2 * (nowNanos - turnEndedNanos), TURN_NANOS, LONGEST_TURN_NANOS);
+                Math.clamp(turnEndedNanos == 0 ? 0 : nowNanos - turnEndedNanos, TURN_NANOS, LONGEST_TURN_NANOS);
         boolean networkFull = false;
         while (leftNanos > 0 && !waiting.isEmpty()) {
             if (uplink.queuedBytes() >= WINDOW_BYTES) {
