@@ -80,6 +80,20 @@ slice waits for its slowest shard, and with hundreds of shards one of them is al
 registering 330,000 sensors took 30 and 35 s with slices against 28 and 25 s without, and about a tenth more CPU (load average 90 to 100).
 A bulk load still shows in the p99, since nothing slows it down while queries are late.
 
+## Cold servers
+
+First traffic left groups without leaders on large clusters. The groups' loops run below the query threads, and on a new process
+share the rest with the compiler, so they stalled for over a second everywhere at once. Followers then elected, and each new leader
+had more to do. Raising the loops' priority would give up the reason for it, and a longer timeout would slow every real failover.
+Instead the network's loop sends a stalled loop's pulses, and answers for its followers, for up to 10 s. It costs nothing until a loop is late.
+
+Six new one-core servers, given 8,000 queries a second at once, which is far more than they can answer, logged 30 heartbeat timeouts before and 2
+after. That is one run each, and the query path changed between them too.
+
+The same answers keep a restarting server from being dropped while it loads. A restart is nearly all rebuilding columns from snapshots of rows, and
+compiling the code that does so: 12 s and 8 to 12 s of CPU for two million sensors. Three settings of the compiler changed nothing that we could tell from noise. A
+snapshot of the columns themselves would be the real cure, and is a new format.
+
 ## Two small faults
 
 **`servers recover` left a group out.** Our guess had been right in outline. The survivor's log of the map ended in a split's last step, which no

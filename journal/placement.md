@@ -72,7 +72,40 @@ taken for lost and replaced by an empty one. Now the map is read first, and a gr
 unchanged and without a leader. Looking for the same mistake elsewhere found two more: a server reported before it had loaded its replicas,
 and a takeover took a survivor that was slow to answer for one without a log.
 
+## Copysets, and neighbours together
+
+Each new replica went to the lightest server. So nearly every pair of servers in a small cluster shared a group, any two failures
+stranded one, and adjacent shards were seldom on one server. `ModelCity` runs the balancer alone over a clumped city, with circles of about
+280 sensors; [the results](../docs/results.md#placement) have its figures.
+
+| Option | Why, or why not |
+|---|---|
+| A ring of servers, with each three in a row a copyset | Adjacent runs would share two servers. But with zones the ring must alternate, and one new server then shifts every copyset. Not built. |
+| Single moves as before, with a cap on each server's partners | The first three servers use up their caps at once, and groups must then seep outward hop by hop. Not built. |
+| **Copysets that exist while a group is on them** | Nothing new is stored, and an old cluster drifts toward them. A move may change all three servers, one at a time, but only if each copy is one that narrows a gap. |
+
+A split's child stays with its parent while those servers have slack. How much matters when sensors arrive district by district, since
+the average is still small when the first runs are laid (seed 1, ten million sensors on 20 servers):
+
+| Slack over the average | Crossing: loaded at random | In order | Copies after the load |
+|---|--:|--:|--:|
+| 15% | 6.9% | 20.9% | 10, 0 |
+| 15% and 2 shards | 8.2% | 15.2% | 51, 2 |
+| 15% and 5 shards | 9.7% | 11.4% | 55, 10 |
+| 40% | 6.1% | 12.1% | 134, 84 |
+
+We took 40%, but at most 15% and 5 shards. Growth costs about 60% more copies than before, because the old balancer moved the heaviest
+shards, wherever they lay, and this one moves the ends of runs. A dead server's replicas are rebuilt on fewer servers, and so more slowly.
+Nothing joins runs again once they are cut.
+
+Our first comparison used 24 servers, and showed the old balancer with perfect copysets. With a multiple of three, "the three lightest" are
+the same three every time.
+
+A shard's weight now counts the time and the rows of its queries beside their number. Time alone would chase a cold or busy server's
+slowness, moving shards off it and back, so it is a third of the measure. Rows stand in for bytes. We did not measure what this gains.
+
 ## Not done
 
-Shards never merge, and the number of directory partitions is fixed at creation. Balance counts sensors and queries, and takes
-all servers to be the same size. A split that only the lost majority of the map knew of is not rediscovered from the shards.
+Shards never merge, and the number of directory partitions is fixed at creation. Balance takes all servers to be the same size. Hot
+places get no read-only replicas. Changes to the map travel and are saved as differences, but each still copies the map's index in memory.
+A split that only the lost majority of the map knew of is not rediscovered from the shards.

@@ -125,7 +125,15 @@ Three rules that three voters had made true for nothing came with it. All were f
 The aim was to halve the share of burn seeds that need the operator, and dropping a voter does not come near it. The burn makes its faults
 overlap: two gaps in three are under a second. When a server is destroyed and another restarts within that second, the two may have
 committed without the third, and the one that restarted may be back on an old disk. From inside that looks the same as a good one.
-No timeout helps, only more copies of the log or a weaker gate.
+No timeout helps, only more copies of the log or a weaker gate. The 360 first steps of 640 seeds, by what else happened:
+
+| Beside the destruction of a server | Steps |
+|---|--:|
+| All servers were down, or stopped within 6 s | 152 |
+| One other stopped within 6 s, before or after | 169 |
+| Another had been down for longer | 4 |
+| Another stopped later; in six of the seven that we read, a pause, a suspend or a slow or full disk came between | 24 |
+| None stopped; in most that we read, a server had been dropped while cut off or paused. This is the price of dropping. | 11 |
 
 | Way | Ends | Costs | |
 |---|---|---|---|
