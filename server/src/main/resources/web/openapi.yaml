@@ -610,7 +610,7 @@ components:
         attributes: {$ref: "#/components/schemas/Attributes", description: "Laid over those that it has; an empty value removes its key"}
     SensorState:
       type: object
-      required: [id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, out_of_service, reports, attributes, version, reading, reads_left, misses, stuck, model_version]
+      required: [id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, out_of_service, reports, attributes, version, reading, reads_left, misses, stuck, answered_out_of_service, model_version]
       properties:
         id: {type: string}
         kind: {type: string}
@@ -629,6 +629,7 @@ components:
         reads_left: {type: integer, description: "Contacts that its budget allows right now"}
         misses: {type: integer, description: "Unanswered contacts in a row"}
         stuck: {type: boolean, description: "It has kept to one value far longer than its habits allow, and is unchecked in answers"}
+        answered_out_of_service: {type: boolean, description: "It has said so itself since its last reading, and matches nothing"}
         model_version: {type: integer}
         model: {type: string, contentEncoding: base64}
     Estimate:

@@ -27,7 +27,7 @@ class RestoreTest {
         TestCluster cluster = new TestCluster(1, 3);
         Random random = new Random(1);
         List<BackedUp> backup = IntStream.range(0, 20)
-                .mapToObj(n -> new BackedUp(TestCluster.sensor("s" + n, random), null, 0, ByteString.EMPTY))
+                .mapToObj(n -> new BackedUp(TestCluster.sensor("s" + n, random), null, 0, false, ByteString.EMPTY))
                 .toList();
         assertThat(cluster.refusal(cluster.admin().restoreSensors(backup)).code())
                 .isEqualTo(Refusal.Code.CONFLICT);
@@ -91,7 +91,7 @@ class RestoreTest {
         cluster.await(cluster.admin().beginRestore(1));
         cluster.await(cluster.admin()
                 .restoreSensors(saved.stream()
-                        .map(one -> new BackedUp(one.sensor(), one.reading(), 4, one.model()))
+                        .map(one -> new BackedUp(one.sensor(), one.reading(), 4, false, one.model()))
                         .toList()));
         cluster.await(cluster.admin().markRestore(false));
 
@@ -113,11 +113,26 @@ class RestoreTest {
     }
 
     @Test
+    void shouldKeepADevicesWordThatItIsOutOfService() {
+        TestCluster cluster = new TestCluster(6, 1);
+        Sensor dock = TestCluster.sensor("s", new Random(1));
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.await(cluster.admin().restoreSensors(List.of(new BackedUp(dock, null, 1, true, ByteString.EMPTY))));
+        cluster.await(cluster.admin().markRestore(false));
+
+        assertThat(cluster.await(cluster.registry().get("s")).answeredOutOfService())
+                .isTrue();
+        assertThat(cluster.demand(dock).counts().rejected()).isOne();
+    }
+
+    @Test
     void shouldRefuseADamagedModelBeforeAShardSeesIt() {
         TestCluster cluster = new TestCluster(4, 1);
         cluster.await(cluster.admin().markRestore(true));
         cluster.await(cluster.admin().beginRestore(0));
-        BackedUp damaged = new BackedUp(TestCluster.sensor("s", new Random(1)), null, 0, ByteString.copyFromUtf8("x"));
+        BackedUp damaged =
+                new BackedUp(TestCluster.sensor("s", new Random(1)), null, 0, false, ByteString.copyFromUtf8("x"));
         assertThat(cluster.await(cluster.admin().restoreSensors(List.of(damaged)))
                         .refused())
                 .hasSize(1);

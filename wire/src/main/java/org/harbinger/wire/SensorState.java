@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param readsLeft how many contacts its budget allows right now
  * @param misses how many contacts in a row it has left unanswered
  * @param stuck whether it has kept to one value far longer than its habits allow
+ * @param answeredOutOfService whether it has said so itself since its last reading
  * @param model null unless it was asked for
  */
 public record SensorState(
@@ -22,6 +23,7 @@ public record SensorState(
         int readsLeft,
         int misses,
         boolean stuck,
+        boolean answeredOutOfService,
         long modelVersion,
         @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] model) {
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param model empty if it has none
  */
-public record BackedUp(Sensor sensor, @Nullable Reading reading, int misses, ByteString model) {
+public record BackedUp(
+        Sensor sensor, @Nullable Reading reading, int misses, boolean answeredOutOfService, ByteString model) {
     /**
      * Places it in one step with all that was known, so no query finds it without its misses. Its budget counts as
      * spent. Its reading keeps its time and gets a new number, since clients may have seen later ones.
@@ -33,6 +34,7 @@ public record BackedUp(Sensor sensor, @Nullable Reading reading, int misses, Byt
                 .setLastSeq(seq)
                 .setKind(sensor.kind())
                 .setMisses(misses)
+                .setAnsweredOut(answeredOutOfService)
                 .setModel(model)
                 .setModelVersion(model.isEmpty() ? 0 : 1);
         carried.getPlaceBuilder().setLat(sensor.lat()).setLon(sensor.lon());

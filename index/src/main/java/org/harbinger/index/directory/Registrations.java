@@ -67,6 +67,7 @@ final class Registrations {
                 detail.getReadsAvailable(),
                 state.getMisses(),
                 detail.getStuck(),
+                state.getAnsweredOut(),
                 state.getModelVersion(),
                 state.getModel());
     }

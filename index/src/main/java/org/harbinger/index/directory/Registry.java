@@ -59,6 +59,7 @@ public interface Registry {
             int readsLeft,
             int misses,
             boolean stuck,
+            boolean answeredOutOfService,
             long modelVersion,
             ByteString model) {}
 

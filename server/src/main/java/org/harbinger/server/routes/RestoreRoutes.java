@@ -54,6 +54,7 @@ final class RestoreRoutes {
                 Bodies.sensor(fields, null).over(null),
                 reading == null ? null : new Reading(reading.number("value"), 0, reading.timeMillis("taken_at")),
                 misses,
+                fields.flag("answered_out_of_service", false),
                 fields.has("model") ? ByteString.copyFrom(fields.base64("model")) : ByteString.EMPTY);
     }
 }

@@ -220,6 +220,7 @@ public final class SensorRoutes {
                 found.readsLeft(),
                 found.misses(),
                 found.stuck(),
+                found.answeredOutOfService(),
                 found.modelVersion(),
                 withModel ? found.model().toByteArray() : null);
     }
