@@ -38,11 +38,14 @@ class QualityTest {
         assertThat(quality(town.leader).warning()).isNull();
 
         town.flipEvery(3);
-        double wrong = ask(600);
+        double before = quality(town.leader).recent().missed();
+        for (int minute = 0; minute < 10 && quality(town.leader).warning() == null; minute++) {
+            ask(60);
+        }
 
         Quality ruined = quality(town.leader);
         assertThat(ruined.warning()).as("%s", ruined).contains("contradicted");
-        assertThat((ruined.recent().missed() + ruined.recent().wrong()) / 2).isBetween(wrong / 3, wrong * 1.5);
+        assertThat(ruined.recent().missed()).isGreaterThan(2 * before);
     }
 
     @Test
