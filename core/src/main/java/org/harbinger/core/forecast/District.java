@@ -91,7 +91,8 @@ final class District implements Districts.Area {
         district.drift.read(in);
         district.spread.read(in);
         district.courses.read(in);
-        district.outlook = Outlook.of(district.courses, district.courses.readMillis(), Float.MAX_VALUE, 0);
+        // Until its next reading, it is taken to have no doubt that one would settle.
+        district.outlook = Outlook.of(district.courses, district.courses.readMillis(), Maths.HUGE, 1);
         return district;
     }
 }

@@ -67,7 +67,7 @@ record Outlook(List<Course> courses, float doubt, float turnsPerSecond, long rea
         }
         return new Outlook(
                 courses,
-                Math.min(1, doubt),
+                doubt > 0 ? Math.min(1, doubt) : 0,
                 clarity * belief.turnsPerSecond(nowMillis),
                 belief.readMillis(),
                 disturbance);

@@ -179,6 +179,21 @@ class ForecasterTest {
         }
     }
 
+    @ParameterizedTest
+    @FieldSource("FAMILIES")
+    void aDistrictThatIsNewOrRestoredAndNotYetReadIsWorthLittle(Kind kind) {
+        Town town = new Town(kind, 1200);
+        town.loadHistory(1);
+        town.now += MINUTE;
+        town.read(0);
+        for (Forecaster forecaster : List.of(town.forecaster, town.restored())) {
+            for (int slot = 0; slot < town.size; slot += 50) {
+                assertThat(forecaster.sharedWorth(slot, town.now + 2 * MINUTE)).isBetween(0f, 20f);
+                assertThat(forecaster.disturbance(slot)).isBetween(0f, 0.1f);
+            }
+        }
+    }
+
     @Test
     void aCaptureKeepsTheModelsAsTheyWere() {
         Town town = new Town(Kind.BIKE_DOCK, 300);
