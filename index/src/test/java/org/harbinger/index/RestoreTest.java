@@ -123,7 +123,8 @@ class RestoreTest {
 
         assertThat(cluster.await(cluster.registry().get("s")).answeredOutOfService())
                 .isTrue();
-        assertThat(cluster.demand(dock).counts().rejected()).isOne();
+        assertThat(cluster.search("s0", TestCluster.everything()).counts().rejected())
+                .isOne();
     }
 
     @Test
