@@ -257,7 +257,7 @@ class SensorFaultsTest {
         assertThat(cluster.status().health()).isEqualTo(ClusterStatus.Health.DEGRADED);
 
         long askedNanos = cluster.sim.nowNanos();
-        assertThat(demand().reason(0)).isNotEqualTo(Reason.GATEWAY_BUSY);
+        assertThat(demand().reason(0)).isEqualTo(Reason.NO_REPLY);
         assertThat(Duration.ofNanos(cluster.sim.nowNanos() - askedNanos)).isLessThan(Duration.ofMillis(10));
 
         if (killed) {
