@@ -1,6 +1,7 @@
 package org.harbinger.core.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -62,18 +63,65 @@ class MultiplierTest {
         assertThat(boost.value()).isLessThan(1);
     }
 
+    @Test
+    void aBadMinuteMovesNothingAndABadHourIsCaughtInTime() {
+        Multiplier hourly = new Multiplier(Constraint.HOURLY_MISSED);
+        double allowed = 1.2 * 0.02 + 0.004;
+        hold(hourly, 2 * 3600, 0.02);
+        assertThat(hold(hourly, 60, 1.5 * allowed)).isCloseTo(1.5 * allowed, withinPercentage(5));
+
+        hold(hourly, 3600, 0.02);
+        assertThat(hold(hourly, 3600, 1.3 * allowed)).isLessThan(allowed);
+    }
+
+    @Test
+    void theWeightOfCountsFallsAgainOnceTheirErrorsCancel() {
+        Multiplier weight = new Multiplier(Constraint.COUNTS);
+        count(weight, 2, 0.02);
+        double raised = weight.value();
+        assertThat(raised).isGreaterThan(2);
+
+        count(weight, 10, 0.001);
+        assertThat(weight.value()).isLessThan(raised / 1.5);
+    }
+
+    private static void count(Multiplier weight, int hours, double error) {
+        for (int second = 0; second < hours * 3600; second += 120) {
+            Tally tally = new Tally();
+            tally.add(Figure.COUNTED_SECONDS, 120);
+            tally.add(Figure.COUNT_ERROR, 120 * error);
+            tally.add(Figure.POLLER_COUNT_ERROR, 120 * 0.002);
+            weight.step(tally, 120, 121);
+        }
+    }
+
+    /** Returns the share missed under a boost, where {@code unboosted} would be without it. */
+    private static double hold(Multiplier boost, int seconds, double unboosted) {
+        double sum = 0;
+        for (int second = 0; second < seconds; second += 5) {
+            double missed = unboosted / StrictMath.pow(Math.max(1, boost.value()), 0.25);
+            boost.step(missing(missed), 5, 121);
+            sum += missed;
+        }
+        return 5 * sum / seconds;
+    }
+
+    private static Tally missing(double missed) {
+        Tally tally = new Tally();
+        tally.add(Figure.QUERIES, 100);
+        tally.add(Figure.MATCHES, 100);
+        tally.add(Figure.MISSED, 100 * missed);
+        tally.add(Figure.POLLER_MISSED, 2);
+        return tally;
+    }
+
     /** Returns the share of matches missed. */
     private double run(Multiplier multiplier, int hours, double needed, double noise) {
         double sum = 0;
         for (int second = 0; second < hours * 3600; second += 5) {
             double missed = ALLOWED * StrictMath.pow(needed / multiplier.value(), 0.25);
             missed *= 1 + noise * random.nextDouble(-0.5, 0.5);
-            Tally tally = new Tally();
-            tally.add(Figure.QUERIES, 100);
-            tally.add(Figure.MATCHES, 100);
-            tally.add(Figure.MISSED, 100 * missed);
-            tally.add(Figure.POLLER_MISSED, 2);
-            multiplier.step(tally, 5, 121);
+            multiplier.step(missing(missed), 5, 121);
             sum += missed;
         }
         return sum / (hours * 720);

@@ -48,9 +48,8 @@ class PlannerTest {
 
         List<Contact> contacts = town.pass(HOUR, NEAREST);
 
-        assertThat(contacts)
-                .filteredOn(c -> c.slot() == 50 && c.purpose() == Purpose.AHEAD)
-                .hasSizeGreaterThan(2);
+        // Five bays hold a fifth of every answer each, and 15 answers may rest on a reading.
+        assertThat(contacts).filteredOn(c -> c.slot() == 50).hasSizeGreaterThan(20);
     }
 
     @Test

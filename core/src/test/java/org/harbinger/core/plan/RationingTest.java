@@ -41,7 +41,7 @@ class RationingTest {
         assertThat(onSavings.readsPerHour).isGreaterThan(20);
         assertThat(town.leader.rationedApps()).containsExactly("greedy");
         // The ration is 8. The debt swings with the price that the modest app sets, so a spell takes more or less.
-        assertThat(rationed.readsPerHour - calmReads).isLessThan(9.5);
+        assertThat(rationed.readsPerHour - calmReads).isBetween(6.5, 9.5);
         assertThat((double) (town.contacts.size() - calm.contacts.size()) / BAYS)
                 .isBetween(12 * 8.0, 12 * 8.0 + 45);
         assertThat(rationed.wrongAmong).isLessThan(ALLOWED_WRONG);
