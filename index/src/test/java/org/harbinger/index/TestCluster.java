@@ -1,4 +1,5 @@
 package org.harbinger.index;
+import org.harbinger.runtime.Loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -182,8 +183,12 @@ public final class TestCluster {
         return await(startSearch(server, query));
     }
 
+    public Loop queryLoop(String server) {
+        return hosts.get(server).queryLoops().getFirst();
+    }
+
     public CompletableFuture<Answer> startSearch(String server, Query query) {
-        var loop = hosts.get(server).loops().getFirst();
+        Loop loop = queryLoop(server);
         return CompletableFuture.supplyAsync(() -> node(server).search(query, ApiKey.ANONYMOUS, loop), loop)
                 .thenCompose(Function.identity());
     }

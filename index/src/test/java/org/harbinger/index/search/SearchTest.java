@@ -1,4 +1,6 @@
 package org.harbinger.index.search;
+import org.harbinger.index.map.ApiKey;
+import org.harbinger.runtime.Loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.TestCluster.KIND;
@@ -184,6 +186,23 @@ class SearchTest {
         long startNanos = cluster.sim.nowNanos();
         cluster.search("s1", query);
         return (cluster.sim.nowNanos() - startNanos) / 1_000_000;
+    }
+
+    @Test
+    void aSearchWhoseCallerHasLeftReadsNoSensor() {
+        TestCluster cluster = new TestCluster(8, 3);
+        Sensor sensor = cluster.register(1).getFirst();
+        cluster.runSeconds(30);
+        cluster.transmissions.clear();
+        Loop loop = cluster.queryLoop("s1");
+
+        loop.execute(() -> cluster.node("s1")
+                .search(TestCluster.verifying(sensor), ApiKey.ANONYMOUS, loop)
+                .completeExceptionally(new IllegalStateException("left")));
+        cluster.runSeconds(2);
+
+        assertThat(cluster.transmissions).isEmpty();
+        assertThat(cluster.demand(sensor).counts().verifiedMatch()).isEqualTo(1);
     }
 
     @Test
