@@ -1,5 +1,4 @@
 package org.harbinger.index;
-import org.harbinger.runtime.Loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +33,7 @@ import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.Relay;
 import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;

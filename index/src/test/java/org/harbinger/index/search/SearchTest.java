@@ -1,6 +1,4 @@
 package org.harbinger.index.search;
-import org.harbinger.index.map.ApiKey;
-import org.harbinger.runtime.Loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.TestCluster.KIND;
@@ -36,6 +34,8 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.map.ApiKey;
+import org.harbinger.runtime.Loop;
 import org.junit.jupiter.api.Test;
 
 /** Queries over many small shards on five servers, so that most parts come from another server. */
