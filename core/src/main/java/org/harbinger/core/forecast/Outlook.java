@@ -9,12 +9,18 @@ import java.util.List;
  * @param courses copies of the few that matter, with weights that add up to one
  * @param doubt from 0 to 1, how much of what the district is doing now another reading would settle
  * @param turnsPerSecond the chance of a turn that no reading has shown, each second since {@code readMillis}
+ * @param clarity how far one reading goes toward telling a move from none
  * @param disturbance from 0 to 1, how surely and how lately most of the district has moved
  */
-record Outlook(List<Course> courses, float doubt, float turnsPerSecond, long readMillis, float disturbance) {
-    static final Outlook CALM = new Outlook(List.of(), 0, 0, 0, 0);
+record Outlook(
+        List<Course> courses, float doubt, float turnsPerSecond, float clarity, long readMillis, float disturbance) {
+    static final Outlook CALM = new Outlook(List.of(), 0, 0, Float.MAX_VALUE, 0, 0);
 
     private static final int MOST_COURSES = 4;
+    /** A district that nobody has read for this long is worth a few reads, or the first query after a storm would be misled. */
+    private static final float PATROL_SECONDS = 240;
+
+    private static final float PATROL_WORTH = 0.03f;
     private static final int AGES = 8;
     private static final long RECENT_MILLIS = 300_000;
     private static final float LEAST_WEIGHT = 0.002f;
@@ -69,6 +75,7 @@ record Outlook(List<Course> courses, float doubt, float turnsPerSecond, long rea
                 courses,
                 doubt > 0 ? Math.min(1, doubt) : 0,
                 clarity * belief.turnsPerSecond(nowMillis),
+                clarity,
                 belief.readMillis(),
                 disturbance);
     }
@@ -120,6 +127,7 @@ record Outlook(List<Course> courses, float doubt, float turnsPerSecond, long rea
             return 0; // It has no reading from before a turn to compare with.
         }
         float seconds = Math.min(Math.abs(nowMillis - readMillis), Profile.HOUR_MILLIS) / 1000f;
-        return Math.min(1, doubt + turnsPerSecond * seconds * Math.min(1, seconds / NOTICE_SECONDS));
+        float neglect = Math.min(1, Maths.square(seconds / PATROL_SECONDS) / clarity) * PATROL_WORTH;
+        return Math.min(1, neglect + doubt + turnsPerSecond * seconds * Math.min(1, seconds / NOTICE_SECONDS));
     }
 }

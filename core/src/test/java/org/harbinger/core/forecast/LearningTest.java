@@ -77,9 +77,10 @@ class LearningTest {
 
     @Test
     void spikesThatHistoryNeverShowedSoonMakeSmallRisksHonest() {
-        Town town = new Town(Kind.AIR_MONITOR, 1000);
+        Town town = new Town(Kind.AIR_MONITOR, 3000);
         town.loadHistory(1);
-        town.weather = (slot, calm) -> HashCommon.murmurHash3(town.now / MINUTE * 1000 + slot) % 250 == 0 ? 40 : calm;
+        town.weather =
+                (slot, calm) -> HashCommon.murmurHash3(town.now / MINUTE * town.size + slot) % 250 == 0 ? 40 : calm;
         Range range = Range.atLeast(30);
         double stated = 0;
         int wrong = 0;

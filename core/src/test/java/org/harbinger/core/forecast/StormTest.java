@@ -105,6 +105,21 @@ class StormTest {
         return Math.clamp(sinceMillis / (5.0 * MINUTE), 0, 1);
     }
 
+    @ParameterizedTest
+    @FieldSource("CASES")
+    void aStormWhereNobodyAsksIsFoundByAPatrolThatCostsLittle(Case storm) {
+        Town town = new Town(storm.kind, SIZE);
+        town.loadHistory(1);
+        town.run(MINUTE, 1);
+        town.run(HOUR, 0);
+        assertThat(town.sentinelReads).isBetween(SIZE / 20, SIZE / 3);
+
+        blow(town, storm.weather);
+        town.run(8 * MINUTE, 0);
+        assertThat(town.mark(town.usualRange(), StormTest::isHit).sureAndWrong())
+                .isLessThan(0.025);
+    }
+
     @Test
     void aStripTooThinToMoveItsDistrictIsNotLeftSureAndWrong() {
         Town town = calmTown(Kind.RIVER_GAUGE);
@@ -208,7 +223,7 @@ class StormTest {
     void anOldLocalShiftDoesNotHideANewFront() {
         Town town = calmTown(Kind.RIVER_GAUGE);
         IntPredicate local = slot -> slot / 402 == 2 && Math.abs(town.table.lat(slot) - 45.0225) < 0.0075;
-        town.weather = (slot, calm) -> local.test(slot) ? calm - 2 : calm;
+        town.weather = (slot, calm) -> local.test(slot) ? calm - 1 : calm;
         town.run(20 * MINUTE, 10);
         assertThat(IntStream.range(0, SIZE).filter(local)).anyMatch(slot -> town.forecaster.disturbance(slot) > 0);
         blow(town, (slot, calm) -> calm + (local.test(slot) ? 7 : 8));
