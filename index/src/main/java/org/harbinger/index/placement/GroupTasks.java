@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.harbinger.api.Kind;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.index.calls.Futures;
@@ -66,14 +67,17 @@ public final class GroupTasks {
             if (group == null) {
                 return Futures.done();
             }
-            List<String> next = nextStep(group, load);
+            List<String> next = nextStep(group, load, seen::isDown);
             return replicas.place(id, group.getMembersList(), next, TIMEOUT)
                     .thenCompose(_ -> Balancer.isSettled(group) ? Futures.done() : record(seen, group, next));
         });
     }
 
-    /** A sound group changes one server at a time, its leader last, so that a map a step behind still finds it. */
-    private static List<String> nextStep(GroupEntry group, GroupLoad load) {
+    /**
+     * A sound group changes one server at a time, its leader last, so that a map a step behind still finds it. It goes straight
+     * for its goal if the step would keep a server that is down.
+     */
+    static List<String> nextStep(GroupEntry group, GroupLoad load, Predicate<String> down) {
         List<String> members = new ArrayList<>(group.getMembersList());
         List<String> newcomers = new ArrayList<>(group.getWantedList());
         newcomers.removeAll(members);
@@ -85,6 +89,9 @@ public final class GroupTasks {
                 .min(Comparator.<String, Boolean>comparing(load.copies()::contains)
                         .thenComparing(load.leader()::equals))
                 .orElseThrow());
+        if (members.stream().anyMatch(down)) {
+            return group.getWantedList();
+        }
         members.add(newcomers.getFirst());
         return members;
     }
