@@ -1,5 +1,7 @@
 # Deciding what to read
 
+This is the first release's planner. [controller.md](controller.md) has what replaced its controls.
+
 ## The problem
 
 Give the answers of a 121 s poll for as few contacts as possible, with a price that the product finds by itself and five gates to

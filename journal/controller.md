@@ -1,0 +1,105 @@
+# One controller, and an estimate of errors that reads correct
+
+## The problem
+
+The first release's planner had 14 feedback loops ([planner.md](planner.md)), each added to pass one failing hour of one city. Several reacted to
+an accident of the lab: copies of a trace going wrong together. And nothing told an operator whether answers were right.
+
+Unless a line says otherwise, figures are contacts a sensor-hour for one kind, over a day on the tuning sources (seeds 12 and 31 to 33), on one
+server. *Use* is an error over what its gate allows. The forecaster changed twice meanwhile, so compare within a table.
+
+## What bounding the age of evidence cost
+
+The release against the same planner with renewals (090e9a0), `harborline-day`, seed 12:
+
+| | Bays | Docks | Air | Rivers | City |
+|---|--:|--:|--:|--:|--:|
+| Release | 2.58 | 4.20 | 3.70 | 2.70 | 2.91 |
+| With `max_age_s`, silent sensors followed up, and `confidence=1` reading what it leaves out | 2.66 | 4.41 | 4.73 | 5.04 | 3.26 |
+| Of which renewals | 0.08 | 0.34 | 0.77 | 3.35 | |
+
+A renewal is an ordinary read whose value reaches the price at its due age, so rations, gateways and the pace need no special case. The pace's first
+test showed that rounds always met low slots first, so under a short supply the rest starved. Rounds are now scattered by a prime stride.
+
+## The estimate
+
+| Correction at a read | Bays | Air | Air's false claims, estimated over scored |
+|---|--:|--:|--:|
+| `booked x (failed / risk - 1)` | 2.54, 2.61 | 5.93, 5.88 | 1.16, 1.14 |
+| `stakes since a random moment x (failed - risk)`, kept | 2.51, 2.59 | 4.90, 4.94 | 0.98, 1.00 |
+
+The second needs no stated risk, so it also works for a model that is sure and wrong. (Its air runs had a fault in retries that raised no contacts but
+failed one hour; see below.)
+
+The poller's side was the harder one. When the shared model arrived, its forecast at 65 s held a district's shift and the corrected tails, both
+learnt at greater ages.
+
+| The poller's errors, estimated over scored | Bays, missed | In-step air, false | Neighbours' air, missed |
+|---|--:|--:|--:|
+| From the full forecast | 1.08 | 1.26 | 1.16 |
+| From the sensor's own curve, corrected against the full forecast | 1.02 | 0.86 to 0.91 | 1.00 |
+| From its own curve, corrected against that curve, kept | 1.04 | 0.96 to 0.99 | 1.05 |
+
+These runs still had the forecaster's fault that stopped reads in new districts. For bays the poller stays 2% to 4% high beside our own estimate, and we
+did not find why. The margin pays for it.
+
+Two blind spots remain. In a test town whose reads all come at one age, the network's curve sags before that age, and both estimates ran 20% to 30% low.
+And a model that turns sure of everything stops the reads that would expose it: we had deleted the audits, and the first ruined model went unnoticed. Audits
+now hold up half of the usual pace, which cost 209 reads in a day of air. Models with wrong last readings are noticed within ten minutes. Wrong habits alone,
+with a quarter more surprises and errors a little up, raised no warning under the threshold of that time.
+
+## The controller
+
+| Bays, seed 12 | Contacts | Use of the day, worst hour, quiet places |
+|---|--:|---|
+| The old stack with renewals | 2.66 | 0.96, 1.01, 0.90 |
+| The plain rule, margin of 3 deviations of measured variance | 2.52 | 1.02, 1.07, 1.09 |
+| Repaying what was overspent, 5 deviations | 2.64 | 1.00, 1.01, 1.01 |
+| The estimate's own error in the margin | 2.73 | 0.97, 0.98, 0.98 |
+| A wider one, about as kept | 2.78 | 0.95, 0.96, 0.94 |
+
+- **The new controller saves nothing.** At equal use it costs bays about 4% more than the old stack, which used more of the allowance for false claims
+  and had `Upsets`. We kept it because it is one rule, and holds under truths that the old one was never fitted to.
+- We expected measured variance to be the whole margin. For bays it is the smaller part: the estimate's bias decides, and the margin sits near its ceiling.
+- For air the margin and the hourly boost are dear, since lumps are found after the fact. A boost of up to 30 cost 5.5, and up to 8 cost 4.9. No repayment
+  and a boost of 2.5 saved 0.4 to 1.0, but the error of counts then used 0.93 to 0.95, and herds and quiet places need the boost.
+- Deleting the cap on answers per reading changed no day's figure, and we deleted it. Then one night hour of seed 31 used 1.0 to 1.28. At 30 answers it used 1.08, and at 15, 0.93.
+- Without the sensor's own surcharge at its limit, bays cost 2% to 3% more. It stays, as does the doubt of sure forecasts, which only a bad model needs.
+- A simpler rule for outages that end together found them late, and one air hour used up to 1.44. Listed silent sensors are now tried on a schedule, which gives the rule its evidence.
+
+| Constants | Release | Now |
+|---|--:|--:|
+| Named, in the code that steers | 55 | 25 |
+| Named, in all of `core.plan` | 148 | 127 |
+
+The aim was a third. The rest belong to demand, rations and retries, which were not redesigned, and renewals, the pace and the report added some. The tolerance
+(a tenth plus 0.2 points, doubled for a part, and 3% unchecked) is the published meaning of `quality_poll_s`, and so has the same numbers as the lab's gates.
+
+## Under pressure
+
+| Unverified true matches (10% allowed) | Before | After |
+|---|--:|--:|
+| Gateways of 9 reads a second | 56% | Passes |
+| A radio with a median of 700 ms | 41% | Passes |
+
+A read for `confidence=1` may borrow from a full gateway, `top` reads as deep as the measured lateness needs, and a late sensor gives way to a verified one. The last has
+a price: the lab scores the nearer sensor as missed, and on the slow radio its least-asked places went from 0.83 to 1.05 of their allowance to 1.17 to 1.37. With a wait of
+one second no answer can pass both gates there, and we chose what the app asked for.
+
+| Herd of 5,000 over its twin, docks | Ratio | Use of the last burst |
+|---|--:|--:|
+| 5 queries count at once | 1.11 | 0.87 |
+| No boost for a herd's place | 1.02 | 0.89 |
+| 3 at once | 1.02 | 1.00 |
+| 4 at once, kept (three seeds) | 1.00 to 1.03 | 0.72 to 0.87 |
+
+With thin demand, 6.4% of bays were unchecked while an unchecked sensor could cost at most 0.3 of a wrong one, and 4.1% at 2, for 1.77 contacts against 1.41.
+
+Neighbours' air failed `quality` at 9.2 contacts however the controller was set. The one honest app was being rationed, which also hid its errors from the estimate.
+At a ration of 12 it passed at 11.1, and 18 changed nothing. Rationed apps' answers now count in the operator's figures, though in no price.
+
+## Tests that changed
+
+The tests of `Trust`, `Upsets`, `Lumpiness`, `Payment` and `ErrorTally` went with them; `MultiplierTest`, `DoubtTest`, `QualityTest` and `EstimateTest` cover what replaced them.
+That the weight of counts falls again is now tested over ten hours, not five, since its window is a day. No test expects audits in an idle town. The test town keeps a ration of 8,
+which its greedy app can exceed by a wide gap.
