@@ -22,7 +22,7 @@ public record Estimate(double expected, double low, double high, long evidenceMi
     /** From the chance of being at least at each edge. The mean is that of evenly spaced quantiles, so no spike sways it. */
     static Estimate of(Kind kind, Track track, DoubleUnaryOperator atLeast) {
         double expected = kind.family() == Family.TWO_STATE
-                ? Forecaster.doubted((float) atLeast.applyAsDouble(1))
+                ? Chances.doubted((float) atLeast.applyAsDouble(1))
                 : track.value
                         + IntStream.range(0, QUANTILES)
                                 .mapToDouble(

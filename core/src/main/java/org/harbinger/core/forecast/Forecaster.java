@@ -2,7 +2,6 @@ package org.harbinger.core.forecast;
 
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
-import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.core.forecast.ModelRows.Desk;
@@ -21,22 +20,13 @@ public final class Forecaster implements ShardSearch.Odds {
     /** No forecast is nearer than this to 0 or 1. It is the last digit that an answer shows. */
     public static final float LEAST_DOUBT = 1e-4f;
 
-    /** A cached forecast is kept this long at most: as its district turns, once that has moved, and for the weather's sake. */
-    private static final int CHANGING_SECONDS = 4;
-
-    private static final int MOVED_SECONDS = 60;
-    private static final int CALM_SECONDS = 240;
-
     private final Kind kind;
     private final SensorTable table;
     private final ModelRows rows;
-    private final EdgeCache cache = new EdgeCache();
     private final Latest latest = new Latest();
-    private final Tails tails = new Tails();
     private final Learner learner;
     private final Neighbours neighbours;
-    private final double[] askedEdges = new double[EdgeCache.MOST_EDGES];
-    private final float[] askedChances = new float[EdgeCache.MOST_EDGES];
+    private final Chances chances;
     private int slots;
 
     public Forecaster(Kind kind, SensorTable table) {
@@ -45,6 +35,7 @@ public final class Forecaster implements ShardSearch.Odds {
         neighbours = new Neighbours(kind, table, this::forgetLines);
         rows = new ModelRows(kind, neighbours.scale);
         learner = new Learner(kind);
+        chances = new Chances(kind, table, rows, learner, neighbours);
     }
 
     /** Throws a {@link org.harbinger.api.Refusal} unless the bytes are a model of a sensor of this kind. */
@@ -60,7 +51,7 @@ public final class Forecaster implements ShardSearch.Odds {
     /** Starts a slot that the table has just added, with no evidence. */
     public void add(int slot) {
         rows.reserve(slot);
-        cache.reserve(slot);
+        chances.cache.reserve(slot);
         neighbours.districts.add(slot);
         slots = Math.max(slots, slot + 1);
         Desk desk = rows.deskOf(slot);
@@ -93,11 +84,7 @@ public final class Forecaster implements ShardSearch.Odds {
     private void learnWithNeighbours(Desk desk, int slot, double value, long timeMillis) {
         Track track = desk.track;
         long ageMillis = track.ageMillis(timeMillis);
-        int asked = cache.edgesAsked(slot, askedEdges);
-        Outlook outlook = asked == 0 ? Outlook.CALM : load(desk, slot, timeMillis);
-        for (int i = 0; i < asked; i++) {
-            askedChances[i] = uncorrected(desk, outlook, askedEdges[i], timeMillis);
-        }
+        chances.noteStated(desk, slot, timeMillis);
         desk.predictor.predict(learner.model(), Curve.strideAt(ageMillis));
         neighbours.tilt(slot, desk.curve, track.value, timeMillis);
         neighbours.learnScale(track.value, desk.curve.unit);
@@ -112,9 +99,7 @@ public final class Forecaster implements ShardSearch.Odds {
         } else if (keepsAnchor && course.share() > 0.5f) {
             desk.model.observe(value, timeMillis);
         } else {
-            for (int i = 0; i < asked; i++) {
-                tails.learn(askedChances[i], value >= askedEdges[i], timeMillis);
-            }
+            chances.testStated(value, timeMillis);
             if (learner.learn(desk.predictor, value, ageMillis)) {
                 neighbours.learnWeather(slot, desk.curve, track.value, learner.slopes, timeMillis);
             }
@@ -138,14 +123,14 @@ public final class Forecaster implements ShardSearch.Odds {
 
     private void forgetLines(int slot) {
         synchronized (rows.deskOf(slot)) {
-            cache.forget(slot);
+            chances.cache.forget(slot);
         }
     }
 
     private void store(Desk desk, int slot, SensorModel model) {
         desk.store(slot, model);
         latest.set(slot, model.track.lastMillis, model.isStuck());
-        cache.forget(slot);
+        chances.cache.forget(slot);
     }
 
     /** All that is known about a sensor. */
@@ -217,102 +202,13 @@ public final class Forecaster implements ShardSearch.Odds {
                 desk.forgetCurve(slot);
             }
         }
-        cache.clear();
+        chances.cache.clear();
     }
 
     /** Sets {@code out[i]} to the chance that {@code slots[i]} is in range, for i from {@code from} up to {@code to}. */
     @Override
     public void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
-        double lowEdge = lowEdge(range);
-        double highEdge = highEdge(range);
-        boolean needsHigh = highEdge <= kind.max();
-        boolean needsLow = lowEdge > kind.min() || !needsHigh;
-        long[] low = needsLow ? cache.entries(lowEdge, nowMillis) : null;
-        long[] high = needsHigh ? cache.entries(highEdge, nowMillis) : null;
-        int second = EdgeCache.secondOf(nowMillis);
-        for (int i = from; i < to; i++) {
-            float chance = needsLow ? atLeast(low, slots[i], lowEdge, second, nowMillis) : 1;
-            out[i] = doubted(needsHigh ? chance - atLeast(high, slots[i], highEdge, second, nowMillis) : chance);
-        }
-    }
-
-    /** NaN stays NaN. */
-    static float doubted(float chance) {
-        return chance < LEAST_DOUBT ? LEAST_DOUBT : chance > 1 - LEAST_DOUBT ? 1 - LEAST_DOUBT : chance;
-    }
-
-    private float atLeast(long @Nullable [] entries, int slot, double edge, int second, long nowMillis) {
-        if (entries == null) {
-            return probability(slot, Range.atLeast(edge), nowMillis);
-        }
-        float chance = EdgeCache.chance(EdgeCache.get(entries, slot), second);
-        return chance == EdgeCache.MISS ? refresh(entries, slot, edge, nowMillis) : chance;
-    }
-
-    private float refresh(long[] entries, int slot, double edge, long nowMillis) {
-        Desk desk = rows.deskOf(slot);
-        synchronized (desk) {
-            long line = desk.loadLast(slot)
-                    ? lineAt(desk, slot, edge, nowMillis)
-                    : EdgeCache.line(nowMillis, EdgeCache.LONGEST_SECONDS, Float.NaN, Float.NaN);
-            EdgeCache.put(entries, slot, line);
-            return EdgeCache.chance(line, EdgeCache.secondOf(nowMillis));
-        }
-    }
-
-    /** The straight part of a forecast from now on. */
-    private long lineAt(Desk desk, int slot, double edge, long nowMillis) {
-        Outlook outlook = load(desk, slot, nowMillis);
-        long ageMillis = desk.track.ageMillis(nowMillis);
-        float first = atLeast(desk, slot, outlook, edge, nowMillis);
-        if (neighbours.districts.of(slot).outlook.isChanging(nowMillis)) {
-            return EdgeCache.line(nowMillis, CHANGING_SECONDS, first, first);
-        }
-        long straightMillis = desk.curve.ageMillisAt(desk.curve.knotBefore(ageMillis) + 1) - ageMillis;
-        int seconds = nowMillis < desk.track.lastMillis ? 1 : (int) Math.ceilDiv(straightMillis, 1000);
-        seconds = Math.min(seconds, outlook.courses().isEmpty() ? CALM_SECONDS : MOVED_SECONDS);
-        return EdgeCache.line(
-                nowMillis, seconds, first, atLeast(desk, slot, outlook, edge, nowMillis + seconds * 1000L));
-    }
-
-    /** After {@link Desk#loadLast}, loads what a forecast needs, and returns the outlook that bears on it. */
-    private Outlook load(Desk desk, int slot, long atMillis) {
-        desk.loadCurve(slot, atMillis, learner.model());
-        neighbours.tilt(slot, desk.curve, desk.track.value, atMillis);
-        Outlook outlook = neighbours.districts.of(slot).outlook;
-        if (!outlook.concerns(desk.track.lastMillis)) {
-            return Outlook.CALM;
-        }
-        desk.load(slot);
-        desk.follower.standAt(neighbours.districts.of(slot), table.lat(slot), table.lon(slot));
-        return outlook;
-    }
-
-    private float atLeast(Desk desk, int slot, Outlook outlook, double edge, long atMillis) {
-        int capacity = kind.family() == Family.COUNT ? table.capacity(slot) : 0;
-        if (capacity > 0 && edge > capacity && desk.track.value <= capacity) {
-            return 0;
-        }
-        return tails.correct(uncorrected(desk, outlook, edge, atMillis));
-    }
-
-    private float uncorrected(Desk desk, Outlook outlook, double edge, long atMillis) {
-        float chance = desk.curve.atLeast(desk.track.value, edge, desk.track.ageMillis(atMillis));
-        if (!outlook.courses().isEmpty() && edge > kind.min() && edge <= kind.max()) {
-            desk.follower.lookAt(atMillis);
-            chance = desk.follower.atLeast(outlook.courses(), edge, chance);
-        }
-        return chance;
-    }
-
-    /** The least value in the range. */
-    private double lowEdge(Range range) {
-        return kind.family() == Family.CONTINUOUS ? range.min() : Math.ceil(range.min());
-    }
-
-    /** The least value above the range. */
-    private double highEdge(Range range) {
-        return kind.family() == Family.CONTINUOUS ? Math.nextUp(range.max()) : Math.floor(range.max()) + 1;
+        chances.probabilities(slots, from, to, range, nowMillis, out);
     }
 
     /**
@@ -320,40 +216,17 @@ public final class Forecaster implements ShardSearch.Odds {
      * readings have taught since is about greater ages, and would overstate the risk. NaN if it was never read.
      */
     public float probabilityAfterReading(int slot, Range range, long ageMillis) {
-        Desk desk = rows.deskOf(slot);
-        synchronized (desk) {
-            if (!desk.loadLast(slot)) {
-                return Float.NaN;
-            }
-            load(desk, slot, desk.track.lastMillis + ageMillis);
-            float fromLow = desk.curve.atLeast(desk.track.value, lowEdge(range), ageMillis);
-            return Math.max(0, fromLow - desk.curve.atLeast(desk.track.value, highEdge(range), ageMillis));
-        }
+        return chances.probabilityAfterReading(slot, range, ageMillis);
     }
 
     /** The chance that a sensor is in range at a moment, past or future, given its readings so far. */
     public float probability(int slot, Range range, long atMillis) {
-        Desk desk = rows.deskOf(slot);
-        synchronized (desk) {
-            if (!desk.loadLast(slot)) {
-                return Float.NaN;
-            }
-            Outlook outlook = load(desk, slot, atMillis);
-            float fromLow = atLeast(desk, slot, outlook, lowEdge(range), atMillis);
-            return doubted(fromLow - atLeast(desk, slot, outlook, highEdge(range), atMillis));
-        }
+        return chances.probability(slot, range, atMillis);
     }
 
     /** What a sensor is likely to read at a moment, or null if nothing is known of it. It takes under a millisecond. */
     public @Nullable Estimate estimate(int slot, long atMillis) {
-        Desk desk = rows.deskOf(slot);
-        synchronized (desk) {
-            if (!desk.loadLast(slot)) {
-                return null;
-            }
-            Outlook outlook = load(desk, slot, atMillis);
-            return Estimate.of(kind, desk.track, edge -> atLeast(desk, slot, outlook, edge, atMillis));
-        }
+        return chances.estimate(slot, atMillis);
     }
 
     /** When the newest reading was taken, history included, or {@link Long#MIN_VALUE}. One array read, on any thread. */

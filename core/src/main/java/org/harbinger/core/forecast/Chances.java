@@ -1,0 +1,188 @@
+package org.harbinger.core.forecast;
+
+import static org.harbinger.core.forecast.Forecaster.LEAST_DOUBT;
+
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+import org.harbinger.core.forecast.ModelRows.Desk;
+import org.harbinger.core.table.SensorTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Forecaster}'s answers, for any thread: a sensor's own curve, tilted by the weather, moved with its district,
+ * corrected in its tails, and cached.
+ */
+final class Chances {
+    /** A cached forecast is kept this long at most: as its district turns, once that has moved, and for the weather's sake. */
+    private static final int CHANGING_SECONDS = 4;
+
+    private static final int MOVED_SECONDS = 60;
+    private static final int CALM_SECONDS = 240;
+
+    final EdgeCache cache = new EdgeCache();
+
+    private final Kind kind;
+    private final SensorTable table;
+    private final ModelRows rows;
+    private final Learner learner;
+    private final Neighbours neighbours;
+    private final Tails tails = new Tails();
+
+    // What was stated about the sensor that is being read. For the writer thread.
+    private final double[] statedEdges = new double[EdgeCache.MOST_EDGES];
+    private final float[] statedChances = new float[EdgeCache.MOST_EDGES];
+    private int stated;
+
+    Chances(Kind kind, SensorTable table, ModelRows rows, Learner learner, Neighbours neighbours) {
+        this.kind = kind;
+        this.table = table;
+        this.rows = rows;
+        this.learner = learner;
+        this.neighbours = neighbours;
+    }
+
+    /** Before a reading is learnt, notes what this replica would say of its sensor, at the edges that were asked about. */
+    void noteStated(Desk desk, int slot, long timeMillis) {
+        stated = cache.edgesAsked(slot, statedEdges);
+        Outlook outlook = stated == 0 ? Outlook.CALM : load(desk, slot, timeMillis);
+        for (int i = 0; i < stated; i++) {
+            statedChances[i] = uncorrected(desk, outlook, statedEdges[i], timeMillis);
+        }
+    }
+
+    /** Tests that against the reading. */
+    void testStated(double value, long timeMillis) {
+        for (int i = 0; i < stated; i++) {
+            tails.learn(statedChances[i], value >= statedEdges[i], timeMillis);
+        }
+    }
+
+    void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
+        double lowEdge = lowEdge(range);
+        double highEdge = highEdge(range);
+        boolean needsHigh = highEdge <= kind.max();
+        boolean needsLow = lowEdge > kind.min() || !needsHigh;
+        long[] low = needsLow ? cache.entries(lowEdge, nowMillis) : null;
+        long[] high = needsHigh ? cache.entries(highEdge, nowMillis) : null;
+        int second = EdgeCache.secondOf(nowMillis);
+        for (int i = from; i < to; i++) {
+            float chance = needsLow ? atLeast(low, slots[i], lowEdge, second, nowMillis) : 1;
+            out[i] = doubted(needsHigh ? chance - atLeast(high, slots[i], highEdge, second, nowMillis) : chance);
+        }
+    }
+
+    /** NaN stays NaN. */
+    static float doubted(float chance) {
+        return chance < LEAST_DOUBT ? LEAST_DOUBT : chance > 1 - LEAST_DOUBT ? 1 - LEAST_DOUBT : chance;
+    }
+
+    private float atLeast(long @Nullable [] entries, int slot, double edge, int second, long nowMillis) {
+        if (entries == null) {
+            return probability(slot, Range.atLeast(edge), nowMillis);
+        }
+        float chance = EdgeCache.chance(EdgeCache.get(entries, slot), second);
+        return chance == EdgeCache.MISS ? refresh(entries, slot, edge, nowMillis) : chance;
+    }
+
+    private float refresh(long[] entries, int slot, double edge, long nowMillis) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            long line = desk.loadLast(slot)
+                    ? lineAt(desk, slot, edge, nowMillis)
+                    : EdgeCache.line(nowMillis, EdgeCache.LONGEST_SECONDS, Float.NaN, Float.NaN);
+            EdgeCache.put(entries, slot, line);
+            return EdgeCache.chance(line, EdgeCache.secondOf(nowMillis));
+        }
+    }
+
+    /** The straight part of a forecast from now on. */
+    private long lineAt(Desk desk, int slot, double edge, long nowMillis) {
+        Outlook outlook = load(desk, slot, nowMillis);
+        long ageMillis = desk.track.ageMillis(nowMillis);
+        float first = atLeast(desk, slot, outlook, edge, nowMillis);
+        if (neighbours.districts.of(slot).outlook.isChanging(nowMillis)) {
+            return EdgeCache.line(nowMillis, CHANGING_SECONDS, first, first);
+        }
+        long straightMillis = desk.curve.ageMillisAt(desk.curve.knotBefore(ageMillis) + 1) - ageMillis;
+        int seconds = nowMillis < desk.track.lastMillis ? 1 : (int) Math.ceilDiv(straightMillis, 1000);
+        seconds = Math.min(seconds, outlook.courses().isEmpty() ? CALM_SECONDS : MOVED_SECONDS);
+        return EdgeCache.line(
+                nowMillis, seconds, first, atLeast(desk, slot, outlook, edge, nowMillis + seconds * 1000L));
+    }
+
+    /** After {@link Desk#loadLast}, loads what a forecast needs, and returns the outlook that bears on it. */
+    private Outlook load(Desk desk, int slot, long atMillis) {
+        desk.loadCurve(slot, atMillis, learner.model());
+        neighbours.tilt(slot, desk.curve, desk.track.value, atMillis);
+        Outlook outlook = neighbours.districts.of(slot).outlook;
+        if (!outlook.concerns(desk.track.lastMillis)) {
+            return Outlook.CALM;
+        }
+        desk.load(slot);
+        desk.follower.standAt(neighbours.districts.of(slot), table.lat(slot), table.lon(slot));
+        return outlook;
+    }
+
+    private float atLeast(Desk desk, int slot, Outlook outlook, double edge, long atMillis) {
+        int capacity = kind.family() == Family.COUNT ? table.capacity(slot) : 0;
+        if (capacity > 0 && edge > capacity && desk.track.value <= capacity) {
+            return 0;
+        }
+        return tails.correct(uncorrected(desk, outlook, edge, atMillis));
+    }
+
+    private float uncorrected(Desk desk, Outlook outlook, double edge, long atMillis) {
+        float chance = desk.curve.atLeast(desk.track.value, edge, desk.track.ageMillis(atMillis));
+        if (!outlook.courses().isEmpty() && edge > kind.min() && edge <= kind.max()) {
+            desk.follower.lookAt(atMillis);
+            chance = desk.follower.atLeast(outlook.courses(), edge, chance);
+        }
+        return chance;
+    }
+
+    /** The least value in the range. */
+    private double lowEdge(Range range) {
+        return kind.family() == Family.CONTINUOUS ? range.min() : Math.ceil(range.min());
+    }
+
+    /** The least value above the range. */
+    private double highEdge(Range range) {
+        return kind.family() == Family.CONTINUOUS ? Math.nextUp(range.max()) : Math.floor(range.max()) + 1;
+    }
+
+    float probabilityAfterReading(int slot, Range range, long ageMillis) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            if (!desk.loadLast(slot)) {
+                return Float.NaN;
+            }
+            load(desk, slot, desk.track.lastMillis + ageMillis);
+            float fromLow = desk.curve.atLeast(desk.track.value, lowEdge(range), ageMillis);
+            return Math.max(0, fromLow - desk.curve.atLeast(desk.track.value, highEdge(range), ageMillis));
+        }
+    }
+
+    float probability(int slot, Range range, long atMillis) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            if (!desk.loadLast(slot)) {
+                return Float.NaN;
+            }
+            Outlook outlook = load(desk, slot, atMillis);
+            float fromLow = atLeast(desk, slot, outlook, lowEdge(range), atMillis);
+            return doubted(fromLow - atLeast(desk, slot, outlook, highEdge(range), atMillis));
+        }
+    }
+
+    @Nullable Estimate estimate(int slot, long atMillis) {
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            if (!desk.loadLast(slot)) {
+                return null;
+            }
+            Outlook outlook = load(desk, slot, atMillis);
+            return Estimate.of(kind, desk.track, edge -> atLeast(desk, slot, outlook, edge, atMillis));
+        }
+    }
+}
