@@ -67,3 +67,46 @@ learnt from that sensor's neighbours. Answers had used a curve made up to half a
 gave 1.5 at once. That makes the correction a replica's own, so it is not stored.
 
 It may lower a risk over 2% but never a rarer one. Lowering those too took air from 1.29 to 1.54.
+
+## The alarm beside the shared model
+
+A rig, not kept, drove the forecaster alone: up to 6,000 sensors of a kind for a day, each read when its risk times its age times a random demand passed
+a fixed price, or at `max_age_s`. The alarm (03d0c09) had no sentinels there; the shared model is a6b66e9. These are means of seeds 41 to 43, which tuning
+never saw. *Cost* is reads plus wrong answers at that price. Each cell is the alarm, then the shared model.
+
+| Truth | Kind | Log loss | Small risks, wrong over stated | Cost |
+|---|---|---|---|---|
+| In step | Bays | 0.1630, 0.1626 | 1.08, 0.97 | 10.94, 10.95 |
+| | Docks | 0.0573, 0.0574 | 0.66, 0.64 | 9.44, 9.44 |
+| | Air | 0.0352, 0.0337 | 1.89, 0.90 | 11.24, 11.25 |
+| | Rivers | 0.00443, 0.00427 | 1.01, 0.70 | 6.52, 6.44 |
+| Independent | Air | 0.0346, 0.0345 | 1.03, 0.83 | 11.12, 11.11 |
+| | Rivers | 0.00955, 0.00910 | 2.88, 0.98 | 7.71, 7.79 |
+| Neighbours | Bays | 0.1617, 0.1609 | 1.17, 1.01 | 10.76, 10.78 |
+| | Docks | 0.0553, 0.0550 | 0.81, 0.74 | 8.98, 8.96 |
+| | Air | 0.0456, 0.0393 | 3.16, 0.94 | 13.31, 13.18 |
+| | Rivers | 0.00983, 0.00836 | 1.67, 0.90 | 9.47, 9.15 |
+| Flood | Air | 0.0953, 0.0817 | 4.43, 1.45 | 26.27, 25.96 |
+| | Rivers | 0.00660, 0.00598 | 1.60, 0.85 | 7.99, 7.92 |
+
+**The gain is honesty, not contacts.** We expected neighbours to save 10% to 17% for air and rivers. They save 1% to 3%, and part of the better log loss
+comes from the extra reads that honest risks ask for. Under the real planner, on 12 hours of air with real neighbours (seed 12), switching moves off
+raised contacts from 3.15 to 3.65, though sentinels fell from 0.28 to none.
+
+In the first ten minutes after hour-old history, with real neighbours, calibration was over 0.03 in 7 of the 12 runs for the alarm and 3 for the shared model.
+The worst were 0.064 and 0.059, both for air.
+
+One core, 10,000 made-up sensors, each asked about 100 times a second, on a machine so busy that runs differed twofold. Medians of three, run in turn, for bays, docks and rivers:
+
+| | Alarm | Shared model |
+|---|---|---|
+| A cached probability in calm, ns | 2.8, 2.8, 4.0 | 3.5, 4.6, 2.9 |
+| Just after a front | 4.8, 5.6, 8.4 | 5.4, 7.5, 5.6 |
+| Five minutes on | 4.2, 5.1, 8.1 | 3.9, 4.8, 3.7 |
+| An uncached one in calm, ns | 115, 234, 408 | 322, 721, 348 |
+| Just after a front | 738, 1,069, 1,891 | 681, 1,469, 840 |
+| Learning a reading in calm, µs | 6.4, 7.3, 12.2 | 9.9, 16.7, 7.9 |
+
+So a storm costs about twice a calm, partly because calm became dearer: bays and docks nearly always have some unlikely course in mind.
+
+We aimed at a third of the alarm's constants, and have 61 named ones for its 93, in about as many lines.

@@ -175,7 +175,8 @@ final class Chances {
         }
     }
 
-    @Nullable Estimate estimate(int slot, long atMillis) {
+    @Nullable
+    Estimate estimate(int slot, long atMillis) {
         Desk desk = rows.deskOf(slot);
         synchronized (desk) {
             if (!desk.loadLast(slot)) {
