@@ -91,3 +91,26 @@ tuned city went from 5.01, as defined, to 4.80. A factor of 8 was 2% better agai
 Bisection would need about nine runs to come within 2% over a knob's range. Error is close to a power of each knob, so the
 tuner uses the secant method on logarithms, and took three to seven runs for the model-free baselines. On a small city, a run
 can fail by chance right beside one that passes with 13% to spare, and the first tuner stopped there. It now strides on.
+
+## The armed baselines were too weak twice
+
+On `day-armed`, seed 12, in contacts a sensor-hour:
+
+| | `report-all` | Its rivers | `report-demand` |
+|---|--:|--:|--:|
+| First version | 1.15 | 1.87 | 0.88 |
+| A high price also slows the retries of silent sensors | 1.04 | 1.85 | |
+| Every read carries the arm; levels from 0.00001 to 0.004 | 0.95 | 1.08 | 0.72 |
+
+An arm on a river lasts an hour, so 1.87 was suspect. We guessed at gauges in gaps being retried, and changed that without looking. It helped the
+air, but the river traces have almost no gaps. Counting reports apart showed 1.78 *reads* an hour: when an arm ran out, a query usually had the sensor
+read for its age before the sweep armed it again. Either flaw would have handed the product a win over these baselines.
+
+Bays still use only half of their allowed error at the best level, and the next level costs more. A level that knew each sensor's rate of change might
+do better, but that is no longer the stated baseline.
+
+## `band` held to the same gates
+
+`band-gated` must pass `quality`, `abstaining` and `slices`, each hour with a tenth to spare as the hourly rule gives us. It is spared `calibration` and
+`tails`, which its setting cannot mend, and `verification`. Its error is not monotonic in the setting (0.94 at 0.0084, 1.15 at 0.0090), so the tuned figure
+is good to a few percent. Both `band` rows in the results were measured with the forecasts of 377a048, the first with the shared model.

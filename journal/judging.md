@@ -49,6 +49,14 @@ was one, and disagreed with replays. In its place a run can keep some kinds (`--
 side. Keeping the same sensors while leaving kinds out would have needed a case in the loader, the audit and the checker. A smaller city
 with the same places and rates needed none.
 
+`stress` on two hours of `harborline-day` with quick models, in seconds, three times in turn on a busy machine:
+
+| Whole city, 3 servers | Bays alone, 1 server | Docks | Air | Rivers |
+|---|---|---|---|---|
+| 167, 166, 162 | 40, 38, 35 | 41, 37, 42 | 27, 24, 34 | 19, 18, 26 |
+
+That is four to eight times as fast for one kind, and no less CPU for all four. The whole replay, which published figures need, did not get faster.
+
 In the scorer, a third of the time was cache misses in the traces. It now keeps each value until the next change.
 
 ## A check for 1,000 machines
