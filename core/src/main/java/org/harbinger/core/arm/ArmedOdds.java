@@ -27,10 +27,13 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
     private static final float LOST_AT_ONCE = 0.003f;
 
     private static final float LOST_IN_MILLIS = 200 * 3_600_000f;
-    /** The part of reports that a crowded gateway misses until their sensors have earned a repeat, and for good. */
-    private static final float LOST_IN_A_CROWD = 0.4f;
+    /** The part of reports that a crowded gateway misses: at the time, until each sensor has earned a repeat, and for good. */
+    private static final float LOST_IN_A_CROWD = 0.6f;
 
-    private static final float LOST_AFTER_A_CROWD = 0.05f;
+    private static final float LOST_AFTER_A_CROWD = 0.08f;
+    private static final float LOST_TO_A_CROWD = 0.01f;
+    /** A crowd means that many sensors are crossing, which their forecasts may not know yet. */
+    private static final float LEAST_RISK_IN_A_CROWD = 0.05f;
     /** A sensor's last saved transmission may be lost, or may have gone on a repeat that nobody heard. */
     private static final float LOST_WITH_NO_SPARE = 0.08f;
     /** Whatever cost a sensor its arm or its gateway may have moved it too, however sure its forecast is. */
@@ -101,13 +104,23 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
     }
 
     private float watchedRisk(HeldArm arm, float plainRisk, float ageMillis, long nowMillis) {
-        boolean repeated = nowMillis - arm.terms().gapMillis() > arm.crowdedUntilMillis();
-        float crowd = arm.crowdedUntilMillis() == 0 ? 0 : repeated ? LOST_AFTER_A_CROWD : LOST_IN_A_CROWD;
+        float crowd = lostToCrowds(arm, nowMillis);
+        float leastRisk = nowMillis < arm.crowdedUntilMillis() ? LEAST_RISK_IN_A_CROWD : LEAST_RISK_IF_LOST;
         float unheard = Math.min(1, (float) arm.blindMillisAt(nowMillis) / ageMillis + crowd);
         float late = Math.min(1, DELAY_MILLIS / ageMillis + (arm.hasNoSpare(nowMillis) ? LOST_WITH_NO_SPARE : 0));
         float lost = Math.min(1, unreliability() * usuallyLost(ageMillis));
         float ifHeard = lost * riskIfLost(plainRisk) + (1 - lost) * late * plainRisk;
-        return unheard * Math.max(plainRisk, LEAST_RISK_IF_LOST) + (1 - unheard) * ifHeard;
+        return unheard * Math.max(plainRisk, leastRisk) + (1 - unheard) * ifHeard;
+    }
+
+    private static float lostToCrowds(HeldArm arm, long nowMillis) {
+        if (arm.crowdedUntilMillis() == 0) {
+            return 0;
+        }
+        long sinceMillis = nowMillis - arm.crowdedUntilMillis();
+        return sinceMillis < 0
+                ? LOST_IN_A_CROWD
+                : sinceMillis <= arm.terms().gapMillis() ? LOST_AFTER_A_CROWD : LOST_TO_A_CROWD;
     }
 
     private static float riskIfLost(float plainRisk) {

@@ -39,10 +39,10 @@ class ArmedOddsTest implements ShardSearch.Odds {
         assertThat(odds.limitMillis(0, Range.atLeast(5), HOUR_MILLIS)).isEqualTo(HOUR_MILLIS * 3 / 2);
 
         arms.set(0, ARM.heard(HOUR_MILLIS, true));
-        assertThat(chance(Range.atLeast(5), HOUR_MILLIS)).isCloseTo(0.84f, within(0.01f));
+        assertThat(chance(Range.atLeast(5), HOUR_MILLIS)).isCloseTo(0.76f, within(0.01f));
         arms.set(0, ARM.heard(HOUR_MILLIS, true).heard(HOUR_MILLIS, false));
-        assertThat(chance(Range.atLeast(5), HOUR_MILLIS + GAP_MILLIS)).isCloseTo(0.84f, within(0.01f));
-        assertThat(chance(Range.atLeast(5), 2 * HOUR_MILLIS)).isCloseTo(0.98f, within(0.01f));
+        assertThat(chance(Range.atLeast(5), HOUR_MILLIS + GAP_MILLIS)).isCloseTo(0.965f, within(0.01f));
+        assertThat(chance(Range.atLeast(5), 2 * HOUR_MILLIS)).isCloseTo(0.992f, within(0.003f));
     }
 
     @Test
