@@ -1,13 +1,13 @@
 # Clients that do not make an overload worse
 
 At twice capacity, plain HTTP got 27,500 whole answers a second and our Java client 868. It needed a connection for each request,
-cancelled by closing it, and retried at once. Current figures are in [the results](../docs/results.md#wait-and-overload).
+cancelled by closing it, and retried at once. Current figures are in [the results](../docs/results.md#wait-and-overload). They are of 9050210, but for the slower Java run and packet loss (8fe009a), and JavaScript (b6925d0).
 
 ## The transport
 
 The policy (`Call`, `ServerLink`, `Delivery`) sees only a `Transport`: a thread, two clocks, and lines to servers. The simulation gives it
 one too, so burn seeds run the real failover and demotion, on the bytes of the servers' own encoder. Answers that nobody judges travel
-there without their rows, to keep replays cheap.
+there without their rows, so the client and both codecs take 3% of the simulation's thread in `harborline-day`.
 
 | Question | Choice, and why |
 |---|---|
