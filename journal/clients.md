@@ -1,7 +1,7 @@
 # Clients that do not make an overload worse
 
 At twice capacity, plain HTTP got 27,500 whole answers a second and our Java client 868. It needed a connection for each request,
-cancelled by closing it, and retried at once. Current figures are in [the results](../docs/results.md#wait-and-overload). They are of 9050210, but for the slower Java run and packet loss (8fe009a), and JavaScript (b6925d0).
+cancelled by closing it, and retried at once. Current figures are in [the results](../docs/results.md#wait-and-overload). They are of 9050210, but for the slower Java run (8fe009a), packet loss (7bb9192) and JavaScript (b6925d0).
 
 ## The transport
 

@@ -99,8 +99,8 @@ snapshot of the columns themselves would be the real cure, and is a new format.
 At 8fe009a three servers used 10.9 of their 12 cores for that rate, so two could not carry it, and a split or a bulk load tipped them into shedding. No change
 to failover can mend that. At 8,000 a second (9050210) they still used 7.4, so much of the cost does not depend on the queries.
 
-There, 589 of 341,450 no-wait queries took over 100 ms. 546 of them came in the first second of the pause or the cut: they are those for the lost server's shards, which wait
-out the 200 ms of patience and a second opinion. 29 came as the kill began. The other 14 took at most 114 ms, around the split, the start of the bulk load and the restart, and we did not
+There, 590 of 341,450 no-wait queries took over 100 ms. 546 of them came in the first second of the pause or the cut. By their times, they are those for the lost server's shards, which wait
+out the 200 ms of patience and a second opinion. 29 came as the kill began. The other 15 took at most 114 ms, around the split, the start of the bulk load, the restart and the end, and we did not
 trace them. In the simulation, where work takes no time, a split and a bulk load leave the p99 at 1.4 ms, so their 36 and 52 ms are CPU time or waits for it. The client's hedge went from
 100 to 70 ms, since a server that is cut off answers health checks, and a third of the first 200 ms of queries then waited just over 100.
 
