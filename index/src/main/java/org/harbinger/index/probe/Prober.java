@@ -70,7 +70,7 @@ public final class Prober implements Reads {
     private final ServerClock clock;
     private final GatewayPort port;
     private final Supplier<Topology> topology;
-    private final Reign reign;
+    private final LeaderTerm term;
     private final Waiters waiters;
     private final Cancellable planning;
     private final GatewayLinks links;
@@ -107,7 +107,7 @@ public final class Prober implements Reads {
         this.topology = topology;
         this.links = new GatewayLinks(reignId, port, topology);
         this.settlement = new Settlement(links, close -> nextEntry.addCloses(close));
-        this.reign = new Reign(reignId, group, clock);
+        this.term = new LeaderTerm(reignId, group, clock);
         this.waiters = new Waiters(group.loop(), this::queueFlush);
         this.planning = group.loop().repeat(PLAN_PERIOD_NANOS, this::plan);
         this.settledMillis = monotonicMillis() - SETTLE_PERIOD_MILLIS;
@@ -127,22 +127,22 @@ public final class Prober implements Reads {
     public void stop() {
         stopped = true;
         planning.cancel();
-        port.leave(reign.id());
+        port.leave(term.id());
     }
 
     /** Call as each entry of contacts is applied. */
     public void applied() {
-        reign.follow(state.time());
+        term.follow(state.time());
     }
 
-    /** Shard time now, or null until the log shows this prober's reign. Any thread. */
+    /** Shard time now, or null until the log shows this prober's term. Any thread. */
     public @Nullable Vouch vouch() {
-        return reign.vouch();
+        return term.vouch();
     }
 
-    /** Shard time; 0 until the log shows this prober's reign. */
+    /** Shard time; 0 until the log shows this prober's term. */
     public long tickMillis() {
-        return reign.tickMillis();
+        return term.tickMillis();
     }
 
     /** The log has closed this sensor's charge. */
@@ -165,9 +165,9 @@ public final class Prober implements Reads {
     /** Offers a query's wants to the planner, and waits for those that are being read. */
     public CompletableFuture<ReadsReply> request(AskReads ask, long arrivedNanos) {
         if (!beginTask()) {
-            return CompletableFuture.failedFuture(Patience.notYet("the shard's leader has yet to begin its reign"));
+            return CompletableFuture.failedFuture(Patience.notYet("the shard's leader has yet to begin its term"));
         }
-        return new Petition(this, ask, Math.floorDiv(arrivedNanos, 1_000_000)).start();
+        return new AwaitedReads(this, ask, Math.floorDiv(arrivedNanos, 1_000_000)).start();
     }
 
     /** Whether a query with this much time left should try a busy gateway again, after {@link #BUSY_PAUSE_NANOS}. */
@@ -274,12 +274,12 @@ public final class Prober implements Reads {
 
     /** Reads the clocks, the map and the gateways' reports. False if this prober may not act. */
     boolean beginTask() {
-        if (stopped || !reign.establish(state.time(), this::plan)) {
+        if (stopped || !term.establish(state.time(), this::plan)) {
             inbox.clear();
             return false;
         }
         nowMillis = monotonicMillis();
-        tickMillis = reign.tickMillis();
+        tickMillis = term.tickMillis();
         links.followMap(nowMillis);
         for (Arrival arrival = inbox.poll(); arrival != null; arrival = inbox.poll()) {
             if (links.hear(arrival.report, Math.min(arrival.atMillis, nowMillis))) {
@@ -367,7 +367,7 @@ public final class Prober implements Reads {
             transmit(charges, List.of());
             return;
         }
-        reign.commit(entry, table.change())
+        term.commit(entry, table.change())
                 .whenComplete((seqs, failure) -> transmit(charges, failure == null ? seqs : List.of()));
     }
 

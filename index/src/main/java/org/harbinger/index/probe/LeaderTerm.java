@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  * One spell of leadership: its shard time, and its entries in the log.
  *
  * <p>Shard time goes on from the last tick in the log at the rate of this process's monotonic clock, starting when the
- * reign's first entry is applied. It therefore never runs ahead of true time, and stands still between leaders. Each
- * entry names its reign, so one whose tick was read under an earlier reign changes nothing.
+ * term's first entry is applied. It therefore never runs ahead of true time, and stands still between leaders. Each
+ * entry names its term, so one whose tick was read under an earlier term changes nothing.
  *
  * <p>It stands still through a suspend too, so no ledger refills, and no reading from before one is vouched for.
  */
-final class Reign {
-    /** Where this reign's clock began, and the first tick that belongs to it. */
+final class LeaderTerm {
+    /** Where this term's clock began, and the first tick that belongs to it. */
     private record Start(long tickMillis, long nanos, long reignStartMillis) {
         long tickMillisAt(long nowNanos) {
             return tickMillis + (nowNanos - nanos) / 1_000_000;
@@ -36,7 +36,7 @@ final class Reign {
     private boolean opening;
     private volatile @Nullable Start start;
 
-    Reign(long id, Group group, ServerClock clock) {
+    LeaderTerm(long id, Group group, ServerClock clock) {
         this.id = id;
         this.group = group;
         this.clock = clock;
@@ -46,7 +46,7 @@ final class Reign {
         return id;
     }
 
-    /** Starts the clock once the log shows this reign, and proposes the entry that opens it until then.
+    /** Starts the clock once the log shows this term, and proposes the entry that opens it until then.
      * False also while civil time is in doubt, since a leader dates readings.
      */
     boolean establish(ShardTime time, Runnable onProgress) {
@@ -67,7 +67,7 @@ final class Reign {
         return start != null && !clock.isInDoubt();
     }
 
-    /** Stops the clock if the log now shows another reign. */
+    /** Stops the clock if the log now shows another term. */
     void follow(ShardTime time) {
         if (time.getReign() != id) {
             start = null;
@@ -79,7 +79,7 @@ final class Reign {
         return from == null ? 0 : from.tickMillisAt(clock.monotonicNanos());
     }
 
-    /** Shard time now, or null unless this reign is open. Any thread. */
+    /** Shard time now, or null unless this term is open. Any thread. */
     @Nullable
     Vouch vouch() {
         Start from = start;

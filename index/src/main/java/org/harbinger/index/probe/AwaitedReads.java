@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A busy gateway soon has room again, so reads refused for that are offered again from here. Sending the query back
  * would cost a round trip, a confirmation and a search for each try, and at a busy place those are most of the work.
  */
-final class Petition {
+final class AwaitedReads {
     /** After this the query searches again, since it wants other sensors as its time runs out. */
     private static final long MOST_HELD_MILLIS = 350;
 
@@ -32,7 +32,7 @@ final class Petition {
     private @Nullable SensorTable tableOfSlots;
     private boolean readMeanwhile;
 
-    Petition(Prober prober, AskReads ask, long arrivedMillis) {
+    AwaitedReads(Prober prober, AskReads ask, long arrivedMillis) {
         this.prober = prober;
         this.ask = ask;
         this.arrivedMillis = arrivedMillis;
