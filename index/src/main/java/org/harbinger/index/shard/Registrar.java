@@ -108,7 +108,10 @@ final class Registrar {
         if (table.has(slot, SensorTable.FROZEN)) {
             note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, point(row.getLat(), row.getLon()), null);
         }
-        if (table.lat(slot) == row.getLat() && table.lon(slot) == row.getLon()) {
+        // A place and attributes decide a search's scope, so listings under way must still find the old ones.
+        if (table.lat(slot) == row.getLat()
+                && table.lon(slot) == row.getLon()
+                && table.attributes(slot).equals(sensor.attributes())) {
             boolean sameGateway = table.gatewayId(slot).equals(row.getGateway());
             if (!sameGateway || row.getReadsPerHour() < table.readsPerHour(slot)) {
                 state.distrustArm(slot);

@@ -164,6 +164,32 @@ class SearchTest {
     }
 
     @Test
+    void laterPagesFilterByTheAttributesThatSensorsHadAtTheFirst() {
+        TestCluster cluster = new TestCluster(8, 3);
+        Random random = new Random(8);
+        List<Sensor> sensors = IntStream.range(0, 120)
+                .mapToObj(n -> TestCluster.sensor("d" + n, random).withAttributes(Map.of("odd", "" + n % 2)))
+                .toList();
+        cluster.await(cluster.registry().putAll(sensors));
+        cluster.settle();
+        Query odd = everything().withLimit(10).withWhere(Map.of("odd", "1"));
+        Answer page = cluster.search("s0", odd);
+
+        cluster.await(cluster.registry()
+                .putAll(IntStream.range(0, 120)
+                        .mapToObj(n -> sensors.get(n).withAttributes(Map.of("odd", "" + (n + 1) % 2)))
+                        .toList()));
+
+        List<String> listed = new ArrayList<>(ids(page));
+        while (page.nextCursor() != null) {
+            page = cluster.search("s1", odd.withCursor(page.nextCursor()));
+            listed.addAll(ids(page));
+        }
+        assertThat(listed).doesNotHaveDuplicates().hasSize(60).allMatch(id -> id.matches(".*[13579]"));
+        assertThat(ids(cluster.search("s2", odd.withLimit(200)))).hasSize(60).allMatch(id -> id.matches(".*[02468]"));
+    }
+
+    @Test
     void aReadThatWasJustRefusedKeepsNoOtherQueryWaitingForASecond() {
         TestCluster cluster = new TestCluster(7, 3);
         cluster.await(cluster.admin()
