@@ -145,6 +145,19 @@ No timeout helps, only more copies of the log or a weaker gate. The 360 first st
 
 None of them helps a cluster of three servers.
 
+## What the later seeds found
+
+| Seeds | Fault |
+|---|---|
+| 17 of 640 | A wiped server was given a shard before the map, and halted when it looked up the kind. |
+| 100097, 101309 | A backward step of the wall clock hid a suspend. |
+| 101055 | A new reason for failure was clamped to "will never work" on its way between servers. |
+| 100152 | Status left out the server that a group was moving to, so the simulated operator did not see what it waited for. |
+| 70016 | After a forced recovery in the middle of a move, the next step kept the destroyed server. |
+
+The passing batches ran on an unlanded forerunner of 9640873 (300 seeds), 5ea2cc1 less a lint fix (400), d7bdc35 (300) and 42c82a0 (900). The restart figures are of the
+second of those and of 94f51c0.
+
 ## What is left
 
 - A second failure within 5 s of the first, or a power cut after which one machine does not boot, waits for that machine or the operator.
