@@ -114,3 +114,5 @@ do better, but that is no longer the stated baseline.
 `band-gated` must pass `quality`, `abstaining` and `slices`, each hour with a tenth to spare as the hourly rule gives us. It is spared `calibration` and
 `tails`, which its setting cannot mend, and `verification`. Its error is not monotonic in the setting (0.94 at 0.0084, 1.15 at 0.0090), so the tuned figure
 is good to a few percent. Both `band` rows in the results were measured with the forecasts of 377a048, the first with the shared model.
+
+The plot in the manual joins the separate runs above to one replay of 743e5d7 on one server, with the same seed and queries (3.50 contacts).
