@@ -55,6 +55,11 @@ final class Courses {
         return beam;
     }
 
+    /** The time that its last few readings have left unseen. */
+    float unwatchedSeconds() {
+        return unwatchedSeconds;
+    }
+
     long readMillis() {
         return readMillis;
     }

@@ -256,7 +256,7 @@ public final class Forecaster implements ShardSearch.Odds {
     /** What a reading of this sensor would teach about others, as the number of their reads that it is worth. */
     public float sharedWorth(int slot, long nowMillis) {
         District district = neighbours.districts.of(slot);
-        return district.outlook.worth(nowMillis, lastReadMillis(slot)) * district.slots.size();
+        return district.outlook.worth(slot, nowMillis, lastReadMillis(slot)) * district.slots.size();
     }
 
     /** From 0 in calm to 1 when most of a sensor's district has just moved together. */

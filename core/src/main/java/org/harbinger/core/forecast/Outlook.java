@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,18 +10,24 @@ import java.util.List;
  * @param courses copies of the few that matter, with weights that add up to one
  * @param doubt from 0 to 1, how much of what the district is doing now another reading would settle
  * @param turnsPerSecond the chance of a turn that no reading has shown, each second since {@code readMillis}
- * @param clarity how far one reading goes toward telling a move from none
+ * @param patrolSeconds how long after {@code readMillis} it is due a patrol
  * @param disturbance from 0 to 1, how surely and how lately most of the district has moved
  */
 record Outlook(
-        List<Course> courses, float doubt, float turnsPerSecond, float clarity, long readMillis, float disturbance) {
+        List<Course> courses,
+        float doubt,
+        float turnsPerSecond,
+        float patrolSeconds,
+        long readMillis,
+        float disturbance) {
     static final Outlook CALM = new Outlook(List.of(), 0, 0, Float.MAX_VALUE, 0, 0);
 
     private static final int MOST_COURSES = 4;
     /** A district that nobody has read for this long is worth a few reads, or the first query after a storm would be misled. */
-    private static final float PATROL_SECONDS = 240;
+    private static final float PATROL_SECONDS = 180;
 
     private static final float PATROL_WORTH = 0.03f;
+    private static final int PATROL_ONE_IN = 32;
     private static final int AGES = 8;
     private static final long RECENT_MILLIS = 300_000;
     private static final float LEAST_WEIGHT = 0.002f;
@@ -75,7 +82,7 @@ record Outlook(
                 courses,
                 doubt > 0 ? Math.min(1, doubt) : 0,
                 clarity * belief.turnsPerSecond(nowMillis),
-                clarity,
+                PATROL_SECONDS / Maths.sqrt(clarity) - (1 - clarity) * belief.unwatchedSeconds(),
                 belief.readMillis(),
                 disturbance);
     }
@@ -122,12 +129,16 @@ record Outlook(
     }
 
     /** The share of the district's forecasts that a reading now is expected to put right. */
-    float worth(long nowMillis, long lastMillis) {
+    float worth(int slot, long nowMillis, long lastMillis) {
         if (lastMillis == Track.NEVER || Math.abs(nowMillis - lastMillis) < Courses.YOUNG_MILLIS / 2) {
             return 0; // It has no reading from before a turn to compare with.
         }
         float seconds = Math.min(Math.abs(nowMillis - readMillis), Profile.HOUR_MILLIS) / 1000f;
-        float neglect = Math.min(1, Maths.square(seconds / PATROL_SECONDS) / clarity) * PATROL_WORTH;
+        // Only a few sensors are on patrol at a time, or all would be read before the first could answer.
+        boolean onPatrol =
+                HashCommon.murmurHash3(((nowMillis / (long) (1000 * PATROL_SECONDS)) << 32) | slot) % PATROL_ONE_IN
+                        == 0;
+        float neglect = onPatrol && seconds > Math.max(PATROL_SECONDS / 8, patrolSeconds) ? PATROL_WORTH : 0;
         return Math.min(1, neglect + doubt + turnsPerSecond * seconds * Math.min(1, seconds / NOTICE_SECONDS));
     }
 }
