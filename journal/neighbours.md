@@ -46,7 +46,7 @@ beside its errors every 30 s. Nothing else found these. Figures are missed / fal
   and a plane for the delay, with "that step was the start of a slope", about 1.9 / 0.6 to 1.3. The alarm had 0.99 / 0.98, since it knew one pace for the
   whole shard, but was twice as overconfident in its tails. **This is a loss.** Districts of 100 gave 1.68 / 0.53; we had one run of it, and did not adopt it.
 - **We dropped the patrol,** thinking that `max_age_s` bounds an unasked storm. It does, but at two hours for bays. It is back as one term of a read's worth.
-  In the test town it needs 8 minutes for docks, where the alarm's needed 5.
+  In the test town it is given 8 minutes, where the alarm's had 5. Its first version made every sensor of a district worth a read at once, and the planner read dozens.
 - **A NaN cost half an hour of everyone's runs.** A district that had been drawn but not yet read gave its worth as 0 / 0. Our rig compared that with a threshold
   and never noticed. The planner added it to every value, and so never read ahead there: false claims of 2.3% on generated docks, against 0.4%. We first
   switched off each new part in turn, which showed only that it was none of them. Switching off *learning* left no reads ahead at all, and that gave it away.
@@ -110,3 +110,15 @@ One core, 10,000 made-up sensors, each asked about 100 times a second, on a mach
 So a storm costs about twice a calm, partly because calm became dearer: bays and docks nearly always have some unlikely course in mind.
 
 We aimed at a third of the alarm's constants, and have 61 named ones for its 93, in about as many lines.
+
+## Storms under the new planner
+
+The figures in [the results](../docs/results.md#storm) are of e9e7c8f, before the patrol came back, which acts only in districts that nobody reads. Seed 13 was used in tuning.
+
+- The planner first gave a disturbed sensor 9 more reads an hour. On two seeds, docks and air then failed or nearly failed their slices and calibration, and with 30 they
+  were far better. But 30 would pass the limit of 60,000 a minute, so levels have 18.
+- **The alarm did better on `storm-fifth`'s calibration and gates:** it met them all, on its one seed, with the old planner and no `tails` gate. It knew the field's shapes.
+  What improved is the costliest minute, from 67,952 on `storm-front` to under 50,000 for the same storm in the smaller city. Those two are not the same run.
+- Docks in a storm are too doubtful, and so too often unchecked. `tails` fails because nothing hedges the seconds between a front and its first readings.
+- `storm-front` was started twice. The first run had the NaN. The second had made 5 simulated minutes in 16, catching up from hour-old history, and was stopped.
+- With real neighbours, air's calibration over 12 hours of seed 12 was 0.041, and 0.049 with moves switched off. We did not find the cause.
