@@ -231,3 +231,7 @@ have yet to apply, so a lease would mostly have taken the round anyway.
 
 **History.** With `max_age_s`, a trial's hour-old history left 64% of monitors and 71% of gauges unchecked, and every gateway full. Trials
 now get history up to their start, which is kinder than a steady state, since nothing is near its age limit.
+
+The figures in docs/results.md are of 5f43d4f, which also passed 120 new burn seeds (77001 to 77120). The changes above gained far less than the
+prototype's. On these machines one more JSON query costs us 460 µs, and Lucene about 360 through the same encoder and sockets, so those two are where
+the next large gain must lie. The other 2.3 cores are spent whatever the rate.
