@@ -102,3 +102,16 @@ Checked against draft-ietf-core-conditional-attributes as its editors have it, a
 
 The log holds each gateway's boot and condition, since silence counts only while the gateway listens. The same entry marks its sensors as cut off on
 every replica, so a query no longer even asks the leader for them. Before, a silent gateway looked busy, and a query tried it again until its wait was over.
+
+## The published runs
+
+The days and the lost server are of 9050210, on the five seeds that 6eb1d0f draws (32652, 330077, 407248, 541914, 651007), and the storm is of ff87e04. The
+planner and the forecasts changed after both. The five-poller rule for hours was not run. The tuning runs above from "Which arm" on had a fault in the
+forecasts, since mended, that stopped reads ahead in some districts.
+
+Air's calibration is what we could not hold. It moved between 0.028 and 0.056 with each change, because an armed fleet's middle bins are nearly all mute
+flutterers, and one correction for the end of a gap does not fit its start. We left it at 0.033 to 0.046. In `day-half-armed` the fault is elsewhere: unarmed monitors
+were as far off in `day-neighbours`, with no arms at all (0.096 at d937591).
+
+Earlier storms, with an hour of warm-up, made 31,999 and 31,532 contacts above calm and offered 3.4 times capacity; they missed calibration from 2 minutes for two and three kinds.
+An earlier lost server made 1.095 times the contacts. Of 200 burn seeds with arms, 199 passed; the other found a fault in moving replicas, since mended.
