@@ -23,7 +23,7 @@ with its own ledger. Ten hours from 04:00:
 | Least gap, as stock CoAP has it | 1.50 | 2.51 | 1.85 | 3.49 |
 | Gap and a burst of 3 | 0.64 | 0.33 | 0.38 | 1.82 |
 
-The first two rows' planners were a few commits apart. **The burst is most of the gain, and a stock CoAP device does not have it.** Crossings
+The middle row ran later than the others, with newer forecasts. **The burst is most of the gain, and a stock CoAP device does not have it.** Crossings
 come in clusters, and a device that is mute after each misses just the ones that follow.
 
 Half of the budget goes to reads because a bucket of 15 an hour still holds two, so a lost read can be retried at once. Neither side needs the
