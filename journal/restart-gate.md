@@ -155,7 +155,7 @@ None of them helps a cluster of three servers.
 | 100152 | Status left out the server that a group was moving to, so the simulated operator did not see what it waited for. |
 | 70016 | After a forced recovery in the middle of a move, the next step kept the destroyed server. |
 
-The passing batches ran on an unlanded forerunner of 9640873 (300 seeds), 5ea2cc1 less a lint fix (400), d7bdc35 (300) and 42c82a0 (900). The restart figures are of the
+The passing batches ran on an unlanded forerunner of 9640873 (300 seeds), 5ea2cc1 less a lint fix (400), d7bdc35 (300), 42c82a0 (900) and 94f51c0 (400). The restart figures are of the
 second of those and of 94f51c0.
 
 ## What is left
