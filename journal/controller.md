@@ -59,7 +59,7 @@ with a quarter more surprises and errors a little up, raised no warning under th
 | A wider one, about as kept | 2.78 | 0.95, 0.96, 0.94 |
 
 - **The new controller saves nothing.** At equal use it costs bays about 4% more than the old stack, which used more of the allowance for false claims
-  and had `Upsets`. We kept it because it is one rule, and holds under truths that the old one was never fitted to.
+  and had `Upsets`. We kept it because it is one rule, steered by an estimate that can be checked.
 - We expected measured variance to be the whole margin. For bays it is the smaller part: the estimate's bias decides, and the margin sits near its ceiling.
 - For air the margin and the hourly boost are dear, since lumps are found after the fact. A boost of up to 30 cost 5.5, and up to 8 cost 4.9. No repayment
   and a boost of 2.5 saved 0.4 to 1.0, but the error of counts then used 0.93 to 0.95, and herds and quiet places need the boost.
@@ -97,6 +97,31 @@ With thin demand, 6.4% of bays were unchecked while an unchecked sensor could co
 
 Neighbours' air failed `quality` at 9.2 contacts however the controller was set. The one honest app was being rationed, which also hid its errors from the estimate.
 At a ration of 12 it passed at 11.1, and 18 changed nothing. Rationed apps' answers now count in the operator's figures, though in no price.
+
+## The old stack beside the new
+
+The figures in the manual are of 743e5d7. A first set of final runs was stopped after four minutes, unread, when the forecaster's fault came to light. The patrol of unread
+districts came later.
+
+The old stack is the commit before 19817e5: the old controls and the storm alarm, with `max_age_s`. Seed 12, all sources, one server, one run each.
+
+| Scenario | Stack | Bays | Docks | Air | Rivers | City | Gates that failed |
+|---|---|--:|--:|--:|--:|--:|---|
+| `harborline-day` | Old | 2.74 | 4.27 | 4.23 | 4.90 | 3.22 | One bay hour, by a hair |
+| | New | 2.91 | 4.80 | 5.07 | 4.51 | 3.50 | None |
+| `day-independent` | Old | 2.73 | 4.36 | 4.04 | 4.76 | 3.19 | None |
+| | New | 2.91 | 5.01 | 4.81 | 5.31 | 3.52 | None |
+| `day-neighbours` | Old | 2.93 | 4.21 | 7.75 | 9.97 | 4.13 | One river hour; `abstaining` and `tails` for air |
+| | New | 3.03 | 4.82 | 10.56 | 5.30 | 4.46 | River hours; `abstaining` for air |
+| `day-flood` | Old | 2.93 | 4.22 | 9.23 | 9.14 | 4.31 | `quality`, `abstaining` and `tails` for air; `slices` |
+| | New | 3.08 | 4.80 | 12.39 | 5.23 | 4.76 | Two river hours |
+
+**The new stack costs 8% to 10% more on every truth.** It buys margin: no hour of ten unseen days failed on the first two. It did not buy passing on `day-neighbours`, where it reads rivers half as
+often as the old stack and fails more of their hours. The margin's ceiling went from 0.6 to 0.7 for the bays' sake just before the final runs, with no tuning run after it. Docks pay for it: they used
+under 0.9 of their allowance at 4.3 contacts on the tuning seeds. Next we would find the 2% to 4% bias in the bays' poller, which would let the margin shrink for all.
+
+In a small city (40,000 sensors, a storm over 6,000), five times the queries during the storm took its costliest minute from 2,779 contacts above calm to 3,304. Both miss the proportionate 1,200, probably since
+each small shard's pace holds 512 reads in hand. A storm with a surge was not run at full size.
 
 ## Tests that changed
 
