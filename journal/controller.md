@@ -101,7 +101,7 @@ At a ration of 12 it passed at 11.1, and 18 changed nothing. Rationed apps' answ
 ## The old stack beside the new
 
 The figures in the manual are of 743e5d7. A first set of final runs was stopped after four minutes, unread, when the forecaster's fault came to light. The patrol of unread
-districts came later.
+districts came later. With it (46a822b), each kind of `harborline-day` run alone on seed 12 cost within 0.01 of the same run without.
 
 The old stack is the commit before 19817e5: the old controls and the storm alarm, with `max_age_s`. Seed 12, all sources, one server, one run each.
 
