@@ -293,6 +293,59 @@ So short a run cannot exercise the hourly budget: no sensor had more than 7 cont
 `burn --seeds 61001..61150` passes on the same commit, with 7,298 faults and a forced recovery in 55 seeds. It had 1,673,119 cases of freshness, 281,925 of completeness,
 1,052,468 of the budget, 79,056 of durability and 32,923,027 of monotonic reads. In 7 seeds a sensor reached 30 contacts in an hour.
 
+## A fifth check, on ada3309
+
+A fifth model that had written none of the product wrote a new driver and checker from the requirements and the manual. It read the
+tests, but took nothing from the lab's checker. Five servers with default settings and 500 MB heaps, and the field, ran on one busy machine. The city had
+6,000 sensors on recorded traces, with storms; 60% could be armed, except in the upgrades. Ten HTTP clients asked random servers, with gzip, paging, `fields`,
+`where`, `max_age_s` and `confidence=1`. Two Java sessions overlapped their searches, and three writers moved, removed and paused sensors and uploaded models.
+
+Faults came in a seeded order, some during a split: kills and pauses of one or two servers, a kill of all, a wiped or old folder, a death during a drain, a dead gateway and
+an HTTP/2 flood. One server also stayed dead for 13 s before another was restarted. From run C on, that other one could be wiped or old, or all the others were restarted.
+Each run ends with a restore into a new cluster, which is killed part of the way and run again. Runs B and E begin on the release, and keep its field and Java client after the upgrade.
+
+Violations are in brackets.
+
+| Cases | A: b6f5f0f, seed 7101 | B: b6f5f0f, 7102 | C: d74efce, 7103 | D: ada3309, 8201 | E: ada3309, 8202 |
+|---|--:|--:|--:|--:|--:|
+| Faults, each healed within 90 s | 30 | 15 | 58 | 21 | 19 |
+| A verified entry has a logged reading, in range and at most 5 s old | 45,125 | 55,368 | 78,598 | 27,329 | 53,659 |
+| A complete listing has every sensor | 24,755 | 17,397 | 44,027 (**1**) | 17,672 | 20,077 |
+| ... and with `where`, no other | 4,270 | 2,136 | 7,962 (**4**) | 3,150 | 2,459 |
+| An incomplete one with nothing `missing` has every sensor | 571 | 451 | 1,288 (**2**) | 371 | 628 (**2**) |
+| No answer is complete during a restore | 985 | 1,143 | 977 | 865 | 1,050 |
+| Reads keep to their bucket | 21,896 | 19,594 | 33,780 | 16,518 | 20,948 |
+| Reports keep to theirs | 378 | | 3,908 | 366 | |
+| Writes and models are read back | 5,166 | 2,727 | 10,992 | 4,157 | 4,061 |
+| Registrations, after each fault | 198,000 | 114,000 | 366,000 | 144,000 | 138,000 |
+| Sequence numbers never fall | 1,417,064 | 951,405 | 3,097,036 | 671,875 | 1,070,278 |
+| `max_age_s` holds, within 2 s | 119,721 (**2**) | 63,938 | 219,079 (**4**) | 36,851 | 70,217 |
+
+Each of 29 faults planted in run B's record was caught. Two checks were first wrong: one forgot that imported history is evidence, and one misdated a page that a kill had cut.
+
+| Finding | Outcome |
+|---|---|
+| Later pages applied `where` to current attributes, so a complete listing lost or gained a sensor that changed meanwhile. | Fixed in 70cdefd. A direct case fails before it and passes after. |
+| An incomplete answer lists the sensors that a lagging replica knows. It can lack one whose write was acknowledged, with nothing in `missing`; in run C one also listed a sensor that had left the scope. | **Open.** `complete` is false, but the manual says only that the shard's sensors are listed. |
+| A report is dated when it is heard, so `age_s` was up to about 6 s too young. | Now in the manual |
+
+Not covered: a whole hour (no sensor had over 10 contacts, so only the buckets test the budget), network cuts, power loss, clocks, suspends, full disks,
+forced recovery, HTTPS, real CoAP devices, the order of `top`, the quality of forecasts, and a large city.
+
+### Tests changed since 47b4fe5
+
+| Test | Verdict |
+|---|---|
+| The burn, the lab's checker, the blackout drill, `SensorFaultsTest`'s clock case | Stricter |
+| `RestartGateTest`'s dead learner, `RecoveryTest`'s lost partition, `ReleasedDataTest`, `EchoWindowTest` | As strict |
+| `AdmissionTest` and `RoomTest`, replaced by `FairQueueTest` | As strict, but it has no case for a cap on requests under way |
+| `RationingTest`'s floor, `PlannerTest`'s busiest bay, `StormTest`'s old local shift | Were weaker, and are restored. The ration is tested at 8, not at its default of 12. |
+| `PaymentTest`'s bad hour, `CountsTest`'s falling weight | Were deleted. `MultiplierTest` has both again, with other figures. |
+| `StormTest`'s patrol and habits | **Weaker:** 8 minutes for 5, and 2% of habits may change where none could |
+| `ReleasedModelsTest`'s storm | **Weaker:** a stored storm is dropped, as the changelog says |
+| `QualityTest`'s warning, new since the release | **Loosened** after it failed: another workload, and no comparison with the true error |
+| `ArmsTest`'s crowd, `LearningTest`'s spikes, both new | Their workloads changed: a fresh read is added, and the town is three times as large. Their limits stay. |
+
 ## Were the fault tests weakened?
 
 **The burn was too weak, and is now stricter (015cab4).** It had gone from 100 sensors at 25 contacts an hour in every seed
