@@ -14,10 +14,6 @@ public final class Launched implements AutoCloseable {
     private final Iterator<String> lines;
     private final StringBuilder output = new StringBuilder();
 
-    Launched(String... arguments) throws IOException {
-        this(Map.of(), arguments);
-    }
-
     public Launched(Class<?> main, String... arguments) throws IOException {
         this(main, Map.of(), arguments);
     }

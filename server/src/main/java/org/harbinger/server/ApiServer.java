@@ -2,9 +2,7 @@ package org.harbinger.server;
 
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Query;
@@ -31,14 +29,6 @@ public final class ApiServer implements AutoCloseable {
     private final List<Route> routes = new ArrayList<>();
     private final HttpFront front;
     private final IndexNode node;
-
-    ApiServer(RealHost host, IndexNode node, StandInToken standIn) {
-        this(host, node, standIn, Origins.NONE);
-    }
-
-    static SslContext tls(Path certificates, Path key) throws IOException {
-        return Https.load(certificates, key, Instant.now());
-    }
 
     /** The node must run on {@code host}'s loops. */
     public ApiServer(RealHost host, IndexNode node, StandInToken standIn, Origins origins) {

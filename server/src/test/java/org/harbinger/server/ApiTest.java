@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,7 @@ class ApiTest {
         host = RealHost.start(2, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
         node = IndexNode.start(host, new NodeConfig("s1", freeAddress(), "", "", Map.of()));
         standIn = StandInToken.load(folder);
-        server = new ApiServer(host, node, standIn);
+        server = new ApiServer(host, node, standIn, Origins.NONE);
         url = "http://127.0.0.1:" + server.listen(HostPort.parse("127.0.0.1:0"), null);
         openApi = new OpenApi(fetch("GET", "/openapi.yaml", "", Map.of()).body());
         call(200, "GET", "/healthz", "", Map.of());
@@ -343,8 +344,8 @@ class ApiTest {
                 .buildSelfSigned();
         Path certificate = Files.writeString(folder.resolve("cert.pem"), bundle.getCertificatePEM());
         Path key = Files.writeString(folder.resolve("key.pem"), bundle.getPrivateKeyPEM());
-        try (ApiServer secure = new ApiServer(host, node, standIn)) {
-            int port = secure.listen(HostPort.parse("127.0.0.1:0"), ApiServer.tls(certificate, key));
+        try (ApiServer secure = new ApiServer(host, node, standIn, Origins.NONE)) {
+            int port = secure.listen(HostPort.parse("127.0.0.1:0"), Https.load(certificate, key, Instant.now()));
             try (HarbingerClient client = HarbingerClient.to("https://127.0.0.1:" + port)
                     .trust(certificate)
                     .build()) {
