@@ -1,8 +1,10 @@
 package org.harbinger.core.plan;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.harbinger.api.Area;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
@@ -47,6 +49,7 @@ final class Samples {
                 .addAllArea(numbers(query.area()))
                 .setMin(query.range().min())
                 .setMax(query.range().max())
+                .setWhere(ByteString.copyFrom(query.where().packed()))
                 .setTop(top)
                 .setSensors(scope.size())
                 .setMayWait(query.waitMillis() > 0)
@@ -65,9 +68,12 @@ final class Samples {
             default -> Area.EVERYWHERE;
         };
         Range range = new Range(sample.getMin(), sample.getMax());
-        return sample.getTop() > 0
+        Query query = sample.getTop() > 0
                 ? Query.of(kind.name(), area, range, Mode.TOP).withLimit(sample.getTop())
                 : Query.of(kind.name(), area, range, Mode.RELIABLE);
+        return sample.getWhere().isEmpty()
+                ? query
+                : query.withWhere(Attributes.ofPacked(sample.getWhere().toByteArray()));
     }
 
     private static List<Double> numbers(Area area) {

@@ -133,6 +133,7 @@ final class Study {
             search.scope(query, nowMillis, scope);
         } else {
             search.findUnmeasured(query.area(), scope);
+            search.filter(query, 0, scope);
         }
         Part part = PARTS[sample.getPart()];
         boolean patient = sample.getMayWait() && Waiting.isWorthwhile(query, scope, part, prices);
@@ -168,6 +169,7 @@ final class Study {
         }
         if (Stakes.leavesOutUnseen(query, scope)) {
             search.findUnmeasured(query.area(), scope);
+            search.filter(query, 0, scope);
             for (int i = 0; i < scope.size(); i++) {
                 int slot = scope.slots()[i];
                 if (luck < rations.weight(app, slot)) {

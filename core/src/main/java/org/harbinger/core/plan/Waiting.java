@@ -69,6 +69,7 @@ final class Waiting {
         if (leastChance == 0 && Stakes.leavesOutUnseen(query, scope)) {
             Scope area = AREA.get();
             search.findUnmeasured(query.area(), area);
+            search.filter(query, 0, area);
             for (int i = 0; i < area.size() && out.size() < Wants.MOST; i++) {
                 action.accept(area.slots()[i]);
             }

@@ -32,6 +32,19 @@ class PlannerTest {
     }
 
     @Test
+    void aQueryForSomeAttributesGetsOnlyTheirSensorsRead() {
+        Query anywhere = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.TOP)
+                .withLimit(30);
+        for (Query query : List.of(LISTING, NEAREST, anywhere)) {
+            Town asked = new Town(200);
+            List<Contact> contacts = asked.pass(3 * HOUR, query.withWhere(Town.CHARGER));
+
+            assertThat(contacts).filteredOn(c -> c.slot() == 40).hasSizeGreaterThan(20);
+            assertThat(contacts).filteredOn(c -> c.slot() % 10 != 0).allMatch(c -> c.purpose() == Purpose.SENTINEL);
+        }
+    }
+
+    @Test
     void aNearestQueryReadsOnlyWhileItWaitsAndOnlyWhatCanDecideIt() {
         town.pass(HOUR);
         List<Contact> contacts = town.pass(1, NEAREST);

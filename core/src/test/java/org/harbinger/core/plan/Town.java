@@ -2,6 +2,7 @@ package org.harbinger.core.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Town implements Reads {
     record Contact(long atMillis, int slot, Purpose purpose) {}
+
+    /** The attributes of every tenth bay. */
+    static final Map<String, String> CHARGER = Map.of("charger", "yes");
 
     private static final Kind KIND = Kind.PARKING_BAY;
     private static final double DEGREES_APART = 1e-4;
@@ -66,7 +70,10 @@ final class Town implements Reads {
         forecaster = new Forecaster(KIND, table);
         free = new boolean[bays];
         for (int bay = 0; bay < bays; bay++) {
-            forecaster.add(table.add(Sensor.of("bay" + bay, KIND.name(), "g", bay * DEGREES_APART, 0), 1));
+            forecaster.add(table.add(
+                    Sensor.of("bay" + bay, KIND.name(), "g", bay * DEGREES_APART, 0)
+                            .withAttributes(bay % 10 == 0 ? CHARGER : Map.of()),
+                    1));
             free[bay] = random.nextBoolean() && !still;
         }
         table.publish();
