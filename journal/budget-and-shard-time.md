@@ -15,7 +15,7 @@ bucket is a separate question, in [ledger.md](ledger.md).
 - **An open charge travels with its sensor.** The first design closed it at the source before a move. That makes a
   registration wait for the old gateway, which is exactly the machine that has died when an operator moves its
   sensors. Now the target closes it as a new leader would, and the write is acknowledged at once.
-- **Entries name their reign.** A tick read under one spell of leadership could otherwise be appended under a later one.
+- **Entries name their term.** A tick read under one spell of leadership could otherwise be appended under a later one.
 
 ## Traps
 

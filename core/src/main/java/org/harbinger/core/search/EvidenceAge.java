@@ -90,7 +90,7 @@ public final class EvidenceAge {
             return byWallMillis;
         }
         long byTickMillis = Math.max(0, vouch.tickMillis() - sentTickMillis);
-        boolean timed = byWallMillis == UNKNOWN_MILLIS && sentTickMillis >= vouch.reignStartMillis();
+        boolean timed = byWallMillis == UNKNOWN_MILLIS && sentTickMillis >= vouch.termStartMillis();
         return timed ? byTickMillis : Math.max(byWallMillis, byTickMillis - SKEW_MILLIS);
     }
 

@@ -6,16 +6,16 @@ import org.harbinger.api.Reading;
  * A leader's word on the time, by which any replica can bound the age of that leader's readings.
  *
  * @param tickMillis shard time, read by the leader
- * @param reignStartMillis readings sent before this tick were another process's, and have no known age
+ * @param termStartMillis readings sent before this tick were another process's, and have no known age
  * @param askedAtNanos this process's monotonic clock, no later than when the tick was read
  */
-public record Vouch(long tickMillis, long reignStartMillis, long askedAtNanos) {
+public record Vouch(long tickMillis, long termStartMillis, long askedAtNanos) {
     /** Five seconds, less slack for two clocks that may each be 0.1% off, and for rounding. */
     private static final long LIFE_MILLIS = Reading.VERIFIED_NANOS / 1_000_000 - 50;
 
     /** Whether a reading sent at this tick was still fresh when the leader was asked. */
     public boolean covers(long sentTickMillis) {
-        return sentTickMillis >= reignStartMillis && sentTickMillis > 0 && tickMillis - sentTickMillis < LIFE_MILLIS;
+        return sentTickMillis >= termStartMillis && sentTickMillis > 0 && tickMillis - sentTickMillis < LIFE_MILLIS;
     }
 
     /** When a reading that this {@link #covers} runs out, on this process's monotonic clock. */

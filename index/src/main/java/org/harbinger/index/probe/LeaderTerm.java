@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderTerm {
     /** Where this term's clock began, and the first tick that belongs to it. */
-    private record Start(long tickMillis, long nanos, long reignStartMillis) {
+    private record Start(long tickMillis, long nanos, long termStartMillis) {
         long tickMillisAt(long nowNanos) {
             return tickMillis + (nowNanos - nanos) / 1_000_000;
         }
@@ -50,11 +50,11 @@ final class LeaderTerm {
      * False also while civil time is in doubt, since a leader dates readings.
      */
     boolean establish(ShardTime time, Runnable onProgress) {
-        if (time.getReign() != id) {
+        if (time.getTerm() != id) {
             start = null;
             if (!opening) {
                 opening = true;
-                propose(Contacts.newBuilder().setOpensReign(true)).whenComplete((_, failure) -> {
+                propose(Contacts.newBuilder().setOpensTerm(true)).whenComplete((_, failure) -> {
                     opening = false;
                     if (failure == null) {
                         onProgress.run();
@@ -62,14 +62,14 @@ final class LeaderTerm {
                 });
             }
         } else if (start == null) {
-            start = new Start(time.getTickMs(), clock.monotonicNanos(), time.getReignStartMs());
+            start = new Start(time.getTickMs(), clock.monotonicNanos(), time.getTermStartMs());
         }
         return start != null && !clock.isInDoubt();
     }
 
     /** Stops the clock if the log now shows another term. */
     void follow(ShardTime time) {
-        if (time.getReign() != id) {
+        if (time.getTerm() != id) {
             start = null;
         }
     }
@@ -88,7 +88,7 @@ final class LeaderTerm {
         }
         long nowNanos = clock.monotonicNanos();
         long expiredTickMillis = from.tickMillisAt(clock.expiredThroughNanos() - Reading.VERIFIED_NANOS);
-        return new Vouch(from.tickMillisAt(nowNanos), Math.max(from.reignStartMillis, expiredTickMillis + 1), nowNanos);
+        return new Vouch(from.tickMillisAt(nowNanos), Math.max(from.termStartMillis, expiredTickMillis + 1), nowNanos);
     }
 
     /** Commits an entry with a tick read now, and gives the number of each of its charges. */
@@ -98,7 +98,7 @@ final class LeaderTerm {
 
     private CompletableFuture<List<Long>> propose(Contacts.Builder entry) {
         return group.propose(Command.newBuilder()
-                        .setContacts(entry.setReign(id))
+                        .setContacts(entry.setTerm(id))
                         .build()
                         .toByteString())
                 .thenApply(result -> Futures.parse(Applied.parser(), result).getSeqsList());

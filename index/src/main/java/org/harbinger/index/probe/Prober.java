@@ -94,7 +94,7 @@ public final class Prober implements Reads {
             Group group,
             Beat beat,
             ShardState state,
-            long reignId,
+            long termId,
             ServerClock clock,
             GatewayPort port,
             Supplier<Topology> topology) {
@@ -105,13 +105,13 @@ public final class Prober implements Reads {
         this.clock = clock;
         this.port = port;
         this.topology = topology;
-        this.links = new GatewayLinks(reignId, port, topology);
+        this.links = new GatewayLinks(termId, port, topology);
         this.settlement = new Settlement(links, close -> nextEntry.addCloses(close));
-        this.term = new LeaderTerm(reignId, group, clock);
+        this.term = new LeaderTerm(termId, group, clock);
         this.waiters = new Waiters(group.loop(), this::queueFlush);
         this.planning = group.loop().repeat(PLAN_PERIOD_NANOS, this::plan);
         this.settledMillis = monotonicMillis() - SETTLE_PERIOD_MILLIS;
-        port.listen(reignId, this::receive);
+        port.listen(termId, this::receive);
         state.contents().planner().lead(clock.wallMillis());
         group.loop().execute(this::plan);
     }

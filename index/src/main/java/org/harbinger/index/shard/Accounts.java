@@ -29,15 +29,15 @@ public final class Accounts {
 
     private Accounts() {}
 
-    /** Returns the number of each charge, or 0 where it was refused; nothing at all for an entry of a past reign. */
+    /** Returns the number of each charge, or 0 where it was refused; nothing at all for an entry of a past term. */
     static List<Long> apply(ShardState state, Contacts entry, Listener listener) {
-        if (!entry.getOpensReign() && entry.getReign() != state.time.getReign()) {
+        if (!entry.getOpensTerm() && entry.getTerm() != state.time.getTerm()) {
             return List.of();
         }
         ShardTime.Builder time = state.time.toBuilder();
-        if (entry.getReign() != state.time.getReign()) {
-            time.setReign(entry.getReign())
-                    .setReignStartMs(time.getTickMs() + 1)
+        if (entry.getTerm() != state.time.getTerm()) {
+            time.setTerm(entry.getTerm())
+                    .setTermStartMs(time.getTickMs() + 1)
                     .setTickMs(time.getTickMs() + 1);
             state.time = time.build();
             return List.of();

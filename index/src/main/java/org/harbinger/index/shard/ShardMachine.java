@@ -393,7 +393,7 @@ public final class ShardMachine implements StateMachine {
         Vouch vouch = current == null ? null : current.vouch();
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(vouch == null ? lastTickMillis : vouch.tickMillis())
-                .putLong(vouch == null ? Long.MAX_VALUE : vouch.reignStartMillis())
+                .putLong(vouch == null ? Long.MAX_VALUE : vouch.termStartMillis())
                 .array());
     }
 

@@ -65,10 +65,10 @@ class ShardStateTest {
     }
 
     @Test
-    void anEntryOfAPastReignChangesNothing() {
+    void anEntryOfAPastTermChangesNothing() {
         place(1, null);
         Accounts.apply(
-                state, Contacts.newBuilder().setReign(2).setOpensReign(true).build(), (_, _) -> {});
+                state, Contacts.newBuilder().setTerm(2).setOpensTerm(true).build(), (_, _) -> {});
         assertThat(apply(10, Contacts.newBuilder().addCharges(charge()))).isEmpty();
         assertThat(state.table.lastSeq(0)).isZero();
     }
@@ -167,7 +167,7 @@ class ShardStateTest {
                         Open.newBuilder().setKind(kind).setToCell(Cells.END).build())
                 .toState(new SplittableRandom(1), 0);
         Accounts.apply(
-                state, Contacts.newBuilder().setReign(1).setOpensReign(true).build(), (_, _) -> {});
+                state, Contacts.newBuilder().setTerm(1).setOpensTerm(true).build(), (_, _) -> {});
         return state;
     }
 
@@ -218,7 +218,7 @@ class ShardStateTest {
     private List<Long> apply(long tickMillis, Contacts.Builder entry) {
         return Accounts.apply(
                 state,
-                entry.setReign(1)
+                entry.setTerm(1)
                         .setTickMs(tickMillis)
                         .setSeenChange(state.table.change())
                         .build(),
