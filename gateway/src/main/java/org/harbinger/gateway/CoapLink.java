@@ -102,7 +102,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         }
         OptionalLong ageMillis = response.getType() == CoAP.Type.ACK ? OptionalLong.empty() : OptionalLong.of(0);
         Hold hold;
-        if (response.getOptions().hasObserve()) {
+        if (isObserved(response)) {
             hold = cancel ? Hold.UNKNOWN : Conditions.HOLD;
         } else if (response.isSuccess() || isAgainstConditions(response.getCode())) {
             hold = cancel ? Hold.CANCELLED : Hold.REFUSED;
@@ -151,29 +151,37 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         boolean answers = open != null
                 && (inAcknowledgement ? response.getMID() == open.messageId : open.acknowledged || observation == null);
         if (open != null && answers && exchanges.remove(key, open)) {
-            if (open.next != null && response.getOptions().hasObserve()) {
+            if (open.next != null && isObserved(response)) {
                 open.next.begin(response.getOptions().getObserve(), nowMillis());
                 observations.put(key, open.next);
             }
             socket.answer(response, from, true);
             open.response.complete(Optional.of(response));
         } else if (observation != null && !inAcknowledgement) {
-            notified(observation, response, from);
+            notified(key, observation, response);
         } else {
             socket.answer(response, from, false);
         }
     }
 
     /** A response without Observe, such as an error, means that the device has ended the observation (section 3.2). */
-    private void notified(Observation observation, Response response, SocketAddress from) {
-        boolean goesOn = response.getOptions().hasObserve();
+    private void notified(Key key, Observation observation, Response response) {
+        boolean goesOn = isObserved(response);
+        if (!goesOn) {
+            observations.remove(key, observation);
+        }
         reports.heard(
                 observation.sensor,
                 goesOn
                         ? observation.seqOf(response.getOptions().getObserve(), response.getMID(), nowMillis())
                         : observation.end(),
                 goesOn ? answerIn(response, OptionalLong.empty()) : Optional.empty(),
-                accepted -> socket.answer(response, from, accepted));
+                accepted -> socket.answer(response, key.device(), accepted));
+    }
+
+    /** An error ends an observation whatever its options say (section 4.2). */
+    private static boolean isObserved(Response response) {
+        return response.isSuccess() && response.getOptions().hasObserve();
     }
 
     private static Optional<Answer> answerIn(Response response, OptionalLong ageMillis) {

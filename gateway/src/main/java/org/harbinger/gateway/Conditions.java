@@ -29,9 +29,11 @@ final class Conditions {
         List<String> query = new ArrayList<>();
         // A boolean resource takes no limits, and reports each change anyway.
         if (!arm.getTwoState()) {
-            query.add("c.lt=" + decimal(arm.getEdges(0), RoundingMode.CEILING));
-            if (arm.getEdgesCount() > 1) {
-                query.add("c.gt=" + decimal(Math.nextDown(arm.getEdges(1)), RoundingMode.FLOOR));
+            List<Double> limits =
+                    arm.getEdgesList().stream().limit(HOLD.edges()).sorted().toList();
+            query.add("c.lt=" + decimal(limits.getFirst(), RoundingMode.CEILING));
+            if (limits.size() > 1) {
+                query.add("c.gt=" + decimal(Math.nextDown(limits.getLast()), RoundingMode.FLOOR));
             }
         }
         query.add("c.pmin=" + Math.ceilDiv((long) arm.getGapMs() * GAP_PERCENT, 100_000));

@@ -9,6 +9,9 @@ import java.util.List;
 final class Observation {
     private static final int HALF_OF_ALL_NUMBERS = 1 << 23;
     private static final long REORDERING_MILLIS = 128_000;
+    /** After this a device may use a message's id again (RFC 7252, 4.4). */
+    private static final long EXCHANGE_LIFETIME_MILLIS = 247_000;
+
     private static final int NONE = -1;
 
     final String sensor;
@@ -39,7 +42,9 @@ final class Observation {
                 || (number < observeNumber && observeNumber - number < HALF_OF_ALL_NUMBERS)
                 || number - observeNumber > HALF_OF_ALL_NUMBERS
                 || nowMillis - heardMillis > REORDERING_MILLIS;
-        if (newer && id != messageId) {
+        // A repeat may carry a later Observe number than its first copy did (RFC 7641, 4.4).
+        boolean repeat = id == messageId && nowMillis - heardMillis < EXCHANGE_LIFETIME_MILLIS;
+        if (newer && !repeat) {
             begin(observeNumber, nowMillis);
             messageId = id;
             end();

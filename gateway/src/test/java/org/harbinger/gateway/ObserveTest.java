@@ -132,14 +132,25 @@ class ObserveTest implements Radio.Listener {
 
             device.send(CoAP.Type.NON, 12, null, "1");
             assertThat(heard.take()).as("the device ended it").isEqualTo(new Heard(66, Reply.NONE));
+            device.send(CoAP.Type.CON, 13, 6, "4");
+            assertThat(device.receive().getType()).isEqualTo(CoAP.Type.RST);
+            assertThat(heard).isEmpty();
         }
+    }
+
+    @Test
+    void aMessageIdMarksARepeatOnlyUntilADeviceMayUseItAgain() {
+        Observation observation = new Observation("s", List.of(), 1, 63);
+        assertThat(observation.seqOf(5, 10, 0)).isEqualTo(2);
+        assertThat(observation.seqOf(6, 10, 3_000)).isEqualTo(2);
+        assertThat(observation.seqOf(7, 10, 330_000)).isEqualTo(3);
     }
 
     @Test
     void edgesKeepTheirSidesInADevicesFloats() {
         Arm.Builder arm = ARM.toBuilder().clearEdges();
         assertThat(Conditions.of(
-                        arm.clone().addAllEdges(List.of(0.5, Math.nextUp(12.0))).build()))
+                        arm.clone().addAllEdges(List.of(Math.nextUp(12.0), 0.5)).build()))
                 .startsWith("c.lt=0.5", "c.gt=12");
         assertThat(Conditions.of(
                         arm.clone().addAllEdges(List.of(Math.nextUp(0.0), 0.1)).build()))

@@ -36,9 +36,7 @@ public final class Accounts {
         }
         ShardTime.Builder time = state.time.toBuilder();
         if (entry.getTerm() != state.time.getTerm()) {
-            time.setTerm(entry.getTerm())
-                    .setTermStartMs(time.getTickMs() + 1)
-                    .setTickMs(time.getTickMs() + 1);
+            time.setTerm(entry.getTerm()).setTermStartMs(time.getTickMs() + 1).setTickMs(time.getTickMs() + 1);
             state.time = time.build();
             return List.of();
         }
