@@ -36,7 +36,7 @@ export class Results {
     const { complete, missing, next } = this.answer;
     return [
       !complete && "Incomplete answer: some servers are not answering, so their sensors are unchecked.",
-      missing.length > 0 && "Sensors inside the dashed boxes are missing altogether.",
+      missing.length > 0 && "Sensors inside the dashed boxes may be missing.",
       next && "There are too many sensors to draw them all. Narrow the area.",
     ]
       .filter(Boolean)

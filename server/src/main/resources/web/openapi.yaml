@@ -506,7 +506,7 @@ components:
         counts: {$ref: "#/components/schemas/Counts"}
         expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}
         complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer"}
-        missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no replica answered"}
+        missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no current replica answered"}
         next: {type: [string, "null"], description: "The next page's path and query"}
         sent_at: {type: string, format: date-time}
     GeoAnswer:
@@ -519,7 +519,7 @@ components:
         counts: {$ref: "#/components/schemas/Counts"}
         expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}
         complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer"}
-        missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no replica answered"}
+        missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no current replica answered"}
         next: {type: [string, "null"], description: "The next page's path and query"}
         sent_at: {type: string, format: date-time}
     Feature:

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
@@ -21,8 +22,9 @@ import org.harbinger.index.shard.Movers;
  * two parts hold is counted once.
  *
  * @param repeats the ids that are in more than one part
+ * @param inDoubt whether a sensor that was moving, anywhere in the area, may have been missed or counted twice
  */
-record Census(Parts parts, Counts counts, double expectedMatches, Set<String> repeats, boolean complete) {
+record Census(Parts parts, Counts counts, double expectedMatches, Set<String> repeats, boolean inDoubt) {
     private static final int MOST_ROUNDS = 5;
 
     /** Takes a census whose parts have up to {@code rowLimit} rows each. */
@@ -52,12 +54,12 @@ record Census(Parts parts, Counts counts, double expectedMatches, Set<String> re
                         if (inDoubt && round < MOST_ROUNDS) {
                             return round(round + 1);
                         }
-                        return withoutRepeats(parts, parts.complete() && !inDoubt, parts.movers(roundNanos));
+                        return withoutRepeats(parts, inDoubt, parts.movers(roundNanos));
                     });
         }
 
-        private CompletableFuture<Census> withoutRepeats(Parts parts, boolean complete, Set<String> suspects) {
-            Census raw = new Census(parts, parts.counts(), parts.expectedMatches(), Set.of(), complete);
+        private CompletableFuture<Census> withoutRepeats(Parts parts, boolean inDoubt, Set<String> suspects) {
+            Census raw = new Census(parts, parts.counts(), parts.expectedMatches(), Set.of(), inDoubt);
             if (parts.all().size() == 1 || (suspects.isEmpty() && parts.complete())) {
                 return CompletableFuture.completedFuture(raw);
             }
@@ -70,24 +72,24 @@ record Census(Parts parts, Counts counts, double expectedMatches, Set<String> re
                         // Without every shard's word, any suspect may turn up twice on later pages.
                         .thenApply(found -> found.complete()
                                 ? raw.lessRepeatsAmong(found)
-                                : new Census(parts, raw.counts, raw.expectedMatches, suspects, false));
+                                : new Census(parts, raw.counts, raw.expectedMatches, suspects, true));
             }
             return query.mode() == Mode.COUNT
                     ? CompletableFuture.completedFuture(raw)
-                    : forPagesInDoubt(parts, suspects);
+                    : forPagesInDoubt(parts, inDoubt, suspects);
         }
 
         /**
          * A replica that is not current may hold a sensor that left long ago, without knowing, and only a look at every
          * row shows which. If there are too many for that, its range is named as missing.
          */
-        private CompletableFuture<Census> forPagesInDoubt(Parts parts, Set<String> suspects) {
+        private CompletableFuture<Census> forPagesInDoubt(Parts parts, boolean inDoubt, Set<String> suspects) {
             if (rowLimit < Query.MAX_LIMIT && parts.counts().inScope() <= Query.MAX_LIMIT) {
                 return new Taker(gathering, query, map, ranges, Query.MAX_LIMIT, movesSeen).round(2);
             }
             Parts current = parts.currentOnly();
             return CompletableFuture.completedFuture(
-                    new Census(current, current.counts(), current.expectedMatches(), suspects, false));
+                    new Census(current, current.counts(), current.expectedMatches(), suspects, inDoubt));
         }
 
         /** Asks each shard which of some sensors it had at the change that its part showed. */
@@ -98,6 +100,14 @@ record Census(Parts parts, Counts counts, double expectedMatches, Set<String> re
                             Coordinator.rangesOf(query.kind(), part.fromCell(), part.toCell(), map),
                             range -> gathering.fetchOnly(query, range, part.change(), ids)));
         }
+    }
+
+    boolean complete() {
+        return !inDoubt && parts.complete();
+    }
+
+    List<Area.Box> missing(Area area) {
+        return inDoubt ? Coordinator.allOf(area) : parts.missing(area);
     }
 
     private Census lessRepeatsAmong(Parts found) {
@@ -113,7 +123,7 @@ record Census(Parts parts, Counts counts, double expectedMatches, Set<String> re
                 expected -= rows.probability(row) > 0 ? rows.probability(row) : 0;
             }
         }
-        return new Census(parts, corrected, Math.max(0, expected), twice, complete && found.complete());
+        return new Census(parts, corrected, Math.max(0, expected), twice, inDoubt);
     }
 
     /** The sensor's label may have changed since it was counted, in which case any that was counted will do. */

@@ -174,9 +174,14 @@ public final class Coordinator {
                 found.expectedMatches(),
                 found.rows(),
                 false,
-                List.of(Cells.bounds(query.area(), 0, Cells.END)),
+                allOf(query.area()),
                 found.nextCursor(),
                 found.sentAtMillis());
+    }
+
+    /** A whole area, as an answer's {@code missing}. */
+    static List<Area.Box> allOf(Area area) {
+        return List.of(Cells.bounds(area, 0, Cells.END));
     }
 
     private CompletableFuture<Answer> gather(Query query, Topology map, Gathering gathering) {
@@ -194,7 +199,7 @@ public final class Coordinator {
                         census.expectedMatches(),
                         new Rows(0),
                         census.complete(),
-                        census.parts().missing(query.area()),
+                        census.missing(query.area()),
                         null));
     }
 

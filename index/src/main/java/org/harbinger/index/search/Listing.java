@@ -64,7 +64,7 @@ final class Listing {
         int rowLimit = countFirst ? 0 : query.limit();
         return Census.take(gathering, query, topology, ranges, rowLimit).thenCompose(census -> {
             Parts parts = census.parts();
-            List<Area.Box> missing = parts.missing(query.area());
+            List<Area.Box> missing = census.missing(query.area());
             if (parts.counts().inScope() > rowLimit) {
                 return countFirst
                         ? laterPage(pin(census), missing)
@@ -182,7 +182,7 @@ final class Listing {
         return needed;
     }
 
-    private Answer page(Cursor cursor, Parts parts, @Nullable Pin firstUnasked, List<Area.Box> missing) {
+    private Answer page(Cursor cursor, Parts parts, @Nullable Pin firstUnasked, List<Area.Box> named) {
         Page page = Page.first(parts.rows(), query.limit());
         Set<String> unlisted = new TreeSet<>(cursor.getUnlistedMoversList());
         Set<String> listed = new TreeSet<>(cursor.getListedMoversList());
@@ -190,6 +190,8 @@ final class Listing {
         unlisted.removeAll(listed);
         boolean complete = parts.complete() && !cursor.getIncomplete();
 
+        // A cursor does not keep where an earlier page was incomplete.
+        List<Area.Box> missing = complete || !named.isEmpty() ? named : Coordinator.allOf(query.area());
         PagePosition after = page.left() + parts.rowsLeft() > 0
                 ? page.last()
                 : firstUnasked == null

@@ -25,13 +25,13 @@ record Parts(List<Part> all) {
         return true;
     }
 
-    /** The pieces of an area for which no replica answered. */
+    /** The pieces of an area for which no replica confirmed that it was current. */
     List<Area.Box> missing(Area area) {
         if (complete()) {
             return List.of();
         }
         return all.stream()
-                .filter(part -> part.standing() == Part.Standing.MISSING)
+                .filter(part -> part.standing() != Part.Standing.CURRENT)
                 .map(part -> Cells.bounds(area, part.fromCell(), part.toCell()))
                 .toList();
     }

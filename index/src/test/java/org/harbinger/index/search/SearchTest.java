@@ -289,7 +289,7 @@ class SearchTest {
     }
 
     @Test
-    void aCutOffServerListsWhatItHasAsUncheckedAndNamesTheRest() {
+    void aCutOffServerListsWhatItHasAsUncheckedAndNamesItsWholeArea() {
         TestCluster cluster = new TestCluster(3, 5);
         List<Sensor> sensors = cluster.register(300);
         cluster.runSeconds(60);
@@ -305,9 +305,9 @@ class SearchTest {
                 .isPositive();
         assertThat(IntStream.range(0, answer.rows().size())).noneMatch(answer.rows()::hasReading);
         assertThat(sensors)
-                .allMatch(sensor -> ids(answer).contains(sensor.id())
-                        || answer.missing().stream()
-                                .anyMatch(box -> new Shape(box).contains(sensor.lat(), sensor.lon())));
+                .as("what a lagging replica lists may differ from the registrations, so its area is named too")
+                .allMatch(sensor ->
+                        answer.missing().stream().anyMatch(box -> new Shape(box).contains(sensor.lat(), sensor.lon())));
     }
 
     @Test

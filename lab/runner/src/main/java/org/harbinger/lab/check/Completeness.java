@@ -2,6 +2,7 @@ package org.harbinger.lab.check;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Mode;
@@ -58,6 +59,7 @@ final class Completeness {
                 allowed.set(sensor);
             }
         }
+        BitSet excused = inMissingAreas(exchange);
         for (int page = 0; page < sensors.size(); page++) {
             int[] rows = sensors.get(page);
             for (int row = 0; row < rows.length; row++) {
@@ -70,10 +72,10 @@ final class Completeness {
                 listed.set(rows[row]);
             }
         }
-        if (exchange.request().query().mode() == Mode.RELIABLE && exchange.isWhole()) {
+        if (exchange.request().query().mode() == Mode.RELIABLE && !exchange.failed()) {
             for (int sensor : certain) {
-                if (!listed.get(sensor)) {
-                    return roster.sensors().id(sensor) + " is missing from an answer that calls itself complete";
+                if (!listed.get(sensor) && !excused.get(sensor)) {
+                    return roster.sensors().id(sensor) + " is missing from an answer that does not say so";
                 }
             }
         }
@@ -95,6 +97,18 @@ final class Completeness {
         int most = least + members.doubtful().length;
         boolean fits = least <= counts.inScope() && counts.inScope() <= most;
         return fits || !first.complete() ? null : "in_scope is " + counts.inScope() + ", not " + least + " to " + most;
+    }
+
+    private BitSet inMissingAreas(Exchange exchange) {
+        BitSet inside = new BitSet();
+        String kind = exchange.request().query().kind();
+        exchange.pages().stream()
+                .flatMap(page -> page.answer().missing().stream())
+                .distinct()
+                .map(box -> roster.scope(kind, box, exchange.askedMillis(), exchange.endedMillis()))
+                .flatMapToInt(found -> IntStream.concat(IntStream.of(found.certain()), IntStream.of(found.doubtful())))
+                .forEach(inside::set);
+        return inside;
     }
 
     private static boolean isComplete(Exchange exchange) {

@@ -5,6 +5,7 @@ import static org.harbinger.lab.evidence.Street.*;
 
 import java.util.List;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
@@ -148,9 +149,20 @@ class CheckerTest {
 
         @Test
         void acceptsAShortAnswerThatSaysSo() {
-            checker.exchange(Exchange.of(request(0, THREE), 0, answer(false, predicted(0)), 10));
+            checker.exchange(onlyTheFirst(List.of(new Area.Box(-180, -90, 180, 90))));
             assertKept();
             assertThat(checker.promises().completeness().checked()).isZero();
+        }
+
+        @Test
+        void catchesASensorDroppedOutsideTheMissingAreas() {
+            checker.exchange(onlyTheFirst(List.of(new Area.Box(100, 60, 101, 61))));
+            assertBroken(checker.promises().completeness(), "d1 is missing");
+        }
+
+        private static Exchange onlyTheFirst(List<Area.Box> missing) {
+            Rows rows = answer(false, predicted(0)).rows();
+            return Exchange.of(request(0, THREE), 0, new Answer(rows.counts(), 1, rows, false, missing, null, 0), 10);
         }
 
         @Test
