@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import org.harbinger.api.WireNames;
 import org.harbinger.lab.score.Errors;
 import org.harbinger.lab.score.Gates;
@@ -136,10 +137,17 @@ public final class ReportFiles {
     }
 
     private void putJumps(List<JumpBook.Verdict> jumps) {
+        put("jumps.longest_wrong_s", longest(jumps, JumpBook.Verdict::longestWrongS));
+        put("jumps.longest_unsure_s", longest(jumps, JumpBook.Verdict::longestUnsureS));
+        put("jumps.each", jumps);
+    }
+
+    private static Map<String, Double> longest(
+            List<JumpBook.Verdict> jumps, ToDoubleFunction<JumpBook.Verdict> seconds) {
         Map<String, Double> longest = new TreeMap<>();
         jumps.stream()
                 .filter(JumpBook.Verdict::seen)
-                .forEach(jump -> longest.merge(jump.kind(), jump.longestWrongS(), Math::max));
-        put("jumps.longest_wrong_s", longest).put("jumps.each", jumps);
+                .forEach(jump -> longest.merge(jump.kind(), seconds.applyAsDouble(jump), Math::max));
+        return longest;
     }
 }

@@ -21,7 +21,9 @@ import org.harbinger.lab.evidence.Sensors;
  *
  * <p>Each range is followed apart, in listings and in {@code top}. A spell runs to its last wrong answer, from the jump
  * or, once its range has had a right answer, from its first wrong one. An unchecked sensor is wrong whatever its
- * probability, except with {@code confidence=1}, where that is the label of all that is not verified.
+ * probability until it shows a reading from after the jump, since turning unchecked is not noticing. From then on it is
+ * judged by its probability, as everywhere else: an empty dock may have a bike a minute later, and an honest answer says so.
+ * With {@code confidence=1} it always is, as that is the label of all that is not verified.
  */
 public final class JumpBook {
     /**
@@ -29,47 +31,60 @@ public final class JumpBook {
      *
      * @param seen whether any answer was asked about an edge that it crossed
      * @param firstWrongS the longest of the spells that began with the jump
+     * @param longestUnsureS as {@code longestWrongS}, if every unchecked answer is taken as wrong
      */
-    public record Verdict(String kind, int sensor, boolean seen, double firstWrongS, double longestWrongS) {
+    public record Verdict(
+            String kind, int sensor, boolean seen, double firstWrongS, double longestWrongS, double longestUnsureS) {
         Verdict worse(Verdict same) {
             return new Verdict(
                     kind,
                     sensor,
                     seen || same.seen,
                     Math.max(firstWrongS, same.firstWrongS),
-                    Math.max(longestWrongS, same.longestWrongS));
+                    Math.max(longestWrongS, same.longestWrongS),
+                    Math.max(longestUnsureS, same.longestUnsureS));
         }
     }
 
     private record Question(Range range, boolean top) {}
 
-    private static final long RIGHT = Long.MIN_VALUE;
+    private static final class Spells {
+        static final long RIGHT = Long.MIN_VALUE;
 
-    private static final class Followed {
-        final Jump jump;
-        final Map<Question, Long> wrongSinceMillis = new HashMap<>();
+        final long jumpMillis;
+        final Map<Question, Long> sinceMillis = new HashMap<>();
         final Set<Range> everRight = new HashSet<>();
-        boolean seen;
-        long firstWrongMillis;
-        long longestWrongMillis;
+        long firstMillis;
+        long longestMillis;
 
-        Followed(Jump jump) {
-            this.jump = jump;
+        Spells(long jumpMillis) {
+            this.jumpMillis = jumpMillis;
         }
 
         void note(Question question, long sentMillis, boolean right) {
-            seen |= question.range().contains(jump.calm()) != question.range().contains(jump.level());
-            long since = wrongSinceMillis.getOrDefault(
-                    question, everRight.contains(question.range()) ? RIGHT : jump.atMillis());
+            long since = sinceMillis.getOrDefault(question, everRight.contains(question.range()) ? RIGHT : jumpMillis);
             if (right) {
                 everRight.add(question.range());
             }
             since = since == RIGHT ? sentMillis : since;
-            wrongSinceMillis.put(question, right ? RIGHT : since);
+            sinceMillis.put(question, right ? RIGHT : since);
             if (!right) {
-                longestWrongMillis = Math.max(longestWrongMillis, sentMillis - since);
-                firstWrongMillis = Math.max(firstWrongMillis, since == jump.atMillis() ? sentMillis - since : 0);
+                longestMillis = Math.max(longestMillis, sentMillis - since);
+                firstMillis = Math.max(firstMillis, since == jumpMillis ? sentMillis - since : 0);
             }
+        }
+    }
+
+    private static final class Followed {
+        final Jump jump;
+        final Spells wrong;
+        final Spells unsure;
+        boolean seen;
+
+        Followed(Jump jump) {
+            this.jump = jump;
+            wrong = new Spells(jump.atMillis());
+            unsure = new Spells(jump.atMillis());
         }
     }
 
@@ -97,11 +112,13 @@ public final class JumpBook {
                     boolean unchecked = entry != Statement.ABSENT
                             && statement.label(entry) == Label.UNCHECKED
                             && query.confidence() < 1;
-                    boolean matching = query.range().contains(truth.value(sensor, sentMillis));
-                    followed.note(
-                            new Question(query.range(), top),
-                            sentMillis,
-                            !unchecked && matching == statement.isClaimed(entry));
+                    boolean unnoticed = unchecked && !statement.showsReadingSince(entry, followed.jump.atMillis());
+                    Range range = query.range();
+                    boolean right = range.contains(truth.value(sensor, sentMillis)) == statement.isClaimed(entry);
+                    Question question = new Question(range, top);
+                    followed.seen |= range.contains(followed.jump.calm()) != range.contains(followed.jump.level());
+                    followed.wrong.note(question, sentMillis, right && !unnoticed);
+                    followed.unsure.note(question, sentMillis, right && !unchecked);
                 }
             }
         }
@@ -130,8 +147,9 @@ public final class JumpBook {
                                 kind,
                                 followed.jump.sensor(),
                                 followed.seen,
-                                followed.firstWrongMillis / 1e3,
-                                followed.longestWrongMillis / 1e3)))
+                                followed.wrong.firstMillis / 1e3,
+                                followed.wrong.longestMillis / 1e3,
+                                followed.unsure.longestMillis / 1e3)))
                 .toList();
     }
 }

@@ -20,6 +20,7 @@ final class Statement {
     private final Label[] labels;
     private final float[] probabilities;
     private final long[] sentMillis;
+    private final long[] takenAtMillis;
     private final IntArrayList claims = new IntArrayList();
     private final boolean[] claimed;
     private final long firstSentMillis;
@@ -34,6 +35,7 @@ final class Statement {
         labels = new Label[rows];
         probabilities = new float[rows];
         sentMillis = new long[rows];
+        takenAtMillis = new long[rows];
         claimed = new boolean[rows];
         firstSentMillis =
                 pages.isEmpty() ? exchange.plannedMillis() : pages.getFirst().sentMillis();
@@ -56,6 +58,7 @@ final class Statement {
             labels[size] = label;
             probabilities[size] = label == Label.VERIFIED_MATCH ? 1 : rows.probability(row);
             sentMillis[size] = page.sentMillis();
+            takenAtMillis[size] = rows.hasReading(row) ? rows.takenAtMillis(row) : Long.MIN_VALUE;
             boolean claim = label == Label.UNCHECKED ? probabilities[size] > 0.5f : label != Label.REJECTED;
             if (claim && claims.size() < mostClaims) {
                 claims.add(size);
@@ -93,6 +96,10 @@ final class Statement {
 
     boolean isClaimed(int entry) {
         return entry != ABSENT && claimed[entry];
+    }
+
+    boolean showsReadingSince(int entry, long timeMillis) {
+        return takenAtMillis[entry] >= timeMillis;
     }
 
     /** The moment at which the entry is judged. */

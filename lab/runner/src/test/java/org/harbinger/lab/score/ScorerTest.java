@@ -142,6 +142,24 @@ class ScorerTest implements GroundTruth {
                 .containsExactly(250.0, 90.01);
     }
 
+    @Test
+    void judgesAnUncheckedJumperByItsProbabilityOnlyOnceItHasBeenRead() {
+        Scorer timing = new Scorer(new Roster(new Street()), this, contacts, faults, 0);
+        Query query = first(3, Mode.RELIABLE);
+        for (long at = 100_000; at <= 500_000; at += 100_000) {
+            Answer answer = answer(true, predicted(0), unchecked(1, 0.8), unchecked(2, 0.4));
+            answer.rows().setReading(1, 9, 1, at < 300_000 ? 9_999 : 250_000);
+            answer.rows().setReading(2, 9, 1, 50_000);
+            timing.add(Exchange.of(request(0, query), at, answer, at + 10));
+        }
+        assertThat(timing.score().jumps())
+                .extracting(JumpBook.Verdict::longestWrongS)
+                .containsExactly(190.01, 490.01);
+        assertThat(timing.score().jumps())
+                .extracting(JumpBook.Verdict::longestUnsureS)
+                .containsExactly(490.01, 490.01);
+    }
+
     @Override
     public List<Jump> jumps() {
         return List.of(new Jump(1, 10_000, 900_000, 0, 9, 0), new Jump(2, 10_000, 900_000, 0, 9, 0));
