@@ -8,6 +8,7 @@ import org.harbinger.lab.report.Reduction;
 import org.harbinger.lab.report.Report;
 import org.harbinger.lab.report.ReportFiles;
 import org.harbinger.lab.report.Review;
+import org.harbinger.lab.report.StageReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,11 +41,13 @@ final class CheckCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         if (reduce) {
-            Reduction.write(worldOptions.world(), logs, folder);
+            Reduction.write(worldOptions::world, logs, folder);
             return 0;
         }
         Report report = Review.of(worldOptions.world(), logs);
-        System.out.print(new ReportFiles(report).write(folder));
+        ReportFiles files = new ReportFiles(report);
+        new StageReport(logs).addTo(files);
+        System.out.print(files.write(folder));
         return report.failures().isEmpty() ? 0 : 1;
     }
 }

@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.WireNames;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.traffic.Slot;
-import org.harbinger.lab.trial.HttpCluster;
 import org.harbinger.lab.trial.LoadSteps;
+import org.harbinger.lab.trial.Stage;
 import org.harbinger.lab.trial.Trial;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,7 +70,7 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--part", description = "This process's number, from 0. Part 0 also carries out the events.")
     int part;
 
-    @Option(names = "--parts", description = "How many processes share the city or the traffic.")
+    @Option(names = "--parts", description = "How many processes share the step.")
     int parts = 1;
 
     @Option(
@@ -79,6 +80,19 @@ final class LoadCommand implements Callable<Integer> {
 
     @Option(names = "--out", paramLabel = "DIR", description = "Where the evidence goes, and where read-back finds it.")
     Path folder = Path.of("evidence");
+
+    @Option(
+            names = "--most-settling",
+            paramLabel = "SECONDS",
+            description = "The longest wait for shards to stop moving.")
+    int mostSettlingSeconds = 300;
+
+    @Option(
+            names = "--stages",
+            paramLabel = "FILE",
+            description = "Traffic to follow the scenario. Each line has seconds, servers, java or plain, and a rate.")
+    @Nullable
+    Path stagesFile;
 
     @Mixin
     LoadOptions loadOptions;
@@ -96,13 +110,19 @@ final class LoadCommand implements Callable<Integer> {
         Trial.Options options = loadOptions.options(false, false);
         World world = loadOptions.applyTo(worldOptions.world());
         String token = System.getenv().getOrDefault("HARBINGER_TOKEN", "");
-        try (HttpCluster cluster = new HttpCluster(urls, token, options.sending())) {
-            LoadSteps steps = new LoadSteps(world, cluster, options, System.out::println);
+        List<Stage> stages = stagesFile == null ? List.of() : Stage.read(stagesFile);
+        Consumer<String> progress = System.out::println;
+        try (LoadSteps steps = new LoadSteps(world, urls, token, stages, options, progress)) {
             switch (chosen) {
-                case CITY -> steps.city(timeline, slot, fieldHosts, basePort);
-                case SETTLE -> steps.settle();
+                case CITY -> {
+                    steps.city(timeline, slot, fieldHosts, basePort);
+                    if (parts == 1) {
+                        steps.settle(mostSettlingSeconds);
+                    }
+                }
+                case SETTLE -> steps.settle(mostSettlingSeconds);
                 case TRAFFIC -> steps.traffic(timeline, slot, planFaults, folder);
-                case READ_BACK -> steps.readBack(folder);
+                case READ_BACK -> steps.readBack(slot, folder);
             }
         }
         return 0;

@@ -11,6 +11,7 @@ import org.harbinger.lab.evidence.ReadBack;
 import org.harbinger.lab.evidence.Witness;
 import org.harbinger.lab.evidence.Write;
 import org.harbinger.lab.load.ClusterUnderTest.Held;
+import org.harbinger.lab.traffic.Slot;
 import org.jspecify.annotations.Nullable;
 
 /** Reads back every sensor of the city after a run, beside what the cluster acknowledged for it. */
@@ -39,8 +40,15 @@ public final class Audit {
 
     /** Blocks until done. Turn the radio off first, so that nothing lost can be learnt again. */
     public void run(ClusterUnderTest cluster, Witness witness) {
+        run(cluster, Slot.ONLY, witness);
+    }
+
+    /** One of several readers, which take the batches of sensors in turn. */
+    public void run(ClusterUnderTest cluster, Slot slot, Witness witness) {
         City city = world.city();
-        for (int from = 0; from < city.sensors(); from += CityLoader.BATCH) {
+        for (int from = slot.index() * CityLoader.BATCH;
+                from < city.sensors();
+                from += slot.count() * CityLoader.BATCH) {
             int[] sensors = IntStream.range(from, Math.min(city.sensors(), from + CityLoader.BATCH))
                     .filter(sensor -> sensor < city.initialSensors() || changed.containsKey(sensor))
                     .toArray();

@@ -8,6 +8,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
@@ -29,7 +31,7 @@ import org.harbinger.lab.traffic.Request;
 /**
  * Shrinks one machine's logs to what {@link Review} still needs, so that many machines share the work and little travels.
  *
- * <p>A load checks completeness and order and scores its answers itself. It passes on the verdicts, and the rows that must
+ * <p>A load checks completeness, order and its part of the read-back, and scores its answers itself. It passes on the verdicts, and the rows that must
  * be joined to the contact log: each verified one, and the first to show each reading. A field's logs are only compressed,
  * since a sensor that moves has contacts in several.
  */
@@ -52,22 +54,27 @@ public final class Reduction implements Witness {
         this.recorder = recorder;
     }
 
-    /** A load's folder must also have the first load's writes, and the faults if there were any. */
-    public static void write(World world, List<Path> folders, Path out) throws IOException {
+    /** A load's folder must also have the first load's writes, and the faults if there were any. A field needs no world. */
+    public static void write(Supplier<World> world, List<Path> folders, Path out) throws IOException {
         List<Path> files = Review.filesUnder(folders);
         boolean hasFirstLoad = files.stream().anyMatch(file -> file.endsWith(FIRST_LOAD + EvidenceFile.ANSWERS));
+        World built =
+                files.stream().anyMatch(file -> file.toString().endsWith(EvidenceFile.ANSWERS)) ? world.get() : null;
         Files.createDirectories(out);
         for (Path file : files) {
             String name = file.getFileName().toString();
             if (name.endsWith(EvidenceFile.ANSWERS)) {
-                reduce(world, file, files, out);
+                reduce(Objects.requireNonNull(built), file, files, out);
             } else if (Review.isIn(file, ContactLog.FOLDER) || Review.isIn(file, OfferLog.FOLDER)) {
                 Path folder = Files.createDirectories(
                         out.resolve(file.resolveSibling("").getFileName()));
                 try (OutputStream packed = new GZIPOutputStream(Files.newOutputStream(folder.resolve(name + ".gz")))) {
                     Files.copy(file, packed);
                 }
-            } else if (hasFirstLoad && (name.endsWith(EvidenceFile.REGISTRY) || name.equals(FaultFile.NAME))) {
+            } else if (name.endsWith(StageBook.SUFFIX)
+                    || name.endsWith(CpuLogs.SUFFIX)
+                    || (hasFirstLoad
+                            && (name.equals(FIRST_LOAD + EvidenceFile.REGISTRY) || name.equals(FaultFile.NAME)))) {
                 Files.copy(file, out.resolve(name), StandardCopyOption.REPLACE_EXISTING);
             }
         }
@@ -80,12 +87,18 @@ public final class Reduction implements Witness {
                 .orElseThrow(() -> new IOException(
                         "copy " + FIRST_LOAD + EvidenceFile.REGISTRY + " beside " + answers + " first"));
         String name = answers.getFileName().toString().replace(EvidenceFile.ANSWERS, "-reduced");
+        Path own = Path.of(answers.toString().replace(EvidenceFile.ANSWERS, EvidenceFile.REGISTRY));
         try (var in = new EvidenceFile(answers, world.scenario());
                 var registry = new EvidenceFile(writes, world.scenario());
                 var recorder = new Recorder(out, name, world.scenario(), in.timeline())) {
             Judge judge = new Judge(world, in.timeline());
             Review.playFaults(files, judge);
             registry.playAll(judge);
+            if (!own.equals(writes)) {
+                try (var readBacks = new EvidenceFile(own, world.scenario())) {
+                    readBacks.playAll(judge);
+                }
+            }
             in.playAll(new Reduction(judge, recorder));
             Report report = judge.report();
             ReportFiles.JSON.writeValue(out.resolve(name + DIGEST), new Digest(report.promises(), report.score()));

@@ -52,7 +52,7 @@ class ReductionTest {
         Files.copy(raw.resolve("load0/load-0.registry.gz"), raw.resolve("load1/load-0.registry.gz"));
         for (String machine : List.of("field0", "field1", "load0", "load1")) {
             Reduction.write(
-                    WORLD,
+                    () -> WORLD,
                     List.of(raw.resolve(machine)),
                     folder.resolve("reduced").resolve(machine));
         }
