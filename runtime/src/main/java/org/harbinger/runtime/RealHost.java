@@ -76,6 +76,7 @@ public final class RealHost implements Host, Network, Closeable {
     private final ExecutorService background;
     private final ExecutorService resolver = newPool("resolve", RESOLVER_THREADS, Thread.NORM_PRIORITY);
     private final ExecutorService handshakes = newPool("handshake", 1, Thread.NORM_PRIORITY);
+    private final HandshakeQueue handshakeQueue = new HandshakeQueue(handshakes);
     private final Set<TlsEndpoint> endpoints = ConcurrentHashMap.newKeySet();
     private final SecureRandom seeds = new SecureRandom();
 
@@ -238,8 +239,8 @@ public final class RealHost implements Host, Network, Closeable {
     }
 
     /** A thread for TLS handshakes. Hundreds at once would hold a loop for longer than a leader may be silent. */
-    Executor handshakes() {
-        return handshakes;
+    HandshakeQueue handshakes() {
+        return handshakeQueue;
     }
 
     /** A pool that drops the tasks given to it after it has shut down. */

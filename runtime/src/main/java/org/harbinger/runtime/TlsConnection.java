@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -73,10 +72,10 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     }
 
     /** Takes over a new channel of this connection's loop. */
-    void attach(Channel newChannel, SslContext tls, Executor handshakes) {
+    void attach(Channel newChannel, SslContext tls, HandshakeQueue handshakes) {
         channel = newChannel;
         newChannel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        SslHandler handshake = tls.newHandler(newChannel.alloc(), handshakes);
+        SslHandler handshake = tls.newHandler(newChannel.alloc(), handshakes.enter(ended::isDone));
         handshake.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
         newChannel.pipeline().addLast(handshake, new FrameCodec(), this);
         Cancellable ticks = loop.repeat(TimeUnit.MILLISECONDS.toNanos(Liveness.TICK_MILLIS), this::tick);

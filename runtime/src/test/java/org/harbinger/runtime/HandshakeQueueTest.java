@@ -1,0 +1,41 @@
+package org.harbinger.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+
+class HandshakeQueueTest {
+    private final Queue<Runnable> thread = new ArrayDeque<>();
+    private final HandshakeQueue queue = new HandshakeQueue(thread::add);
+    private final List<Integer> finished = new ArrayList<>();
+    private int steps;
+
+    @Test
+    void aCrowdThatTimesOutStillFinishesAsManyAsThereWasTimeFor() {
+        int stepsBeforeTimeout = 100;
+        for (int i = 0; i < 500; i++) {
+            int connection = i;
+            Executor handshake = queue.enter(() -> steps >= stepsBeforeTimeout);
+            handshake.execute(() -> {
+                steps++;
+                if (connection > 0) { // The first peer never answers.
+                    handshake.execute(() -> {
+                        steps++;
+                        finished.add(connection);
+                    });
+                }
+            });
+        }
+        while (!thread.isEmpty()) {
+            thread.remove().run();
+        }
+
+        assertThat(finished).hasSize(49).isSorted();
+        assertThat(steps).isEqualTo(stepsBeforeTimeout);
+    }
+}
