@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.harbinger</groupId>
+      <artifactId>harbinger-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.harbinger</groupId>
       <artifactId>harbinger-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>

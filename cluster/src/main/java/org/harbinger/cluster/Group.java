@@ -2,6 +2,7 @@ package org.harbinger.cluster;
 
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,16 @@ public interface Group {
      * which they must not complete or cancel. Unlike the others, it completes on any loop.
      */
     CompletableFuture<ReadPoint> confirmRead();
+
+    /**
+     * Does the work of {@link #confirmRead} at once and on this thread, if it can: this replica must hold a lease, and no
+     * entry that it has yet to apply may have a {@link StateMachine#keys key} for which {@code touched} is true.
+     * Otherwise it gives null, and the caller should confirm, which also gets the replica a lease.
+     *
+     * <p>The point is the same object until the lease is renewed. Its stamp is up to 300 ms older than the call.
+     */
+    @Nullable
+    ReadPoint readNow(LongPredicate touched);
 
     /**
      * How long reads have gone without a single confirmation; 0 if none is waiting and one could be confirmed. While the

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one group. Every method but {@link #readStamp} is called on the group's loop. A method that
@@ -12,6 +13,14 @@ import java.io.OutputStream;
 public interface StateMachine {
     /** Applies a command that is fsynced on a majority. Indexes rise, with gaps. The result goes to the proposer. */
     ByteString apply(long index, ByteString command);
+
+    /**
+     * Names what a logged command may change, for {@link Group#readNow}; null for everything. The commands between the
+     * last one applied and this one all have keys.
+     */
+    default long @Nullable [] keys(ByteString command) {
+        return null;
+    }
 
     /** Captures the state quickly. Later commands must not change what the capture writes. */
     Snapshot snapshot();

@@ -23,6 +23,7 @@ final class Faults {
         BLACKOUT,
         PAUSE,
         PAUSE_AT_SEND,
+        SUSPEND,
         ISOLATE,
         ONE_WAY_CUT,
         BAD_NETWORK,
@@ -74,6 +75,7 @@ final class Faults {
             case BLACKOUT -> cluster.names.forEach(each -> takeDown(each, cluster.machine(each)::losePower));
             case PAUSE -> during(machine::pause, machine::resume);
             case PAUSE_AT_SEND -> during(machine::pauseAtNextSend, machine::resume);
+            case SUSPEND -> during(machine::suspend, machine::resume);
             case ISOLATE ->
                 during(
                         () -> simulation.network().isolate(machine),

@@ -54,6 +54,11 @@ final class Register implements StateMachine {
     }
 
     @Override
+    public long[] keys(ByteString command) {
+        return new long[] {valueOf(command)};
+    }
+
+    @Override
     public Snapshot snapshot() {
         byte[] state = ByteBuffer.allocate(16).putLong(value).putLong(history).array();
         return out -> out.write(state);

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.harbinger.cluster.ClusterException.Reason;
 import org.harbinger.runtime.Host;
@@ -30,6 +31,9 @@ final class RegisterCluster {
     final List<String> names = new ArrayList<>();
     /** What the map would say: each group's confirmed servers, and those that it is moving to. */
     final Map<Long, List<String>> witnesses = new TreeMap<>();
+
+    /** Hears of a group each time that any replica of it has applied a command. */
+    LongConsumer onApplied = _ -> {};
 
     private final Map<String, Machine> machines = new TreeMap<>();
     private final Map<String, Cluster> running = new TreeMap<>();
@@ -73,6 +77,7 @@ final class RegisterCluster {
         if (earlier != null && earlier != history) {
             throw new AssertionError("replicas of group " + group + " differ at index " + index);
         }
+        onApplied.accept(group);
     }
 
     Host host(String name) {

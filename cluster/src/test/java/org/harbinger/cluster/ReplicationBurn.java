@@ -14,14 +14,14 @@ import org.harbinger.sim.Simulation;
 
 /**
  * One seeded run: writes, confirmed reads, moves and handovers under {@link Faults}. Replicas must never differ, a
- * confirmed read must see every write that was acknowledged or read before it began, and once the faults end every
+ * confirmed or leased read must see every write that was acknowledged or read before it began, and once the faults end every
  * group must come to rest on exactly its servers with nothing lost and no operator's help.
  */
 final class ReplicationBurn {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
     /** How much a run did. */
-    record Result(long writes, long reads, long moves, long fingerprint) {}
+    record Result(long writes, long reads, long leasedReads, long moves, long fingerprint) {}
 
     /** What the clients and the map know of one group. */
     private static final class Track {
@@ -39,6 +39,7 @@ final class ReplicationBurn {
     private final List<Track> tracks = new ArrayList<>();
     private long writes;
     private long reads;
+    private long leasedReads;
     private long moves;
 
     private ReplicationBurn(long seed, int groups) {
@@ -55,6 +56,7 @@ final class ReplicationBurn {
             tracks.add(track);
             cluster.create(group, track.members.toArray(String[]::new));
         }
+        cluster.onApplied = this::readEverywhere;
     }
 
     static Result run(long seed, int groups, Duration length) {
@@ -76,7 +78,7 @@ final class ReplicationBurn {
         }
         simulation.runFor(Faults.longest().plus(TIMEOUT));
         IntStream.range(0, tracks.size()).forEach(this::checkRest);
-        return new Result(writes, reads, moves, simulation.fingerprint());
+        return new Result(writes, reads, leasedReads, moves, simulation.fingerprint());
     }
 
     private void act(String server, int group) {
@@ -109,17 +111,45 @@ final class ReplicationBurn {
         }
         Track track = tracks.get(group);
         long atLeast = track.seen;
+        Register register = (Register) replica.machine();
+        readUnderLease(server, group);
         replica.confirmRead().thenAccept(point -> {
             reads++;
-            long value = ((Register) replica.machine()).value;
-            track.seen = Math.max(track.seen, value);
-            if (value < atLeast || Register.valueOf(point.stamp()) < atLeast) {
-                simulation.after(Duration.ZERO, () -> {
-                    throw new AssertionError(
-                            server + " read " + value + " after " + atLeast + " in " + group + ": " + cluster);
-                });
-            }
+            see(server, group, register.value, atLeast);
+            see(server, group, Register.valueOf(point.stamp()), atLeast);
         });
+    }
+
+    /** A query could see a command the moment that it is applied, and ask any other server next. */
+    private void readEverywhere(long applied) {
+        int group = (int) applied;
+        for (String server : cluster.names) {
+            if (cluster.replica(server, group) != null) {
+                see(server, group, cluster.register(server, group).value, 0);
+            }
+        }
+        cluster.names.forEach(server -> readUnderLease(server, group));
+    }
+
+    private void readUnderLease(String server, int group) {
+        Group replica = cluster.replica(server, group);
+        if (replica != null
+                && replica.machine() instanceof Register register
+                && replica.readNow(written -> written > register.value) != null) {
+            leasedReads++;
+            see(server, group, register.value, tracks.get(group).seen);
+        }
+    }
+
+    private void see(String server, int group, long value, long atLeast) {
+        Track track = tracks.get(group);
+        track.seen = Math.max(track.seen, value);
+        if (value < atLeast) {
+            simulation.after(Duration.ZERO, () -> {
+                throw new AssertionError(
+                        server + " read " + value + " after " + atLeast + " in " + group + ": " + cluster);
+            });
+        }
     }
 
     /** Replaces one server, as the map would: the intent is recorded first, and a move is repeated until it is done. */

@@ -34,6 +34,10 @@ class ReplicationBurnTest {
                 .isGreaterThan(100 * seeds);
         assertThat(results.stream().mapToLong(ReplicationBurn.Result::reads).sum())
                 .isGreaterThan(100 * seeds);
+        assertThat(results.stream()
+                        .mapToLong(ReplicationBurn.Result::leasedReads)
+                        .sum())
+                .isGreaterThan(100 * seeds);
         assertThat(results.stream().mapToLong(ReplicationBurn.Result::moves).sum())
                 .isGreaterThan(seeds);
     }

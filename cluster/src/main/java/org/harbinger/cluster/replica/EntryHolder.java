@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryHolder {
     private @Nullable Entry entry;
+    private boolean hasKeys;
+    private long @Nullable [] keys;
 
     EntryHolder(Entry entry) {
         this.entry = entry;
@@ -21,6 +23,20 @@ final class EntryHolder {
 
     Entry entry() {
         return Objects.requireNonNull(entry, "the entry was released");
+    }
+
+    /** What the entry touches, or null for everything. The machine is asked once. */
+    long @Nullable [] keys(MachineDriver machine) {
+        if (!hasKeys) {
+            hasKeys = true;
+            keys = entry().hasCommand() ? machine.keys(entry().getCommand()) : new long[0];
+        }
+        return keys;
+    }
+
+    /** The entry is applied. */
+    void forgetKeys() {
+        keys = null;
     }
 
     void release() {

@@ -60,8 +60,13 @@ final class Followers {
         if (member.equals(replica.seat)) {
             return replica.core.state.leaderState().flushedLogIndex() >= index;
         }
-        FollowerState state = stateOf(member);
-        return state != null && state.matchIndex() >= index;
+        return matchIndex(member) >= index;
+    }
+
+    /** How far a follower has said, in this term, that its log is the leader's. */
+    long matchIndex(Seat follower) {
+        FollowerState state = stateOf(follower);
+        return state == null ? 0 : state.matchIndex();
     }
 
     /** Whether a majority of the voters is in touch. MicroRaft's own check counts learners too. */
@@ -80,6 +85,7 @@ final class Followers {
 
     /** The leader has queued an entry for its own disk. */
     void appended(LogEntry entry) {
+        replica.grants.appended(entry.getTerm(), entry.getIndex());
         if (!RaftModels.entry(entry).hasCommand()) {
             urgentIndex = entry.getIndex();
         }
@@ -91,12 +97,37 @@ final class Followers {
         LeaderState leader = replica.core.state.leaderState();
         if (leader != null && replica.core.state.term() == term && index > leader.flushedLogIndex()) {
             leader.flushedLogIndex(index);
-            replica.core.node.tryAdvanceCommitIndex();
+            commit();
+        }
+    }
+
+    /** Takes the place of MicroRaft's own rule, which knows nothing of leases. Says whether it committed anything. */
+    private boolean commit() {
+        RaftCore core = replica.core;
+        long index = core.isLeader() ? replica.grants.release(core.storedByMajority()) : 0;
+        if (index <= core.state.commitIndex()) {
+            return false;
+        }
+        // Until a holder has applied an entry, the reads that it touches take rounds.
+        replica.grants.forEachHolder(
+                holder -> replica.send(holder, replica.envelope().setCommitted(index)));
+        core.commit(index);
+        core.node.broadcastAppendEntriesRequest();
+        return true;
+    }
+
+    /** A holder that has fallen silent sends nothing to set the commit going again. */
+    private void commitAtNextLapse() {
+        commit();
+        long lapseNanos = replica.grants.tick();
+        if (lapseNanos < ReplicaLane.TICK_NANOS) {
+            replica.loop().schedule(lapseNanos, () -> replica.step(this::commit));
         }
     }
 
     /** Call on a leader, before its heartbeat. */
     void tick() {
+        commitAtNextLapse();
         Map<RaftEndpoint, FollowerState> states =
                 replica.core.state.leaderState().getFollowerStates();
         progress.keySet().retainAll(states.keySet());
@@ -191,10 +222,16 @@ final class Followers {
         } else if (accepted.getLastIndex() >= known.commitIndexWhenSent) {
             known.caughtUpTick = replica.lane.tick();
         }
-        if (accepted.getLastIndex() > state.matchIndex()) {
+        state.responseReceived(accepted.getFlow(), replica.core.millis());
+        long index = accepted.getLastIndex();
+        if (index > state.matchIndex()) {
             state.resetRequestBackoff();
+            state.matchIndex(index);
+            state.nextIndex(index + 1);
+            if (!commit() && (index < replica.core.lastIndex() || index == replica.core.state.commitIndex())) {
+                replica.core.node.sendAppendEntriesRequest(follower);
+            }
         }
-        replica.core.node.handle(Messages.accepted(follower, in));
     }
 
     /**

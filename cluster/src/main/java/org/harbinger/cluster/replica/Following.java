@@ -47,6 +47,12 @@ final class Following {
         }
     }
 
+    void onCommitted(Seat leader, Envelope in) {
+        if (in.getTerm() == replica.core.state.term() && leader.equals(replica.core.state.leader())) {
+            replica.core.learnCommitted(in.getCommitted());
+        }
+    }
+
     void onOffer(Seat leader, Envelope in) {
         handle(Messages.offer(leader, in, null));
         RaftState state = replica.core.state;
@@ -89,6 +95,7 @@ final class Following {
         replica.core.node.handle(fromLeader);
         if (fromLeader.getTerm() == replica.core.state.term()) {
             heardTick = replica.lane.tick();
+            replica.grants.follow((Seat) fromLeader.getSender());
         }
     }
 

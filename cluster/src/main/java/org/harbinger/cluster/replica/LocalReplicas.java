@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.harbinger.api.SuspendWatch;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Group;
@@ -64,6 +65,7 @@ public final class LocalReplicas implements Replicas {
                 rpc,
                 new SharedLog(host, recovery, config.segmentBytes(), this::checkpoint),
                 new ReadRounds(host, rpc, directory),
+                new SuspendWatch(host.clock()::monotonicNanos, host.clock()::wallMillis),
                 files,
                 new SnapshotCopier(host, rpc, files, config.copyBytesPerSecond()),
                 // No replica exists before start has supplied these.

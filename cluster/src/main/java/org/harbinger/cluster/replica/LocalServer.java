@@ -1,5 +1,6 @@
 package org.harbinger.cluster.replica;
 
+import org.harbinger.api.SuspendWatch;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
@@ -15,6 +16,7 @@ record LocalServer(
         Rpc rpc,
         SharedLog log,
         ReadRounds rounds,
+        SuspendWatch suspends,
         SnapshotFiles files,
         SnapshotCopier copier,
         StateMachine.Factory machines,

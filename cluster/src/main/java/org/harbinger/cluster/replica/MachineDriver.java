@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import io.microraft.impl.statemachine.InternalCommitAware;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.cluster.wire.Entry;
 import org.harbinger.cluster.wire.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes every call to a group's {@link StateMachine}. MicroRaft would log a machine's exception and skip the entry, so
@@ -57,6 +59,10 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
         return guarded(machine::readStamp);
     }
 
+    long @Nullable [] keys(ByteString command) {
+        return guarded(() -> Optional.ofNullable(machine.keys(command))).orElse(null);
+    }
+
     StateMachine.Snapshot capture() {
         return guarded(machine::snapshot);
     }
@@ -78,7 +84,9 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
     public Object runOperation(long index, Object operation) {
         noteStepDown();
         replica.reads.beforeApply();
-        Entry entry = ((EntryHolder) operation).entry();
+        EntryHolder holder = (EntryHolder) operation;
+        holder.forgetKeys();
+        Entry entry = holder.entry();
         ByteString result =
                 entry.hasCommand() ? guarded(() -> machine.apply(index, entry.getCommand())) : ByteString.EMPTY;
         replica.compaction.applied(index);

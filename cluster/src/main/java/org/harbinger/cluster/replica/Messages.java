@@ -62,17 +62,6 @@ final class Messages {
                 .build();
     }
 
-    static RaftMessage accepted(Seat from, Envelope in) {
-        return RaftModels.FACTORY
-                .createAppendEntriesSuccessResponseBuilder()
-                .setGroupId(in.getGroup())
-                .setSender(from)
-                .setTerm(in.getTerm())
-                .setLastLogIndex(in.getAccepted().getLastIndex())
-                .setFlowControlSequenceNumber(in.getAccepted().getFlow())
-                .build();
-    }
-
     /** An offer, or with {@code fetched} the whole snapshot. */
     static RaftMessage offer(Seat from, Envelope in, @Nullable SnapshotInfo fetched) {
         SnapshotInfo offer = in.getOffer();

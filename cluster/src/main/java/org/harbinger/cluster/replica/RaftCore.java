@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -165,6 +166,14 @@ final class RaftCore implements RaftNodeExecutor {
         RaftLog log = state.log();
         BaseLogEntry entry = index == log.snapshotIndex() ? log.snapshotEntry() : log.getLogEntry(index);
         return entry == null ? 0 : entry.getTerm();
+    }
+
+    /** The last entry that a majority of this leader's voters has on disk. */
+    long storedByMajority() {
+        long[] indexes = state.leaderState().matchIndices(state.remoteVotingMembers());
+        indexes[indexes.length - 1] = state.leaderState().flushedLogIndex();
+        Arrays.sort(indexes);
+        return indexes[indexes.length - state.logReplicationQuorumSize()];
     }
 
     /** Applies up to an entry that the leader of this term has committed, if this log holds it already. */

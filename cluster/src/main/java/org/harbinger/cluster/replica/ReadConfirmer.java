@@ -16,7 +16,8 @@ import org.harbinger.cluster.wire.ReadAsk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confirms reads with one round trip, on the leader or a follower, and with no lease or clock.
+ * Confirms reads with one round trip, on the leader or a follower, and with no clock. While its {@link ReadLease} is
+ * wanted, each round renews that, and there is one at every tick.
  *
  * <p>An election takes two of three voters, or three of four, so it needs the leader or any one other. If both are seen in the leader's
  * term after a read began, no later leader can have committed anything before it, and the leader's commit index covers
@@ -43,6 +44,8 @@ final class ReadConfirmer {
         long number;
         int term;
         long commitIndex;
+        boolean leased;
+        long sleptMillis;
         ReadPoint point = new ReadPoint(0, ByteString.EMPTY);
 
         Round(CompletableFuture<ReadPoint> callers, long tick) {
@@ -178,14 +181,16 @@ final class ReadConfirmer {
         }
     }
 
-    /** Returns whether a question is still open. */
+    /** Returns whether it needs another tick. */
     boolean tick() {
         failThrough(unanswered, isHopeless() ? Long.MAX_VALUE : rounds.tick() - TIMEOUT_TICKS);
-        if (!unanswered.isEmpty() && unanswered.getLast().tick < rounds.tick() - 1) {
+        replica.lease.tick();
+        boolean renewing = replica.lease.isWanted() && published.readable();
+        if (renewing || (!unanswered.isEmpty() && unanswered.getLast().tick < rounds.tick() - 1)) {
             unanswered.add(new Round(new CompletableFuture<>(), rounds.tick()));
             ask();
         }
-        return !unanswered.isEmpty();
+        return !unanswered.isEmpty() || replica.lease.isWanted();
     }
 
     void receive(Seat from, Envelope in) {
@@ -206,7 +211,10 @@ final class ReadConfirmer {
         }
         ReadAnswer.Builder answer = ReadAnswer.newBuilder().setRound(ask.getRound());
         if (!ask.getFromLeader()) {
-            answer.setCommitIndex(now.commitIndex()).setStamp(replica.driver.readStamp());
+            long leasedFrom = ask.getWantsLease() ? replica.grants.grant(asker, now.term()) : 0;
+            answer.setCommitIndex(Math.max(now.commitIndex(), leasedFrom))
+                    .setGrantsLease(leasedFrom > 0)
+                    .setStamp(replica.driver.readStamp());
         }
         // A stamp from another term must not go out in this one's name.
         if (published.term() == now.term()) {
@@ -222,6 +230,7 @@ final class ReadConfirmer {
             rounds.lossiness.answered(round.point.askedAtNanos(), replica.server.nowNanos());
             if (answer.getCommitIndex() > 0) {
                 round.commitIndex = answer.getCommitIndex();
+                round.leased = answer.getGrantsLease();
                 round.point = new ReadPoint(round.point.askedAtNanos(), answer.getStamp());
                 settleThrough(round);
             } else if (now.leadsWith(answerer)) {
@@ -241,6 +250,9 @@ final class ReadConfirmer {
         round.number = ++lastNumber;
         round.term = now.term();
         round.commitIndex = now.commitIndex();
+        // A leader has logged all that it commits, so it needs no grant: only to know that it has no successor yet.
+        round.leased = now.leading();
+        round.sleptMillis = replica.server.suspends().sleptMillis();
         round.point =
                 new ReadPoint(replica.server.nowNanos(), now.leading() ? replica.driver.readStamp() : ByteString.EMPTY);
         if (now.leading() && now.otherVoters().isEmpty()) {
@@ -250,6 +262,7 @@ final class ReadConfirmer {
         ReadAsk ask = ReadAsk.newBuilder()
                 .setRound(round.number)
                 .setFromLeader(now.leading())
+                .setWantsLease(replica.lease.isWanted())
                 .build();
         for (Seat other : now.leading() ? now.otherVoters() : List.of(now.leader())) {
             send(other, now, Envelope.newBuilder().setReadAsk(ask));
@@ -267,6 +280,8 @@ final class ReadConfirmer {
             round.commitIndex = answered.commitIndex;
             round.point = answered.point;
             round.term = answered.term;
+            round.leased = answered.leased;
+            round.sleptMillis = answered.sleptMillis;
             settle(round);
         } while (!round.equals(answered));
     }
@@ -297,6 +312,9 @@ final class ReadConfirmer {
 
     private void complete(Round round) {
         progressNanos = replica.server.nowNanos();
+        if (round.leased) {
+            replica.lease.take(round.point, round.term, round.sleptMillis);
+        }
         round.callers.complete(round.point);
     }
 

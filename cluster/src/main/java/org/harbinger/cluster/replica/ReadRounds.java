@@ -35,7 +35,7 @@ final class ReadRounds {
     private final Queue<ReadConfirmer> wanting = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean due = new AtomicBoolean();
 
-    /** Those that may have a question open. They are ticked until they have none. */
+    /** Those that may have a question open, or a lease to renew. They are ticked until they have neither. */
     private final Set<ReadConfirmer> asking = new LinkedHashSet<>();
 
     private long tick;

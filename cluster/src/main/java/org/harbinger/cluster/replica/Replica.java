@@ -14,6 +14,7 @@ import io.microraft.transport.Transport;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.ClusterException.Reason;
 import org.harbinger.cluster.Group;
@@ -43,6 +44,8 @@ final class Replica implements Group, Transport {
     final MembershipChanges placement;
     final Compaction compaction;
     final ReadConfirmer reads;
+    final ReadLease lease;
+    final LeaseGrants grants;
     final MachineDriver driver;
     final RaftCore core;
 
@@ -67,6 +70,8 @@ final class Replica implements Group, Transport {
         this.placement = new MembershipChanges(this);
         this.compaction = new Compaction(this);
         this.reads = new ReadConfirmer(this);
+        this.lease = new ReadLease(this);
+        this.grants = new LeaseGrants(this);
         this.driver = new MachineDriver(this, server.machines().create(this));
         this.core = new RaftCore(this, checkpoint, store, driver, this);
         this.status = new GroupStatus(id(), null, false, 0, 0, List.of(), List.of(), List.of(), 0, 0, "loading", false);
@@ -117,6 +122,7 @@ final class Replica implements Group, Transport {
         if (core.isLeader() && termHasBegun) {
             driver.noteLeading();
         }
+        lease.advance();
         reads.advance(isSound && termHasBegun && hearsLeader());
         if (changed) {
             publishStatus();
@@ -171,6 +177,7 @@ final class Replica implements Group, Transport {
         switch (in.getBodyCase()) {
             case APPEND -> following.onAppend(from, in);
             case PULSE -> following.onPulse(from, in);
+            case COMMITTED -> following.onCommitted(from, in);
             case OFFER -> following.onOffer(from, in);
             case ACCEPTED -> followers.onAccepted(from, in);
             case REJECTED -> followers.onRejected(from, in);
@@ -313,6 +320,11 @@ final class Replica implements Group, Transport {
     @Override
     public CompletableFuture<ReadPoint> confirmRead() {
         return reads.confirm();
+    }
+
+    @Override
+    public @Nullable ReadPoint readNow(LongPredicate touched) {
+        return lease.read(touched);
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.harbinger.api.Area;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Purpose;
 import org.harbinger.cluster.Group;
@@ -53,6 +54,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardMachine implements StateMachine {
     private static final long TEND_PERIOD_NANOS = 1_000_000_000;
+
+    /** A larger command touches too much to be worth parsing twice. */
+    private static final int MOST_KEYED_BYTES = 16 << 10;
 
     private final Group group;
     private final Shards shards;
@@ -395,6 +399,22 @@ public final class ShardMachine implements StateMachine {
                 .putLong(vouch == null ? lastTickMillis : vouch.tickMillis())
                 .putLong(vouch == null ? Long.MAX_VALUE : vouch.termStartMillis())
                 .array());
+    }
+
+    @Override
+    public long @Nullable [] keys(ByteString command) {
+        return state == null || command.size() > MOST_KEYED_BYTES
+                ? null
+                : TouchedPlaces.keys(state.table, Futures.parse(Command.parser(), command));
+    }
+
+    /**
+     * The leader's word for a search of {@code area} that begins now, or null if the group has to confirm the read. It
+     * may be 300 ms old, so a reading that it covers may have run out. Any thread.
+     */
+    public @Nullable Vouch vouchNow(Area area) {
+        ReadPoint point = group.readNow(new TouchedPlaces(area));
+        return point == null ? null : vouch(point);
     }
 
     /** Decodes {@link #readStamp}. */

@@ -1,0 +1,57 @@
+package org.harbinger.index.shard;
+
+import java.util.function.LongPredicate;
+import org.harbinger.api.Area;
+import org.harbinger.core.geo.Shape;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Contacts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether a command that is logged and not yet applied matters to a search of one area. A command's keys are the
+ * places of the sensors whose outcomes it brings. A charge shows in no answer.
+ */
+final class TouchedPlaces implements LongPredicate {
+    /** A key holds its degrees as floats, which are off by less than this. */
+    private static final double SLACK_DEGREES = 2e-5;
+
+    private final Area area;
+    private @Nullable Shape shape;
+
+    TouchedPlaces(Area area) {
+        this.area = area;
+    }
+
+    /** Null for a command that may change any answer. One that has keys moves no sensor. */
+    static long @Nullable [] keys(SensorTable table, Command command) {
+        Contacts contacts = command.getContacts();
+        if (!command.hasContacts() || contacts.getOpensTerm() || contacts.getGatewaysCount() > 0) {
+            return null;
+        }
+        int closes = contacts.getClosesCount();
+        long[] keys = new long[closes + contacts.getCrossingsCount()];
+        for (int i = 0; i < keys.length; i++) {
+            int slot = table.slotOf((i < closes
+                            ? contacts.getCloses(i)
+                            : contacts.getCrossings(i - closes).getReport())
+                    .getId());
+            if (slot == SensorTable.NO_SLOT) {
+                return null;
+            }
+            keys[i] = (long) Float.floatToRawIntBits((float) table.lat(slot)) << Integer.SIZE
+                    | Integer.toUnsignedLong(Float.floatToRawIntBits((float) table.lon(slot)));
+        }
+        return keys;
+    }
+
+    @Override
+    public boolean test(long key) {
+        if (shape == null) {
+            shape = new Shape(area);
+        }
+        double lat = Float.intBitsToFloat((int) (key >> Integer.SIZE));
+        double lon = Float.intBitsToFloat((int) key);
+        return shape.mayOverlap(lat - SLACK_DEGREES, lat + SLACK_DEGREES, lon - SLACK_DEGREES, lon + SLACK_DEGREES);
+    }
+}
