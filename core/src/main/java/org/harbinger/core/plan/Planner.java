@@ -252,6 +252,11 @@ public final class Planner {
         return prices.price();
     }
 
+    /** The answers that rest on a sensor each second, each counted as often as the controller now counts it. Any thread. */
+    public float weightedStakesPerSecond(int slot) {
+        return demand.covers(slot) ? demand.perSecond(slot, prices) : 0;
+    }
+
     public SensorDemand demand() {
         return demand;
     }

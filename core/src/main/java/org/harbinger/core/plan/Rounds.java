@@ -42,6 +42,9 @@ final class Rounds {
     private byte[] skips = new byte[0];
 
     private double disturbedShare;
+    /** Of the listed sensors. An armed one speaks for itself, so a sentinel saves it no read. */
+    private float armedShare;
+
     private int cursor;
     private double owedSlots;
     private long lastTurnMillis;
@@ -98,6 +101,9 @@ final class Rounds {
         for (int looks = 0; owedSlots >= 1 && looks < MOST_LOOKS_PER_TURN; owedSlots--) {
             cursor = (int) ((cursor + STRIDE) % slots);
             disturbedShare += (forecaster.disturbance(cursor) - disturbedShare) / slots;
+            if (renewals.isListed(cursor)) {
+                armedShare += ((table.has(cursor, SensorTable.REPORTING) ? 1 : 0) - armedShare) / (float) slots;
+            }
             if (skips[cursor]-- <= 0) {
                 skips[cursor] = (byte) look(cursor, nowMillis, reads);
                 looks++;
@@ -118,7 +124,7 @@ final class Rounds {
         float renewal = listed || table.misses(slot) > 0 ? valuation.renewal(slot, dueMillis, nowMillis) : 0;
         // A sensor that is silent, or armed, teaches nothing of its neighbours.
         boolean teaches = table.misses(slot) == 0 && !table.has(slot, SensorTable.REPORTING);
-        float shared = teaches ? valuation.shared(slot, nowMillis) : 0;
+        float shared = teaches ? (1 - armedShare) * valuation.shared(slot, nowMillis) : 0;
         if (value + shared >= prices.price() || renewal > 0) {
             Purpose purpose =
                     ripeness < 1 && renewal > 0 ? Purpose.RENEW : value >= shared ? Purpose.AHEAD : Purpose.SENTINEL;
