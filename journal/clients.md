@@ -60,3 +60,19 @@ release, and takes 88, 15 and 8 (two loops, RSA 2048, in turn, on a machine with
 
 Parsing a JSON answer costs several times what making it does, so the load parses only the summary of those that it does not judge. A bulk load seemed to stall
 the servers for 4 s at a time. The latencies fell in a straight line within each stall, which means that the sender had stopped: it was fitting the new sensors' models on its sending thread.
+
+## The policy that came of it
+
+| The server | The client |
+|---|---|
+| Refuses or drops the connection, sends a damaged reply, or answers 5xx | Tries the others in turn, pausing 0.1 to 1 s between rounds, until 5 s past `wait_ms` |
+| Is silent for 30 ms, and then ignores a health check for `patience` | Sends its reads elsewhere too, and avoids it until it speaks |
+| Speaks again | Raises its share of the requests evenly, over four times as long as it was away and at most 30 s |
+| Is 70 ms late with a read | Hedges: sends it elsewhere too, and again at growing intervals |
+| Gives an incomplete answer | Asks one other server. If that does better, avoids the first for 0.5 s, doubling to 8 s. |
+| Has a certificate that is not trusted | Tries the others, and fails at once if none is trusted |
+| Answers 429 | Asks one other server, then fails with `OVER_QUOTA` |
+
+**Repeats have one budget.** A request may leave one server that is down for nothing. All other repeats together are at most a
+tenth of the last 10 s of requests, and 50 more; hedges stop at half of that, and second opinions at three quarters. While servers refuse most
+searches, the client sends about two for each that is answered, and fails the rest at once with `OVER_QUOTA`.

@@ -1,7 +1,7 @@
 # Speed peers
 
 The goal was twice the best peer's queries per core, JSON against JSON. It is missed: Lucene does about three times
-ours. The table is in [docs/peers.md](../docs/contributing/peers.md).
+ours. The table is in [the results](../docs/results.md#throughput).
 
 ## Making the peers strong
 

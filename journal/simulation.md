@@ -105,3 +105,19 @@ but what guards a cause is its directed test.
 
 The operator had to force a recovery in 92 of those 250 seeds. That is the price of the restart gate, under faults that
 destroy a server several times an hour: one replica gone and another restarted leaves nobody to vouch.
+
+## Faults that similar systems have had
+
+| Fault | Tests |
+|---|---|
+| Latitude and longitude swapped | `RoundTripTest`, `AnswerCodecTest.geoJsonPutsLongitudeFirst`, `SensorImportTest.aSwappedRow…` |
+| Ids that arrive as numbers | `SensorImportTest.numericIdsKeepTheirDigits`, `BodiesTest.idsThatArriveAsNumbers…` |
+| Rows that share an id; a rerun that resets budgets | `SensorImportTest.aSharedId…`, `.aRerunKeeps…`, `RegistryTest.shouldKeepBudgetAndSequence…` |
+| Data dropped after a reboot; a late reply taken as new | `SensorFaultsTest.shouldNumberReadingsUpwards…`, `ShardStateTest.aLateOrInvalidReply…` |
+| -999 taken as a value | `SensorFaultsTest.shouldNotMatchAFaultCode`, `HistoryImportTest.faultCodesAndBadTimes…` |
+| Old data that looks fresh | `SensorFaultsTest.shouldNeverVerifyAnOldValue…`, `PayloadsTest.anOldValueIsNeverFresh…` |
+| Null, negative and 13-digit times | `HistoryImportTest.faultCodesAndBadTimes…` |
+| Summer time | `SensorFaultsTest.shouldNeitherRefillABudget…`, `ForecasterTest.aReadingFromTheFuture…` |
+| An expired request that blocks new ones | `SensorFaultsTest.shouldDropAProbeThatExpired…`, `.shouldReadAgainAfter…` |
+| Slow replies that cause retransmission | `SensorFaultsTest.shouldKeepTheBudget…`, `DeviceRadioTest` |
+| An unknown place sent as 0,0 | `SensorImportTest.anUnknownPlaceNeverBecomesZero` |

@@ -26,3 +26,15 @@ apart, but a cluster can: `ServerClock` asks up to four others. Until they answe
 - A test moved every clock an hour ahead and expected the next token to go to its own query. That is now a suspend, the reading is past
   `max_age_s`, and the planner rightly takes the token. The test now also checks the gap between contacts.
 - After servers wake beside a gateway that did not sleep, their first probes carry deadlines that have passed. That wastes charges and breaks nothing, so we left it.
+
+## What a server does with its wall clock
+
+| A server's wall clock | What happens |
+|---|---|
+| Gains 2 s or more at once, as after a suspend | The server asks up to four others. It takes the new time at once unless most of them keep the old one, and reads no sensor until one has answered. |
+| Jumps in any other way | The server keeps its own time, moving it by at most 1 ms a second. It takes the new time once the two have been over 2 s apart for 15 minutes. |
+| Is wrong when the server starts | The server takes that time, and keeps it for 15 minutes after the clock is corrected. Restart it to end that sooner. |
+
+While a server's time is wrong, the readings of the shards that it leads carry that time, and any server misjudges the age of a reading that
+another clock dated. Predictions are then less sure or less accurate, and more sensors may be read, within their budgets.
+A reading dated in the future lasts until the sensor gives a fresh one, or until that time: a stored sample that seems older counts as no reply.

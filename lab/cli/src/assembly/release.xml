@@ -36,8 +36,11 @@
         <include>deploy/*</include>
         <include>docs/**</include>
         <include>journal/*</include>
+        <include>lab/README.md</include>
+        <include>lab/*/README.md</include>
         <include>protocol/src/main/protobuf/gateway.proto</include>
         <include>scenarios/*</include>
+        <include>wire/README.md</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -13,29 +13,34 @@ paths:
     get:
       tags: [Search]
       summary: Find sensors whose reading is in a range
-      description: Give at least one bound. With no area the search looks everywhere. An unknown parameter is refused.
+      description: >-
+        Give at least one bound. With no area the search looks everywhere. An unknown parameter is refused.
+        `top` lists the sensors that are verified or more likely to match than not, the nearest first, or the likeliest if there is no circle.
+        If those are fewer than `limit`, the unchecked sensors whose evidence is too old or missing follow them, even if they are nearer.
+        A server that does not hold the sensors at a circle's centre lists the URLs of those that do in `Harbinger-Holders`, separated by spaces.
+        With no area it names the holders of the kind's first shard, where such queries share their work.
       security: [{}, {key: []}, {operator: []}]
       parameters:
         - {name: kind, in: query, required: true, example: bike-dock, schema: {type: string}, description: "Such as parking-bay, bike-dock, air-monitor or river-gauge"}
         - {name: lat, in: query, schema: {type: number, minimum: -90, maximum: 90}, description: "The circle's centre"}
         - {name: lon, in: query, schema: {type: number, minimum: -180, maximum: 180}, description: "The circle's centre"}
-        - {name: radius, in: query, schema: {type: string}, description: "Metres, or with a unit: 500m, 2km"}
-        - {name: bbox, in: query, schema: {type: string}, description: "west,south,east,north; instead of a circle"}
+        - {name: radius, in: query, schema: {type: string}, description: "By great-circle distance. Metres, or with a unit: 500m, 2km"}
+        - {name: bbox, in: query, schema: {type: string}, description: "west,south,east,north; instead of a circle. A west above its east crosses the antimeridian."}
         - {name: gte, in: query, example: 5, schema: {type: number}, description: "At least"}
         - {name: gt, in: query, schema: {type: number}, description: "Above"}
         - {name: lte, in: query, schema: {type: number}, description: "At most"}
         - {name: lt, in: query, schema: {type: number}, description: "Below"}
         - {name: mode, in: query, schema: {enum: [reliable, top, count], default: reliable}, description: "Every sensor in scope, the nearest matches, or totals only"}
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "How long to wait for sensors; 1000, or 0 for count"}
-        - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 0.9}, description: "Accept a forecast at this probability; 1 asks for verified matches"}
-        - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "Reject under this probability; 0 rejects nothing"}
-        - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked; the kind's by default"}
+        - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 0.9}, description: "Accept a forecast at this probability. With 1, a search that may wait neither accepts nor rejects on a forecast. In top, a sensor whose reply is late then gives way to a farther one that is verified."}
+        - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "Reject under this probability. With 0 none is, and an unlikely sensor is a predicted match with its low probability."}
+        - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked. The kind's by default; a stricter one spends the app's allowance for verification."}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "Matches for top (10), or sensors on a page (10000)"}
         - {name: cursor, in: query, schema: {type: string}, description: "From the address in `next`"}
-        - {name: format, in: query, schema: {enum: [json, geojson, binary, packed]}, description: "Overrides Accept"}
-        - {name: fields, in: query, schema: {type: string}, description: "The members of each row, such as id,label,probability. The id always comes."}
+        - {name: format, in: query, schema: {enum: [json, geojson, binary, packed]}, description: "Overrides Accept. All but binary round coordinates to nine places and distances down to centimetres. Binary ignores `fields`."}
+        - {name: fields, in: query, schema: {type: string}, description: "The members of each row, such as id,label,probability. The id always comes, and a verified label brings verified_for_ms. By default, all but name and attributes."}
         - {name: rejected, in: query, schema: {enum: [list, count], default: list}, description: "count leaves out the list of rejected sensors"}
-        - {name: where.KEY, in: query, schema: {type: string}, description: "Only sensors whose attribute KEY has this value, as in where.accessible=yes"}
+        - {name: where.KEY, in: query, schema: {type: string}, description: "Only sensors whose attribute KEY has this value, as in where.accessible=yes. With several, all must hold. They are compared exactly."}
       responses:
         "200":
           description: The answer, or one page of it
@@ -237,7 +242,7 @@ paths:
     post:
       tags: [Kinds and gateways]
       summary: Divide a kind's shards ahead of a bulk load
-      description: The load is then quicker, and disturbs queries less. Shards are never joined again.
+      description: The load is then quicker, and disturbs queries less. `import` and `restore` do this. Shards are never joined again.
       requestBody:
         required: true
         content:
@@ -471,7 +476,7 @@ paths:
       summary: Whether the server has joined its cluster, and is not cut off from most others
       security: []
       parameters:
-        - {name: caught_up, in: query, schema: {type: boolean}, description: "Also require that every replica here is up to date"}
+        - {name: caught_up, in: query, schema: {type: boolean}, description: "Also require that every replica here is up to date, so that the next server may be restarted"}
       responses:
         "200": {description: OK, content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -479,6 +484,11 @@ paths:
     get:
       tags: [Cluster]
       summary: This server's metrics, for Prometheus
+      description: >-
+        Beside the JVM's there are `harbinger_http_requests_seconds` (by method, path and status, with waits for sensors),
+        `harbinger_quality` (for the shards led here, by kind, window and figure), `harbinger_contacts_total` (by purpose; sum it over servers),
+        `harbinger_loop_lag_seconds` (of the slowest event loop), `harbinger_gateway_silent`, `harbinger_ready`, `harbinger_caught_up`,
+        `harbinger_servers_down`, `harbinger_map_version` and `harbinger_http_connections`.
       security: []
       responses:
         "200": {description: OK, content: {text/plain: {}}}
@@ -505,7 +515,7 @@ components:
         rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
         counts: {$ref: "#/components/schemas/Counts"}
         expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}
-        complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer"}
+        complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer. Later pages of that listing are then incomplete too."}
         missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no current replica answered"}
         next: {type: [string, "null"], description: "The next page's path and query"}
         sent_at: {type: string, format: date-time}
@@ -518,7 +528,7 @@ components:
         rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
         counts: {$ref: "#/components/schemas/Counts"}
         expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}
-        complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer"}
+        complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer. Later pages of that listing are then incomplete too."}
         missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no current replica answered"}
         next: {type: [string, "null"], description: "The next page's path and query"}
         sent_at: {type: string, format: date-time}
@@ -541,11 +551,11 @@ components:
       required: [id]
       properties:
         id: {type: string}
-        label: {enum: [verified-match, predicted-match, unchecked]}
-        reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable]}
-        verified_for_ms: {type: integer, description: "How long it stays verified, counted from when the request reached the server"}
-        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast chance of a match; null if there is no evidence"}
-        age_s: {type: integer, description: "The age of the newest reading behind the forecast, imported history included"}
+        label: {enum: [verified-match, predicted-match, unchecked], description: "A sensor is unchecked, however sure its forecast is, after two misses in a row, while stuck, and when unread for max_age_s"}
+        reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable], description: "budget includes the few seconds of rest after each read, and an app's spent ration. In a complete answer, shard-unavailable means that the shard could not start a read just then."}
+        verified_for_ms: {type: integer, description: "How long it stays verified, counted from when the request reached the server. It passes 5000 if the search waited for the reading."}
+        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast, rounded down to four places, from 0.0001 to 0.9999; 0 if out of service, and null if there is no evidence. A verified entry has one to fall back on."}
+        age_s: {type: integer, description: "The age of the newest reading behind the forecast, imported history included. A report is dated when its gateway hears it, which may be some seconds late."}
         lat: {type: number, description: "Absent in GeoJSON"}
         lon: {type: number, description: "Absent in GeoJSON"}
         distance_m: {type: number, description: "Only for a circle"}
@@ -577,7 +587,7 @@ components:
         rejected: {type: integer}
     SensorInput:
       type: object
-      description: An optional field that is left out keeps its registered value.
+      description: An optional field that is left out keeps its registered value. A sensor's GET can be sent back as it is.
       required: [kind, gateway, lat, lon]
       properties:
         id: {type: [string, integer], description: "Required in bulk"}
@@ -585,8 +595,8 @@ components:
         gateway: {type: [string, integer]}
         lat: {type: number}
         lon: {type: number}
-        name: {type: string}
-        capacity: {type: integer, description: "The most that a count can reach; 0 if unknown"}
+        name: {type: string, description: "Up to 256 bytes"}
+        capacity: {type: integer, description: "The most that a count can reach; 0 if unknown. A count over twice this and 10 is no reading."}
         reads_per_hour: {type: integer, minimum: 1, maximum: 30}
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
@@ -658,8 +668,8 @@ components:
       type: object
       required: [contacts, complete]
       properties:
-        contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: "Oldest first"}
-        complete: {type: boolean, description: "False if some may be missing: records may have been lost, or the sensor's shard did not answer"}
+        contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: "Oldest first. One stays listed for an hour after its outcome."}
+        complete: {type: boolean, description: "False if some may be missing: records may have been lost, restarts leave a record's age in doubt, or the sensor's shard did not answer"}
     Contact:
       type: object
       required: [seq, at, gateway, purpose, app, result, value]
@@ -725,8 +735,8 @@ components:
         family: {enum: [two-state, count, continuous]}
         min: {type: number, description: "A reading outside min to max counts as no reply"}
         max: {type: number}
-        max_age_s: {type: [integer, "null"], minimum: 1, maximum: 31536000, description: "How old a sensor's last reading may be, for it to be predicted or rejected. Leave it out for the default; a reply has the one in force."}
-        fault_codes: {type: array, maxItems: 32, items: {type: number}, description: "Values in the range that count as no reply. Leave it out for the usual ones."}
+        max_age_s: {type: [integer, "null"], minimum: 1, maximum: 31536000, description: "How old a sensor's last reading may be, for it to be predicted or rejected. The default is 900 for rivers, 1800 for air, 7200 for bays and otherwise 3600, raised in proportion by a slower quality_poll_s. A reply has the one in force."}
+        fault_codes: {type: array, maxItems: 32, items: {type: number}, description: "Values in the range that count as no reply. Leave it out for the usual ones, such as -99 and 9999."}
     Kinds:
       type: object
       required: [kinds]

@@ -141,7 +141,7 @@ public final class Operator {
         return list("gateways", Gateway[].class);
     }
 
-    /** The cluster's health, servers, groups and problems, as docs/api.md describes them. */
+    /** The cluster's health, servers, groups and problems, as openapi.yaml describes them. */
     public CompletableFuture<JsonNode> status() {
         return call("GET", "/v1/status", null);
     }

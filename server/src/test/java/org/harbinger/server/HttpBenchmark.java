@@ -40,7 +40,7 @@ import org.harbinger.wire.Bytes;
 import org.harbinger.wire.Format;
 
 /**
- * Times the HTTP layer and the client alone, over one fixed answer. docs/java-client.md says how to run it.
+ * Times the HTTP layer and the client alone, over one fixed answer. Its arguments are one of:
  *
  * <ul>
  *   <li>{@code codecs}

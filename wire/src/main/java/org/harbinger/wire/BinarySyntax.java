@@ -8,7 +8,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Names;
 import org.harbinger.api.Rows;
 
-/** The binary form of an answer, in both directions. docs/api.md gives the layout. */
+/** The binary form of an answer, in both directions. wire/README.md gives the layout. */
 final class BinarySyntax extends FramedSyntax {
     /** "HBA" and the version, 1. */
     private static final int MAGIC = 'H' | 'B' << 8 | 'A' << 16 | 1 << 24;

@@ -12,7 +12,7 @@ import org.harbinger.api.Rows;
 
 /**
  * The packed form of an answer, in both directions. It has only the fields asked for, as exactly as JSON does. Places
- * and times are 32-bit offsets from those in the head, unless a row is <em>wide</em>. docs/api.md gives the layout.
+ * and times are 32-bit offsets from those in the head, unless a row is <em>wide</em>. wire/README.md gives the layout.
  */
 final class PackedSyntax extends FramedSyntax {
     /** "HBP" and the version, 1. */

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.Timeline;
 
-/** The commands by which a lab steers a field process, one to a line. docs/contributing/scenarios.md lists them. */
+/** The commands by which a lab steers a field process, one to a line. lab/field/README.md lists them. */
 public final class FieldControl {
     private final Field field;
     private final City city;

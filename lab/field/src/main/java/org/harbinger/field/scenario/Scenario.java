@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One workload, as described in docs/contributing/scenarios.md. Times are scenario time: zero is when measuring starts.
+ * One workload, as described in lab/field/README.md. Times are scenario time: zero is when measuring starts.
  *
  * @param startOfWeekMillis the city's local time at zero, counted from Monday 00:00
  * @param events in order of time; some may lie beyond the duration
