@@ -3,6 +3,8 @@ package org.harbinger.lab.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.harbinger.lab.report.Reduction;
 import org.harbinger.lab.report.Report;
@@ -10,6 +12,7 @@ import org.harbinger.lab.report.ReportFiles;
 import org.harbinger.lab.report.Review;
 import org.harbinger.lab.report.StageReport;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -38,14 +41,25 @@ final class CheckCommand implements Callable<Integer> {
                     "Only shrinks this machine's logs, for a later check of all machines'. A load needs load-0.registry.gz and faults.csv among them.")
     boolean reduce;
 
+    @Option(
+            names = "--lost-gateway",
+            split = ",",
+            paramLabel = "N",
+            showDefaultValue = Visibility.NEVER,
+            description = "A gateway whose log is lost. Reduced answers are checked without its sensors' readings.")
+    Set<Integer> lostGateways = new TreeSet<>();
+
     @Override
     public Integer call() throws IOException {
         if (reduce) {
             Reduction.write(worldOptions::world, logs, folder);
             return 0;
         }
-        Report report = Review.of(worldOptions.world(), logs);
+        Report report = Review.of(worldOptions.world(), logs, lostGateways);
         ReportFiles files = new ReportFiles(report);
+        if (!lostGateways.isEmpty()) {
+            files.remark("Not checked", "the readings of gateways " + lostGateways + ", whose logs are lost");
+        }
         new StageReport(logs).addTo(files);
         System.out.print(files.write(folder));
         return report.failures().isEmpty() ? 0 : 1;

@@ -7,6 +7,7 @@ import org.harbinger.field.scenario.Durations;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
+import org.harbinger.index.map.Settings;
 import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.replay.Replay;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ final class ReplayOptions {
 
     @Option(names = "--servers", description = "How many index servers to run.")
     int servers = 3;
+
+    @Option(names = "--shard-sensors", paramLabel = "N", description = "The usual size of a shard.")
+    int shardSensors = Settings.DEFAULT.shardSensors();
 
     @Option(names = "--warm-up", description = "How long the cluster is under load before measuring starts.")
     String warmUp = "1h";
@@ -51,6 +55,7 @@ final class ReplayOptions {
         Scenario scenario = worldOptions.scenario();
         double share = sampleShare == null ? Replay.Setup.usualSampleShare(scenario) : sampleShare;
         return Replay.Setup.production(servers, Duration.ofMillis(Durations.parseMillis(warmUp)), share)
+                .withShardSensors(shardSensors)
                 .sizedFor(scenario);
     }
 

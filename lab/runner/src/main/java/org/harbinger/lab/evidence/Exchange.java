@@ -1,6 +1,7 @@
 package org.harbinger.lab.evidence;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.harbinger.api.Answer;
 import org.harbinger.lab.traffic.Request;
 
@@ -19,6 +20,11 @@ public record Exchange(Request request, long plannedMillis, long endedMillis, Li
     public static Exchange of(Request request, long askedMillis, Answer answer, long answeredMillis) {
         Page page = new Page(answer.sentAt(answeredMillis), askedMillis, answeredMillis, answeredMillis * 1_000_000);
         return new Exchange(request, askedMillis, answeredMillis, List.of(page), false);
+    }
+
+    public Exchange withPages(UnaryOperator<Page> change) {
+        return new Exchange(
+                request, plannedMillis, endedMillis, pages.stream().map(change).toList(), failed);
     }
 
     /** When the request really left; for one that got no answer, when it was due to. */

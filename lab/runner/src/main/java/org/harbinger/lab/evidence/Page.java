@@ -1,6 +1,9 @@
 package org.harbinger.lab.evidence;
 
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Rows;
 
 /**
  * One response as the server sent it, before any client demoted or corrected a row.
@@ -11,6 +14,24 @@ public record Page(Answer answer, long askedMillis, long receivedMillis, long re
     /** When the answer was sent. A server's word counts only as far as the lab's own clock allows. */
     public long sentMillis() {
         return Math.clamp(answer.sentAtMillis(), askedMillis, Math.max(askedMillis, receivedMillis));
+    }
+
+    /** This page with only the rows that {@code keep} accepts, and its totals as they were. */
+    public Page withRows(IntPredicate keep) {
+        Rows kept = new Rows(0);
+        IntStream.range(0, answer.rows().size()).filter(keep).forEach(row -> kept.add(answer.rows(), row));
+        return new Page(
+                new Answer(
+                        answer.counts(),
+                        answer.expectedMatches(),
+                        kept,
+                        answer.complete(),
+                        answer.missing(),
+                        answer.nextCursor(),
+                        answer.sentAtMillis()),
+                askedMillis,
+                receivedMillis,
+                receivedNanos);
     }
 
     /** How long after its arrival a verified row stays so; zero or less if it came too late. */

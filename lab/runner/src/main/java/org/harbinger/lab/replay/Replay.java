@@ -76,6 +76,14 @@ public final class Replay {
             return new Setup(servers, warmUp, sampleShare, Founding.withDefaults(NO_TOKEN), Setup::withShortLogFiles);
         }
 
+        public Setup withShardSensors(int sensors) {
+            Founding other = new Founding(
+                    founding.operatorTokenHash(),
+                    founding.settings().withShardSensors(sensors),
+                    founding.directoryPartitions());
+            return new Setup(servers, warmUp, sampleShare, other, storage);
+        }
+
         private static ClusterConfig withShortLogFiles(ClusterConfig usual) {
             return new ClusterConfig(
                     usual.clusterId(),

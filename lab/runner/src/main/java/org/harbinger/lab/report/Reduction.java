@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
-import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.field.gateway.ContactLog;
@@ -114,37 +113,18 @@ public final class Reduction implements Witness {
     public void exchange(Exchange exchange) {
         judge.exchangeByItself(exchange);
         boolean whole = exchange.request().origin() == Request.Origin.VERIFICATION;
-        List<Page> pages = whole
-                ? exchange.pages()
-                : exchange.pages().stream().map(this::sifted).toList();
-        if (whole || pages.stream().anyMatch(page -> page.answer().rows().size() > 0)) {
-            recorder.exchange(new Exchange(
-                    exchange.request(), exchange.plannedMillis(), exchange.endedMillis(), pages, exchange.failed()));
+        Exchange kept = whole ? exchange : exchange.withPages(this::sifted);
+        if (whole || kept.pages().stream().anyMatch(page -> page.answer().rows().size() > 0)) {
+            recorder.exchange(kept);
         }
     }
 
     private Page sifted(Page page) {
-        Answer all = page.answer();
-        Rows rows = all.rows();
-        Rows kept = new Rows(0);
-        for (int row = 0; row < rows.size(); row++) {
+        Rows rows = page.answer().rows();
+        return page.withRows(row -> {
             Reading reading = new Reading(rows.seq(row), rows.value(row));
-            if (rows.label(row) == Label.VERIFIED_MATCH
-                    || (rows.hasReading(row) && !reading.equals(shown.put(rows.id(row), reading)))) {
-                kept.add(rows, row);
-            }
-        }
-        return new Page(
-                new Answer(
-                        all.counts(),
-                        all.expectedMatches(),
-                        kept,
-                        all.complete(),
-                        all.missing(),
-                        all.nextCursor(),
-                        all.sentAtMillis()),
-                page.askedMillis(),
-                page.receivedMillis(),
-                page.receivedNanos());
+            return rows.label(row) == Label.VERIFIED_MATCH
+                    || (rows.hasReading(row) && !reading.equals(shown.put(rows.id(row), reading)));
+        });
     }
 }

@@ -9,11 +9,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.harbinger.field.gateway.ContactLog;
 import org.harbinger.field.gateway.ContactLogReader;
 import org.harbinger.field.gateway.OfferLog;
 import org.harbinger.field.gateway.Transmission;
+import org.harbinger.field.world.City;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.evidence.Contact;
@@ -21,6 +23,7 @@ import org.harbinger.lab.evidence.EvidenceFile;
 import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultFile;
 import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.Page;
 import org.harbinger.lab.evidence.Witness;
 
 /**
@@ -35,18 +38,25 @@ public final class Review {
 
     private final World world;
     private final List<Path> files;
+    private final Set<Integer> lostGateways;
     private final List<Closeable> opened = new ArrayList<>();
     private final PriorityQueue<Pending> contacts = new PriorityQueue<>(
             Comparator.comparingLong(pending -> pending.row().unixMillis()));
 
-    private Review(World world, List<Path> files) {
+    private Review(World world, List<Path> files, Set<Integer> lostGateways) {
+        this.lostGateways = lostGateways;
         this.world = world;
         this.files = files;
     }
 
     /** Uses every piece of evidence at any depth under {@code folders}. */
     public static Report of(World world, List<Path> folders) throws IOException {
-        Review review = new Review(world, filesUnder(folders));
+        return of(world, folders, Set.of());
+    }
+
+    /** Reduced answers are not held against the contact logs of {@code lostGateways}, which went with their machines. */
+    public static Report of(World world, List<Path> folders, Set<Integer> lostGateways) throws IOException {
+        Review review = new Review(world, filesUnder(folders), lostGateways);
         try {
             return review.judge();
         } finally {
@@ -120,6 +130,13 @@ public final class Review {
         }
     }
 
+    private Page logged(Page page) {
+        return page.withRows(row -> {
+            int sensor = world.city().sensorOf(page.answer().rows().id(row));
+            return sensor == City.UNKNOWN || !lostGateways.contains(world.city().gateway(sensor));
+        });
+    }
+
     private void playContacts(long untilMillis, Judge judge) throws IOException {
         while (!contacts.isEmpty() && contacts.element().row().unixMillis() <= untilMillis) {
             Pending next = contacts.remove();
@@ -174,7 +191,8 @@ public final class Review {
                 throw new UncheckedIOException(e);
             }
             if (reduced) {
-                judge.exchangeAgainstContacts(exchange);
+                judge.exchangeAgainstContacts(
+                        lostGateways.isEmpty() ? exchange : exchange.withPages(Review.this::logged));
             } else {
                 judge.exchange(exchange);
             }

@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.World;
+import org.harbinger.lab.check.Verdict;
 import org.harbinger.lab.score.Share;
 import org.harbinger.lab.traffic.Slot;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,19 @@ class ReductionTest {
                 .isCloseTo(both.raw().score().errorsOf("bike-dock").missedShare(), within(1e-9));
         assertThat(Files.size(folder.resolve("reduced/load1/load-1-reduced.answers.gz")))
                 .isLessThan(Files.size(folder.resolve("raw/load1/load-1.answers.gz")) / 3);
+    }
+
+    @Test
+    void checksTheOtherSensorsWhenAGatewaysLogIsLost() throws IOException {
+        long cases = check(_ -> {}).reduced().promises().freshness().checked();
+        List<Path> left = Stream.of("field0", "load0", "load1")
+                .map(folder.resolve("reduced")::resolve)
+                .toList();
+
+        assertThat(Review.of(WORLD, left).promises().freshness().violations()).isPositive();
+        Verdict told = Review.of(WORLD, left, Set.of(1)).promises().freshness();
+        assertThat(told.violations()).isZero();
+        assertThat(told.checked()).isStrictlyBetween(0L, cases);
     }
 
     @Test
