@@ -80,6 +80,11 @@ public final class Planner {
         rounds = new Rounds(table, forecaster, valuation, renewals, admission, prices, pace, random);
     }
 
+    /** Call it before the shard is searched. */
+    public void setExposure(Exposure exposure) {
+        valuation.setExposure(exposure);
+    }
+
     /** Answers should be as good as those from polling every sensor this often. The default is 121 s. */
     public void setQualityPollSeconds(double seconds) {
         prices.setPollSeconds(seconds);

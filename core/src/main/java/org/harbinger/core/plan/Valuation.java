@@ -49,6 +49,8 @@ final class Valuation {
     /** The wall clock less shard time, as of a recent reading. */
     private volatile long tickOffsetMillis = EvidenceAge.UNKNOWN_MILLIS;
 
+    private Exposure exposure = (_, ageMillis, _) -> ageMillis;
+
     Valuation(
             SensorTable table,
             Forecaster forecaster,
@@ -63,6 +65,10 @@ final class Valuation {
         this.demand = demand;
         this.silences = silences;
         this.prices = prices;
+    }
+
+    void setExposure(Exposure exposure) {
+        this.exposure = exposure;
     }
 
     /** Takes the relation of the wall clock to shard time from a sensor that has just been read. */
@@ -218,7 +224,7 @@ final class Valuation {
 
     private float riskSeconds(int slot, long ageMillis, long nowMillis) {
         // Putting off a silent sensor delays the news by the time between tries, however old its reading is.
-        float seconds = (float) ageMillis / 1000;
+        float seconds = (float) exposure.millis(slot, ageMillis, nowMillis) / 1000;
         float leastRisk = 0;
         if (Silences.isLasting(table, slot)) {
             leastRisk = SILENT_RISK;
