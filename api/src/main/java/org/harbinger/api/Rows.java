@@ -105,19 +105,32 @@ public final class Rows {
 
     /** As {@link #add(byte[], Label, float)}, with an id that is a part of {@code text}. */
     public int add(byte[] text, int idStart, int idEnd, Label label, float probability) {
+        int row = addId(text, idStart, idEnd, label);
+        setForecast(row, probability, NO_AGE);
+        setPlace(row, 0, 0, 0);
+        setReading(row, 0, 0, 0);
+        setVerifiedUntilNanos(row, 0);
+        return row;
+    }
+
+    /** Appends a row of which the caller will set all the rest: forecast, place, reading and end of verification. */
+    public int addId(byte[] text, int idStart, int idEnd, Label label) {
         int length = idEnd - idStart;
-        if (size + 1 >= idStarts.length || idStarts[size] + length > idText.length) {
+        int row = size;
+        int start = idStarts[row];
+        if (row + 1 >= idStarts.length || start + length > idText.length) {
             reserve(1, length);
         }
-        copy(text, idStart, idText, idStarts[size], length);
-        idStarts[size + 1] = idStarts[size] + length;
-        setPlace(size, 0, 0, 0);
-        setReading(size, 0, 0, 0);
-        setVerifiedUntilNanos(size, 0);
-        cells[size * STRIDE + FORECAST] =
-                (long) Float.floatToRawIntBits(probability) << 32 | Integer.toUnsignedLong(NO_AGE);
-        verdicts[size] = (byte) label.ordinal();
-        return size++;
+        copy(text, idStart, idText, start, length);
+        idStarts[row + 1] = start + length;
+        verdicts[row] = (byte) label.ordinal();
+        size = row + 1;
+        return row;
+    }
+
+    public void setForecast(int row, float probability, int ageSeconds) {
+        cells[row * STRIDE + FORECAST] =
+                (long) Float.floatToRawIntBits(probability) << 32 | Integer.toUnsignedLong(ageSeconds);
     }
 
     /** Appends a copy of a row of {@code source} and returns its index. */
@@ -314,10 +327,16 @@ public final class Rows {
     }
 
     public Counts counts() {
-        int[] byLabel = new int[LABELS.length];
+        // A label is two bits. Sums of them need no store for each row, and are vectorised.
+        int low = 0;
+        int high = 0;
+        int both = 0;
         for (int row = 0; row < size; row++) {
-            byLabel[verdicts[row] & LABEL_MASK]++;
+            int verdict = verdicts[row];
+            low += verdict & 1;
+            high += verdict >> 1 & 1;
+            both += verdict & verdict >> 1 & 1;
         }
-        return new Counts(byLabel[0], byLabel[1], byLabel[2], byLabel[3]);
+        return new Counts(size - low - high + both, low - both, high - both, both);
     }
 }

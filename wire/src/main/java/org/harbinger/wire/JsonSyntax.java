@@ -33,6 +33,8 @@ final class JsonSyntax implements AnswerSyntax {
     private static final byte[] GEOMETRY = ascii("\",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
     private static final Literal PROPERTIES = Literal.of("]},\"properties\":");
     private static final Literal ID = Literal.of("{\"id\":\"");
+    private static final Literal NOTHING = Literal.of("");
+    private static final Literal COMMA = Literal.of(",");
     private static final Literal NULL = Literal.of("null");
     private static final Literal[] LABELS = members("label", Label.values());
     private static final Literal[] REASONS = members("reason", Reason.values());
@@ -49,12 +51,16 @@ final class JsonSyntax implements AnswerSyntax {
     private static final Literal ATTRIBUTES = Literal.of(",\"attributes\":{");
     private static final Literal SENT_AT = Literal.of(",\"sent_at\":");
 
+    private final Degrees lats;
+    private final Degrees lons;
     private final boolean geo;
     private final Query query;
     private final Projection shown;
 
     JsonSyntax(Format format, Query query) {
         this.geo = format == Format.GEOJSON;
+        this.lats = new Degrees(geo ? COMMA : LAT);
+        this.lons = new Degrees(geo ? NOTHING : LON);
         this.query = query;
         this.shown = query.projection();
     }
@@ -103,11 +109,11 @@ final class JsonSyntax implements AnswerSyntax {
         if (shown.has(Field.AGE_S) && rows.ageSeconds(row) != Rows.NO_AGE) {
             at = JsonText.integer(text, AGE.write(text, at), rows.ageSeconds(row));
         }
-        at = !geo && shown.has(Field.LAT) ? degrees(text, LAT.write(text, at), rows.lat(row)) : at;
-        at = !geo && shown.has(Field.LON) ? degrees(text, LON.write(text, at), rows.lon(row)) : at;
+        at = !geo && shown.has(Field.LAT) ? lats.write(text, at, rows.lat(row)) : at;
+        at = !geo && shown.has(Field.LON) ? lons.write(text, at, rows.lon(row)) : at;
         double distanceMeters = rows.distanceMeters(row);
         if (shown.has(Field.DISTANCE_M) && !Double.isNaN(distanceMeters)) {
-            at = JsonText.fourPlaces(text, DISTANCE.write(text, at), 100 * (long) (distanceMeters * 100));
+            at = JsonText.twoPlaces(text, DISTANCE.write(text, at), (long) (distanceMeters * 100));
         }
         at = shown.has(Field.READING) && rows.hasReading(row) ? reading(text, at, rows, row) : at;
         if (shown.hasTexts()) {
@@ -150,10 +156,10 @@ final class JsonSyntax implements AnswerSyntax {
     }
 
     /** A feature, up to its properties. */
-    private static int feature(byte[] text, int start, Rows rows, int row) {
+    private int feature(byte[] text, int start, Rows rows, int row) {
         int at = JsonText.escaped(text, FEATURE.write(text, start), rows.idText(), rows.idStart(row), rows.idEnd(row));
-        at = degrees(text, JsonText.raw(text, at, GEOMETRY), rows.lon(row));
-        at = degrees(text, character(text, at, ','), rows.lat(row));
+        at = lons.write(text, JsonText.raw(text, at, GEOMETRY), rows.lon(row));
+        at = lats.write(text, at, rows.lat(row));
         return PROPERTIES.write(text, at);
     }
 
@@ -183,10 +189,6 @@ final class JsonSyntax implements AnswerSyntax {
         return character(text, at, '}');
     }
 
-    private static int degrees(byte[] text, int at, double degrees) {
-        return JsonText.ninePlaces(text, at, (long) Math.rint(degrees * 1e9));
-    }
-
     private int probability(byte[] text, int start, float probability) {
         if (!shown.has(Field.PROBABILITY)) {
             return start;
@@ -194,7 +196,7 @@ final class JsonSyntax implements AnswerSyntax {
         int at = PROBABILITY.write(text, start);
         return Float.isNaN(probability)
                 ? NULL.write(text, at)
-                : JsonText.fourPlaces(text, at, AnswerSyntax.tenThousandths(probability));
+                : JsonText.chance(text, at, AnswerSyntax.tenThousandths(probability));
     }
 
     @Override

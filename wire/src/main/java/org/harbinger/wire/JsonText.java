@@ -27,15 +27,21 @@ final class JsonText {
     private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
     // Forms for eight digits, which fill the places of the zeros.
-    private static final long ZEROS = Literal.of("00000000").first();
+    static final long ZEROS = Literal.of("00000000").first();
+    private static final long CHANCE = Literal.of("0.0000").first();
+    private static final long TWO_PLACES = Literal.of("0000.00").first();
     private static final long CLOCK = Literal.of("00:00:00").first();
     private static final long MILLIS = Literal.of(".000Z\"").first();
 
     /** The four digits of each number, one in each byte, the first lowest. */
     private static final int[] DIGITS = new int[FOUR_DIGITS];
 
+    /** Each minute of a day, as the start of a {@link #CLOCK}. */
+    private static final long[] MINUTES = new long[24 * 60];
+
     static {
         Arrays.setAll(DIGITS, n -> n / 1000 | n / 100 % 10 << 8 | n / 10 % 10 << 16 | n % 10 << 24);
+        Arrays.setAll(MINUTES, n -> twoDigits(n / 60) | twoDigits(n % 60) << 24 | CLOCK);
     }
 
     private record Day(long startMillis, Literal text) {
@@ -117,7 +123,7 @@ final class JsonText {
 
     /** Any long but the lowest. */
     static int integer(byte[] out, int at, long value) {
-        return natural(out, sign(out, at, value), Math.abs(value));
+        return value >= 0 ? natural(out, at, value) : longNatural(out, character(out, at, '-'), -value);
     }
 
     private static int sign(byte[] out, int at, long value) {
@@ -130,12 +136,15 @@ final class JsonText {
             return longNatural(out, at, value);
         }
         int digits = DIGITS[(int) value];
-        int leadingZeroBits = Integer.numberOfTrailingZeros(digits | 1 << 24) & -Byte.SIZE;
+        int leadingZeroBits = leadingZeroBits(digits);
         INTS.set(out, at, (digits | (int) ZEROS) >>> leadingZeroBits);
         return at + Integer.BYTES - (leadingZeroBits >> 3);
     }
 
     private static int longNatural(byte[] out, int start, long value) {
+        if (value < FOUR_DIGITS) {
+            return natural(out, start, value);
+        }
         int at = natural(out, start, value / FOUR_DIGITS);
         INTS.set(out, at, DIGITS[(int) (value % FOUR_DIGITS)] | (int) ZEROS);
         return at + Integer.BYTES;
@@ -160,14 +169,48 @@ final class JsonText {
         }
         int tenths = billionths / EIGHT_DIGITS;
         int rest = billionths - tenths * EIGHT_DIGITS;
-        long digits = DIGITS[rest / FOUR_DIGITS] | (long) DIGITS[rest % FOUR_DIGITS] << Integer.SIZE;
+        long digits = eightDigits(rest);
         INTS.set(out, at, '.' | ('0' + tenths) << Byte.SIZE);
         LONGS.set(out, at + 2, digits | ZEROS);
         return at + 2 + usedBytes(digits);
     }
 
+    /** The digits of a number under a hundred million, one in each byte, the first lowest. */
+    static long eightDigits(int value) {
+        int high = (int) ((value * 3_518_437_209L) >>> 45); // Over ten thousand, with no test of the sign.
+        return DIGITS[high] | (long) DIGITS[value - high * FOUR_DIGITS] << Integer.SIZE;
+    }
+
+    /** Writes ten thousandths from 0 to 1. */
+    static int chance(byte[] out, int at, int scaled) {
+        if (scaled <= 0 || scaled >= FOUR_DIGITS) {
+            return fourPlaces(out, at, scaled);
+        }
+        long digits = (long) DIGITS[scaled] << 16;
+        LONGS.set(out, at, digits | CHANCE);
+        return at + usedBytes(digits);
+    }
+
+    /** Writes hundredths. Up to 9999.99 they are one word. */
+    static int twoPlaces(byte[] out, int at, long scaled) {
+        if (scaled < 0 || scaled >= 100 * FOUR_DIGITS) {
+            return fourPlaces(out, at, 100 * scaled);
+        }
+        int whole = (int) ((scaled * 1_374_389_535L) >>> 37);
+        int digits = DIGITS[whole];
+        long afterPoint = twoDigits((int) scaled - 100 * whole) << Byte.SIZE;
+        int leadingZeroBits = leadingZeroBits(digits);
+        LONGS.set(out, at, (digits | afterPoint << Integer.SIZE | TWO_PLACES) >>> leadingZeroBits);
+        return at + Integer.BYTES - (leadingZeroBits >> 3) + usedBytes(afterPoint);
+    }
+
+    /** Of four digits. The last is never one. */
+    private static int leadingZeroBits(int digits) {
+        return Integer.numberOfTrailingZeros(digits | 1 << 24) & -Byte.SIZE;
+    }
+
     /** How many bytes there are up to the last that is not zero. */
-    private static int usedBytes(long word) {
+    static int usedBytes(long word) {
         return Long.BYTES - (Long.numberOfLeadingZeros(word) >> 3);
     }
 
@@ -182,19 +225,18 @@ final class JsonText {
 
     /** Writes an RFC 3339 time in UTC, to the millisecond, with its quotes. */
     static int time(byte[] out, int start, long unixMillis) {
-        long millis = Math.max(0, Math.min(unixMillis, LAST_MILLI_OF_9999));
+        long millis = unixMillis;
         Day day = lastDay;
         if (millis < day.startMillis || millis >= day.startMillis + MILLIS_PER_DAY) {
+            millis = Math.max(0, Math.min(unixMillis, LAST_MILLI_OF_9999));
             day = Day.of(millis);
             lastDay = day;
         }
         int ofDay = (int) (millis - day.startMillis);
         int seconds = ofDay / 1000;
-        int minutes = seconds / 60;
-        int hours = minutes / 60;
-        long clock = twoDigits(hours) | twoDigits(minutes - hours * 60) << 24 | twoDigits(seconds - minutes * 60) << 48;
+        int minutes = ofDay / 60_000;
         int at = day.text.write(out, start);
-        LONGS.set(out, at, clock | CLOCK);
+        LONGS.set(out, at, MINUTES[minutes] | twoDigits(seconds - minutes * 60) << 48);
         LONGS.set(out, at + Long.BYTES, DIGITS[ofDay - seconds * 1000] | MILLIS);
         return at + "00:00:00.000Z\"".length();
     }

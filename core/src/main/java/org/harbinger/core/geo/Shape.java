@@ -126,16 +126,33 @@ public final class Shape {
         return Math.copySign(meters, radiusMeters - meters);
     }
 
-    /** As {@link #measureNearby} for each of some points, with the same results. */
-    public void measureAll(double[] lats, double[] lons, int count, double[] out) {
-        if (round) {
-            for (int i = 0; i < count; i++) {
-                out[i] = smallMeters((lats[i] - centreLat) * RADIANS, (lons[i] - centreLon) * RADIANS);
-            }
+    /** Whether every point of a box is near enough to a circle's centre for {@link #measureNear}. */
+    public boolean isNear(double minLat, double maxLat, double minLon, double maxLon) {
+        return round
+                && isSmall((minLat - centreLat) * RADIANS, (minLon - centreLon) * RADIANS)
+                && isSmall((maxLat - centreLat) * RADIANS, (maxLon - centreLon) * RADIANS);
+    }
+
+    /** As {@link #measureNearby} for each of some points that are all {@linkplain #isNear near}, with the same results. It overwrites their places. */
+    public void measureNear(double[] lats, double[] lons, int count, double[] out) {
+        // The compiler vectorises only short loops.
+        for (int i = 0; i < count; i++) {
+            out[i] = smallSin((lats[i] - centreLat) * RADIANS / 2);
         }
         for (int i = 0; i < count; i++) {
-            boolean measured = round && isSmall((lats[i] - centreLat) * RADIANS, (lons[i] - centreLon) * RADIANS);
-            out[i] = measured ? Math.copySign(out[i], radiusMeters - out[i]) : measureNearby(lats[i], lons[i]);
+            lons[i] = smallSin((lons[i] - centreLon) * RADIANS / 2);
+        }
+        for (int i = 0; i < count; i++) {
+            lats[i] = smallSin((lats[i] - centreLat) * RADIANS);
+        }
+        for (int i = 0; i < count; i++) {
+            out[i] = haversine(out[i], lons[i], lats[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            out[i] = smallMeters(out[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            out[i] = Math.copySign(out[i], radiusMeters - out[i]);
         }
     }
 
@@ -144,7 +161,7 @@ public final class Shape {
         double northward = (lat - centreLat) * RADIANS;
         double eastward = (lon - centreLon) * RADIANS;
         if (isSmall(northward, eastward)) {
-            return smallMeters(northward, eastward);
+            return smallMeters(haversine(smallSin(northward / 2), smallSin(eastward / 2), smallSin(northward)));
         }
         double halfNorth = StrictMath.sin(northward / 2);
         double halfEast = StrictMath.sin(eastward / 2);
@@ -156,12 +173,13 @@ public final class Shape {
         return Math.abs(northward) < SMALL_RADIANS && Math.abs(eastward) < SMALL_RADIANS;
     }
 
-    /** It has no branch, so a loop over it can be vectorised. */
-    private double smallMeters(double northward, double eastward) {
-        double halfNorth = smallSin(northward / 2);
-        double halfEast = smallSin(eastward / 2);
-        double cosLat = cosCentreLat * (1 - 2 * halfNorth * halfNorth) - sinCentreLat * smallSin(northward);
-        double h = halfNorth * halfNorth + Math.abs(cosCentreLat * cosLat) * halfEast * halfEast;
+    /** From the sines of half of each difference, and of the whole difference in latitude. */
+    private double haversine(double halfNorth, double halfEast, double wholeNorth) {
+        double cosLat = cosCentreLat * (1 - 2 * halfNorth * halfNorth) - sinCentreLat * wholeNorth;
+        return halfNorth * halfNorth + Math.abs(cosCentreLat * cosLat) * halfEast * halfEast;
+    }
+
+    private static double smallMeters(double h) {
         return 2 * Area.EARTH_RADIUS_METERS * Math.sqrt(h) * (1 + h * (1.0 / 6 + h * (3.0 / 40 + h * (5.0 / 112))));
     }
 

@@ -2,7 +2,6 @@ package org.harbinger.core.search;
 
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
-import org.harbinger.core.table.RowReader;
 import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
@@ -58,9 +57,10 @@ public final class EvidenceAge {
         return ownSeconds == null ? limitMillis(slot, query.range()) : ownSeconds * 1000L;
     }
 
-    /** Whether evidence of an age is within that. Most is within the kind's limit, which nothing shortens. */
-    boolean allows(int slot, Query query, long ageMillis) {
-        return (query.maxAgeSeconds() == null && ageMillis <= maxAgeMillis) || ageMillis <= limitMillis(slot, query);
+    /** Evidence up to this age is within every sensor's {@link #limitMillis(int, Query)}. Most is. */
+    long usualLimitMillis(Query query) {
+        Integer ownSeconds = query.maxAgeSeconds();
+        return ownSeconds == null ? maxAgeMillis : ownSeconds * 1000L;
     }
 
     /** The limit for a query that has no limit of its own: the kind's, or more while an arm decides the range. */
@@ -82,16 +82,20 @@ public final class EvidenceAge {
      * As {@link #ageMillis(int, long)}, checked against shard time. That never runs fast and stands still between
      * leaders, so it gives the age of this leader's readings and a least age for earlier ones.
      */
-    long ageMillis(int slot, long nowMillis, RowReader sensor, @Nullable Vouch vouch) {
-        long readMillis = odds.lastReadMillis(slot);
+    static long ageMillis(
+            long readMillis, long nowMillis, long takenAtMillis, long sentTickMillis, @Nullable Vouch vouch) {
         long byWallMillis = since(readMillis, nowMillis);
-        long sentTickMillis = sensor.sentTickMillis();
-        if (vouch == null || sentTickMillis <= 0 || readMillis > sensor.takenAtMillis()) {
+        if (vouch == null || sentTickMillis <= 0 || readMillis > takenAtMillis) {
             return byWallMillis;
         }
         long byTickMillis = Math.max(0, vouch.tickMillis() - sentTickMillis);
         boolean timed = byWallMillis == UNKNOWN_MILLIS && sentTickMillis >= vouch.termStartMillis();
         return timed ? byTickMillis : Math.max(byWallMillis, byTickMillis - SKEW_MILLIS);
+    }
+
+    /** Gives, from index 0, when each of some slots was last read, and whether it is stuck. */
+    void load(int[] slots, int from, int to, long[] readMillis, boolean[] stuck) {
+        odds.lastReads(slots, from, to, readMillis, stuck);
     }
 
     public static boolean isSilent(SensorTable table, int slot) {

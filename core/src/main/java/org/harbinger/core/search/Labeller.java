@@ -14,22 +14,38 @@ import org.harbinger.core.table.RowReader;
 import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
-/** Labels one scope. Every mode's labels come from {@link #judge}. */
+/** Labels one scope, a tile at a time. Every mode's labels come from {@link #judge}. */
 final class Labeller {
+    private static final int TILE = RowReader.TILE;
+    /** Most answers to {@code top} are decided by the first few. */
+    private static final int TOP_TILE = 16;
+
+    private static final Label[] LABELS = Label.values();
+    private static final int LABEL_MASK = 0b11;
+    private static final int FRESH = 0b100;
+    /** Its forecast may predict or reject it. */
+    private static final int TRUSTED = 0b1000;
+
+    /** What is known of each sensor of a tile. */
+    private record Judged(long[] readMillis, boolean[] stuck, long[] ageMillis, byte[] verdicts) {
+        static final ThreadLocal<Judged> OWN = ThreadLocal.withInitial(
+                () -> new Judged(new long[TILE], new boolean[TILE], new long[TILE], new byte[TILE]));
+    }
+
     private final SensorTable table;
     private final EvidenceAge evidence;
     private final Query query;
     private final Scope scope;
     private final @Nullable Vouch vouch;
-    private final RowReader sensor;
+    private final RowReader tile;
+    private final Judged judged = Judged.OWN.get();
     private final boolean onlyReadings;
     private final boolean withTexts;
+    private final long usualLimitMillis;
 
-    // Of the sensor last judged.
-    private long ageMillis;
-    private boolean fresh;
-    /** Whether its forecast may predict or reject it. */
-    private boolean trusted;
+    // The entries of the scope that are in the tile.
+    private int first;
+    private int end;
 
     Labeller(SensorTable table, EvidenceAge evidence, Query query, Scope scope, @Nullable Vouch vouch) {
         this.table = table;
@@ -37,9 +53,10 @@ final class Labeller {
         this.query = query;
         this.scope = scope;
         this.vouch = vouch;
-        this.sensor = table.reader();
+        this.tile = table.reader();
         this.onlyReadings = ShardSearch.takesOnlyReadings(query);
         this.withTexts = query.projection().hasTexts();
+        this.usualLimitMillis = evidence.usualLimitMillis(query);
     }
 
     Rows rows() {
@@ -47,8 +64,9 @@ final class Labeller {
             return top();
         }
         Rows rows = SpareRows.take(scope.size);
-        for (int i = 0; i < scope.size; i++) {
-            addRow(i, judge(i), rows);
+        while (end < scope.size) {
+            judge(end, TILE);
+            addRows(first, end, rows);
         }
         return rows;
     }
@@ -58,102 +76,155 @@ final class Labeller {
         IntList inDoubt = new IntArrayList();
         int likelyInDoubt = 0;
         for (int i = 0; i < scope.size && rows.size() < query.limit(); i++) {
-            Label label = judge(i);
-            float probability = scope.probabilities[i];
-            if (fresh ? label == Label.VERIFIED_MATCH : ShardSearch.isLikely(query, probability)) {
+            int verdict = verdictOf(i);
+            Label label = LABELS[verdict & LABEL_MASK];
+            boolean matches = (verdict & FRESH) != 0
+                    ? label == Label.VERIFIED_MATCH
+                    : ShardSearch.isLikely(query, scope.probabilities[i]);
+            if (matches) {
                 if (onlyReadings
                         && label == Label.UNCHECKED
                         && vouch != null
-                        && ShardSearch.givesWay(query, reason(scope.slots[i], probability, vouch))) {
+                        && ShardSearch.givesWay(query, reason(i, vouch))) {
                     inDoubt.add(likelyInDoubt++, i);
                 } else {
-                    addRow(i, label, rows);
+                    addRows(i, i + 1, rows);
                 }
-            } else if (!trusted) {
+            } else if ((verdict & TRUSTED) == 0) {
                 inDoubt.add(i);
             }
         }
         for (int next = 0; next < inDoubt.size() && rows.size() < query.limit(); next++) {
-            Label label = judge(inDoubt.getInt(next));
-            if (label != Label.REJECTED) {
-                addRow(inDoubt.getInt(next), label, rows);
+            int i = inDoubt.getInt(next);
+            if (LABELS[verdictOf(i) & LABEL_MASK] != Label.REJECTED) {
+                addRows(i, i + 1, rows);
             }
         }
         return rows;
     }
 
+    private int verdictOf(int i) {
+        if (i < first || i >= end) {
+            judge(i, TOP_TILE);
+        }
+        return judged.verdicts[i - first];
+    }
+
     Counts counts(long verifiedThroughNanos) {
-        int[] byLabel = new int[Label.values().length];
-        for (int i = 0; i < scope.size; i++) {
-            Label label = judge(i);
-            if (label == Label.VERIFIED_MATCH && vouch != null) {
-                long leftNanos = vouch.untilNanos(sensor.sentTickMillis()) - verifiedThroughNanos;
-                label = leftNanos > 0 ? label : query.labelOnExpiry(scope.probabilities[i], -leftNanos);
+        int[] byLabel = new int[LABELS.length];
+        while (end < scope.size) {
+            judge(end, TILE);
+            for (int i = first; i < end; i++) {
+                Label label = LABELS[judged.verdicts[i - first] & LABEL_MASK];
+                if (label == Label.VERIFIED_MATCH && vouch != null) {
+                    long leftNanos = vouch.untilNanos(tile.sentTickMillis(i - first)) - verifiedThroughNanos;
+                    label = leftNanos > 0 ? label : query.labelOnExpiry(scope.probabilities[i], -leftNanos);
+                }
+                byLabel[label.ordinal()]++;
             }
-            byLabel[label.ordinal()]++;
         }
         return new Counts(byLabel[0], byLabel[1], byLabel[2], byLabel[3]);
     }
 
-    private Label judge(int i) {
-        int slot = scope.slots[i];
-        sensor.read(slot);
-        boolean stuck = evidence.isStuck(slot);
-        ageMillis = evidence.ageMillis(slot, scope.nowMillis, sensor, vouch);
-        fresh = vouch != null && vouch.covers(sensor.sentTickMillis()) && !stuck;
-        trusted = fresh
-                || sensor.has(SensorTable.OUT_OF_SERVICE)
-                || (!onlyReadings && !stuck && !EvidenceAge.isSilent(sensor.misses()) && isRecent(slot));
-        if (fresh && query.range().contains(sensor.value())) {
-            return Label.VERIFIED_MATCH;
+    /** Makes the tile of up to so many entries of the scope, and gives each its verdict. */
+    private void judge(int from, int most) {
+        first = from;
+        end = Math.min(scope.size, from + most);
+        tile.read(scope.slots, first, end);
+        evidence.load(scope.slots, first, end, judged.readMillis, judged.stuck);
+        long[] ageMillis = judged.ageMillis;
+        int count = end - from;
+        for (int n = 0; n < count; n++) {
+            ageMillis[n] = EvidenceAge.ageMillis(
+                    judged.readMillis[n], scope.nowMillis, tile.takenAtMillis(n), tile.sentTickMillis(n), vouch);
         }
-        return trusted && vouch != null ? query.labelFor(scope.probabilities[i]) : Label.UNCHECKED;
+        byte[] verdicts = judged.verdicts;
+        for (int n = 0; n < count; n++) {
+            verdicts[n] = (byte) verdict(n, scope.probabilities[from + n]);
+        }
     }
 
-    private boolean isRecent(int slot) {
-        return evidence.allows(slot, query, ageMillis);
+    private int verdict(int n, float probability) {
+        boolean stuck = judged.stuck[n];
+        boolean fresh = vouch != null && vouch.covers(tile.sentTickMillis(n)) && !stuck;
+        if (fresh && query.range().contains(tile.value(n))) {
+            return FRESH | TRUSTED | Label.VERIFIED_MATCH.ordinal();
+        }
+        boolean trusted = fresh
+                || tile.has(n, SensorTable.OUT_OF_SERVICE)
+                || (!onlyReadings && !stuck && !EvidenceAge.isSilent(tile.misses(n)) && isRecent(n));
+        Label label = trusted && vouch != null ? query.labelFor(probability) : Label.UNCHECKED;
+        return (fresh ? FRESH : 0) | (trusted ? TRUSTED : 0) | label.ordinal();
     }
 
-    private void addRow(int i, Label label, Rows rows) {
-        int slot = scope.slots[i];
-        int row = sensor.addTo(rows, label, scope.probabilities[i], scope.distancesMeters[i]);
-        if (ageMillis != EvidenceAge.UNKNOWN_MILLIS) {
-            rows.setAgeSeconds(row, (int) Math.min(Integer.MAX_VALUE, ageMillis / 1000));
+    private boolean isRecent(int n) {
+        long ageMillis = judged.ageMillis[n];
+        return ageMillis <= usualLimitMillis || ageMillis <= evidence.limitMillis(scope.slots[first + n], query);
+    }
+
+    /** Appends entries that are in the tile. What only a few need is left to a second loop, so the first has no call. */
+    private void addRows(int from, int to, Rows rows) {
+        int firstRow = rows.size();
+        for (int i = from; i < to; i++) {
+            int n = i - first;
+            long ageMillis = judged.ageMillis[n];
+            tile.addTo(
+                    rows,
+                    n,
+                    scope.slots[i],
+                    LABELS[judged.verdicts[n] & LABEL_MASK],
+                    scope.probabilities[i],
+                    ageMillis == EvidenceAge.UNKNOWN_MILLIS
+                            ? Rows.NO_AGE
+                            : (int) Math.min(Integer.MAX_VALUE, ageMillis / 1000),
+                    scope.distancesMeters[i]);
         }
+        // The verified and the unchecked need more, and their labels have even numbers.
+        int forecastAlone = withTexts || vouch == null ? 0 : 1;
+        for (int i = from; i < to; i++) {
+            if ((judged.verdicts[i - first] & forecastAlone) == 0) {
+                finishRow(i, rows, firstRow + i - from);
+            }
+        }
+    }
+
+    private void finishRow(int i, Rows rows, int row) {
         if (withTexts) {
-            rows.setTexts(row, table.nameUtf8(slot), table.attributes(slot));
+            rows.setTexts(row, table.nameUtf8(scope.slots[i]), table.attributes(scope.slots[i]));
         }
         if (vouch == null) {
             rows.setReading(row, Double.NaN, 0, 0);
             rows.setReason(row, Reason.SHARD_UNAVAILABLE);
-        } else if (label == Label.VERIFIED_MATCH) {
-            rows.setVerifiedUntilNanos(row, vouch.untilNanos(sensor.sentTickMillis()));
-        } else if (label == Label.UNCHECKED) {
-            rows.setReason(row, reason(slot, scope.probabilities[i], vouch));
+        } else if (rows.label(row) == Label.VERIFIED_MATCH) {
+            rows.setVerifiedUntilNanos(row, vouch.untilNanos(tile.sentTickMillis(i - first)));
+        } else if (rows.label(row) == Label.UNCHECKED) {
+            rows.setReason(row, reason(i, vouch));
         }
     }
 
     /** What any replica can tell. The coordinator overrides it where the leader refused a read. */
-    private Reason reason(int slot, float probability, Vouch time) {
-        if (sensor.misses() > 0 || sensor.has(SensorTable.CUT_OFF)) {
+    private Reason reason(int i, Vouch time) {
+        int n = i - first;
+        int slot = scope.slots[i];
+        if (tile.misses(n) > 0 || tile.has(n, SensorTable.CUT_OFF)) {
             return Reason.NO_REPLY;
         }
         Reason refusal = scope.refusals.get(slot);
         if (refusal != null) {
             return refusal;
         }
-        if (Float.isNaN(probability)) {
+        if (Float.isNaN(scope.probabilities[i])) {
             return Reason.NO_MODEL;
         }
-        if (sensor.has(SensorTable.PAUSED) || !Ledger.allows(table.fullAtMillis(slot), time.tickMillis())) {
+        if (tile.has(n, SensorTable.PAUSED) || !Ledger.allows(table.fullAtMillis(slot), time.tickMillis())) {
             return Reason.BUDGET;
         }
         // To a query that takes only verified matches, any reading that no leader vouches for is too old.
-        boolean wanted = query.confidence() == 1 ? !time.covers(sensor.sentTickMillis()) : !isRecent(slot);
-        if (wanted && Ledger.isResting(sensor.sentTickMillis(), time.tickMillis())) {
+        boolean wanted = query.confidence() == 1 ? !time.covers(tile.sentTickMillis(n)) : !isRecent(n);
+        if (wanted && Ledger.isResting(tile.sentTickMillis(n), time.tickMillis())) {
             return Reason.BUDGET;
         }
-        boolean unwaited = wanted || query.waitMillis() == 0 || sensor.has(SensorTable.CHARGED);
+        boolean unwaited = wanted || query.waitMillis() == 0 || tile.has(n, SensorTable.CHARGED);
         return unwaited ? Reason.NOT_WAITED : Reason.NOT_WORTH_A_READ;
     }
 }

@@ -21,6 +21,11 @@ public record ServiceOdds(SensorTable table, ShardSearch.Odds values) implements
     }
 
     @Override
+    public void lastReads(int[] slots, int from, int to, long[] readMillis, boolean[] stuck) {
+        values.lastReads(slots, from, to, readMillis, stuck);
+    }
+
+    @Override
     public boolean isStuck(int slot) {
         return values.isStuck(slot);
     }

@@ -27,6 +27,14 @@ public final class ShardSearch {
         long lastReadMillis(int slot);
 
         boolean isStuck(int slot);
+
+        /** Both of those for each of some slots, from index 0 of the arrays. */
+        default void lastReads(int[] slots, int from, int to, long[] readMillis, boolean[] stuck) {
+            for (int i = from; i < to; i++) {
+                readMillis[i - from] = lastReadMillis(slots[i]);
+                stuck[i - from] = isStuck(slots[i]);
+            }
+        }
     }
 
     private final SensorTable table;

@@ -23,7 +23,14 @@ final class CellIndex {
     /** For each level from the leaves up, each box's south, north, west and east. */
     private final float[][] levels;
 
+    /** One box around everything. */
+    private final float[] bounds = new float[4];
+
     private CellIndex(int[] slots, float[][] levels) {
+        float[] top = levels.length == 0 ? new float[0] : levels[levels.length - 1];
+        for (int i = 0; i < top.length / 4; i++) {
+            widen(bounds, i, top[4 * i], top[4 * i + 1], top[4 * i + 2], top[4 * i + 3]);
+        }
         this.slots = slots;
         this.levels = levels;
     }
@@ -34,6 +41,11 @@ final class CellIndex {
 
     int[] slots() {
         return slots.clone();
+    }
+
+    /** Whether every slot is {@linkplain Shape#isNear near}, as in a city. */
+    boolean isNear(Shape shape) {
+        return shape.isNear(bounds[0], bounds[1], bounds[2], bounds[3]);
     }
 
     /** Visits every slot that may be inside {@code shape}, in cell order. */

@@ -20,15 +20,15 @@ record Columns(
     /** The lock's count in the high half; misses, flags and budget in the low. */
     static final int STATE = 0;
 
-    private static final int LAT = 1;
-    private static final int LON = 2;
+    static final int LAT = 1;
+    static final int LON = 2;
     static final int VALUE = 3;
     static final int SEQ = 4;
     static final int TAKEN_AT = 5;
     static final int SENT_TICK = 6;
     static final int FULL_AT = 7;
 
-    private static final int STRIDE = 8;
+    static final int STRIDE = 8;
     private static final long LOCK_UNIT = 1L << 32;
     private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -105,13 +105,32 @@ record Columns(
         return ((long) CELL.getAcquire(hot, slot * STRIDE + STATE) & SensorTable.REMOVED) != 0;
     }
 
-    /** Begins a read of a slot's line. */
-    long lockedState(int slot) {
-        return (long) CELL.getAcquire(hot, slot * STRIDE + STATE);
+    /** Copies each slot's line as of one moment, but for its ledger. A frozen or removed slot shows no reading. */
+    void copyLines(int[] slots, int from, int to, long[] out) {
+        long[] lines = hot;
+        for (int i = from; i < to; i++) {
+            int at = slots[i] * STRIDE;
+            int copy = (i - from) * STRIDE;
+            while (!copyLine(lines, at, out, copy)) {
+                Thread.onSpinWait();
+            }
+            if ((out[copy + STATE] & (SensorTable.FROZEN | SensorTable.REMOVED)) != 0) {
+                Arrays.fill(out, copy + VALUE, copy + FULL_AT, 0);
+            }
+        }
     }
 
-    /** Whether what was read since {@link #lockedState} gave {@code state} is of one moment. */
-    boolean isUnchanged(int slot, long state) {
-        return (state & LOCK_UNIT) == 0 && state == (long) CELL.getOpaque(hot, slot * STRIDE + STATE);
+    /** False if the line was being written. */
+    private static boolean copyLine(long[] lines, int at, long[] out, int copy) {
+        long state = (long) CELL.getAcquire(lines, at + STATE);
+        out[copy + STATE] = state;
+        out[copy + SENT_TICK] = lines[at + SENT_TICK];
+        out[copy + LAT] = lines[at + LAT];
+        out[copy + LON] = lines[at + LON];
+        out[copy + VALUE] = lines[at + VALUE];
+        out[copy + SEQ] = lines[at + SEQ];
+        out[copy + TAKEN_AT] = lines[at + TAKEN_AT];
+        VarHandle.loadLoadFence();
+        return (state & LOCK_UNIT) == 0 && state == (long) CELL.getOpaque(lines, at + STATE);
     }
 }

@@ -2,9 +2,7 @@ package org.harbinger.core.table;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import org.harbinger.api.Label;
 import org.harbinger.api.Names;
-import org.harbinger.api.Rows;
 
 /**
  * Ids in UTF-8, numbered from 0 in order of arrival, for two bytes each on top of their text. One thread appends; any
@@ -17,7 +15,7 @@ public final class IdColumn {
     private static final int BLOCK_BITS = 8;
 
     /** An id starts {@code offsets[n]} bytes after its block does, and ends where the next starts. */
-    private record Packed(byte[] text, int[] blockStarts, char[] offsets) {
+    record Packed(byte[] text, int[] blockStarts, char[] offsets) {
         int start(int number) {
             return blockStarts[number >> BLOCK_BITS] + offsets[number];
         }
@@ -71,10 +69,9 @@ public final class IdColumn {
         return Arrays.copyOfRange(ids.text, ids.start(number), ids.start(number + 1));
     }
 
-    /** Starts a row for an id, with no allocation, and gives the row. */
-    int addRow(int number, Rows rows, Label label, float probability) {
-        Packed ids = packed;
-        return rows.add(ids.text, ids.start(number), ids.start(number + 1), label, probability);
+    /** The ids that have been added so far. */
+    Packed published() {
+        return packed;
     }
 
     int compare(int number, int other) {

@@ -15,11 +15,13 @@ final class Tile {
     private final double[] lons = new double[SLOTS];
     private final double[] measures = new double[SLOTS];
     private int size;
+    private boolean allNear;
 
-    /** This thread's tile, emptied. */
-    static Tile take() {
+    /** This thread's tile, emptied. {@code allNear} tells that every slot to come is {@linkplain Shape#isNear near}. */
+    static Tile take(boolean allNear) {
         Tile tile = OWN.get();
         tile.size = 0;
+        tile.allNear = allNear;
         return tile;
     }
 
@@ -42,7 +44,13 @@ final class Tile {
     }
 
     void flush(Shape shape, SensorTable.Finds finds) {
-        shape.measureAll(lats, lons, size, measures);
+        if (allNear) {
+            shape.measureNear(lats, lons, size, measures);
+        } else {
+            for (int i = 0; i < size; i++) {
+                measures[i] = shape.measureNearby(lats[i], lons[i]);
+            }
+        }
         finds.addInside(slots, measures, size);
         size = 0;
     }

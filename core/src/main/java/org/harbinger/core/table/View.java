@@ -41,7 +41,7 @@ record View(int slots, int change, CellIndex index) {
             SensorTable.Finds finds) {
         // A removal that is part of the change was noted before the change was published.
         boolean allPresent = asOf == change && removals.isEmpty();
-        Tile tile = Tile.take();
+        Tile tile = Tile.take(index.isNear(shape));
         index.visit(shape, (indexed, from, to, covered) -> {
             for (int start = from, end; start < to; start = end + 1) {
                 end = allPresent ? to : start;

@@ -91,10 +91,10 @@ class SensorTableTest {
         RowReader reader = table.reader();
         int torn = 0;
         while (writer.isAlive()) {
-            reader.read(slot);
+            reader.read(new int[] {slot}, 0, 1);
             Rows rows = new Rows(1);
-            reader.addTo(rows, Label.UNCHECKED, 0, 0);
-            long tick = reader.sentTickMillis();
+            reader.addTo(rows, 0, slot, Label.UNCHECKED, 0, 0, 0);
+            long tick = reader.sentTickMillis(0);
             torn += tick == rows.seq(0) && tick == rows.takenAtMillis(0) && tick == (long) rows.value(0) ? 0 : 1;
         }
         writer.join();

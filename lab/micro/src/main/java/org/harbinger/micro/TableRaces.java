@@ -51,13 +51,13 @@ public final class TableRaces {
         @Actor
         public void read(JJJJ_Result seen) {
             RowReader sensor = table.reader();
-            sensor.read(0);
+            sensor.read(new int[] {0}, 0, 1);
             Rows rows = new Rows(1);
-            sensor.addTo(rows, Label.UNCHECKED, 0, 0);
+            sensor.addTo(rows, 0, 0, Label.UNCHECKED, 0, 0, 0);
             seen.r1 = (long) rows.value(0);
             seen.r2 = rows.seq(0);
             seen.r3 = rows.takenAtMillis(0);
-            seen.r4 = sensor.sentTickMillis();
+            seen.r4 = sensor.sentTickMillis(0);
         }
     }
 
