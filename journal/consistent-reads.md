@@ -52,3 +52,28 @@ for three ticks fails reads at once, before the election begins.
 ## One round for the whole server
 
 The rounds later left the groups' loops for the loop that has the connections: see query-path.md.
+
+## Leases after all
+
+Once the rest of a query was cheap, its round was 28 µs of 130 and most of its p99. A lease for the leader alone does nothing for two reads in three, so every
+replica needs one. Some reads must still wait (Chandra, Hadzilacos and Toueg, "An Algorithm for Replicated Objects with Efficient Reads", 2016): between showing
+the old reading everywhere and the new one everywhere, each replica has a spell in which it cannot know which the others show. The choice is what marks that spell.
+
+| | A read waits while | Needs | |
+|---|---|---|---|
+| Closed timestamps | An entry's moment is within the clocks' uncertainty | A bound on the offset between clocks, kept up by round trips, and every write delayed by the worst lag that we tolerate | Not built: it is a lease too, and delays every reading |
+| Quorum leases, by shard | Any entry is logged and not applied | Commits wait for all holders | A busy shard has 40 entries a second, so over a tenth of reads would wait |
+| **Quorum leases, by place** | Such an entry brings the outcome of a sensor in the query's area | The same, and a second parse of small entries | Built |
+
+A read that cannot use the lease takes a round as before, so there is no new way to wait, and no new way to fail.
+
+- **A lease is a round that lasts** 300 ms from its question. All are renewed on one 200 ms tick, in one frame for each peer, and only while queries come.
+- **The commit index is what waits,** not the applying. So snapshots, results, acknowledgements and splits need no rule of their own. MicroRaft cannot hold a commit back,
+  so we count the majority ourselves.
+- **Nothing is stored, and no vote carries a promise.** We first had voters tell the candidate of their grants. That fails once a holder has been removed, since two others can
+  then elect without either party. A new leader simply takes every member for a holder until it answers or 350 ms have passed. That also covers restarts and old disks.
+- **A kill would then have stalled reads for 350 ms,** where they were whole at once. But the dead leader made every entry in the new leader's log, so it has logged them all, and
+  the term can begin without it. Only the next write waits.
+- **Holders are told of each commit,** which we had stopped doing. Without it an entry stays unapplied until the next, and a third of reads in a busy place would be touched. The notice needs no reply.
+- **A slow follower** would hold every write back, and go on renewing from its network thread. One that lacks an entry for 150 ms is refused for 2 s.
+- **Promises 2 and 5 now rest on clocks,** as 1 and 3 did. A suspend ends the lease by the same sign that ends a verification.

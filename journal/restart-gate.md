@@ -145,6 +145,40 @@ No timeout helps, only more copies of the log or a weaker gate. The 360 first st
 
 None of them helps a cluster of three servers.
 
+### Why three replicas cannot reach 17%
+
+We looked again, hoping that a replica which never stopped could speak for one that did. It cannot. Take a group on A, B and C, and two runs.
+
+1. A is destroyed. B stops, and later starts on its own good disk. C has every write.
+2. At the same two moments, A is only cut off from C, and then B is. A and B acknowledge a write. A stops, and B starts on a copy of its
+   disk from before that write.
+
+The second run is within the fault model, and there only A has the write. B, C and every other server see the same messages and the same disks in both.
+So a gate that waits in the second run waits in the first. The runs differ for C only if B is back sooner than A and B could have
+committed without it, or if someone outside the group had to be told first.
+
+- **Leases do not change that.** While C holds one, nothing commits without it, but that is 350 ms, and a restart takes longer.
+- **Dropping A first** ends it, if B lives long enough to help. That is what we do.
+- **Telling someone outside** is the witness. A leader would note on two other servers that it goes on without C, before it counts another
+  acknowledgement; the same for an election that C has not heard of. On their disks, the note makes "one bad disk among three" into "one among
+  five", which is a stronger assumption than today's. In their memory it assumes nothing new, and is lost whenever they restart too. Either way a
+  group with two good replicas stops when its witnesses are away, and the witnesses need a membership protocol of their own.
+
+A seed's plan is drawn before it runs, so the floors can be counted without running it. Of 20,000 plans, 48% destroy a server. These are the
+shares in which, at that moment or soon after, others are stopped:
+
+| Stopped | At that moment | Within 0.1 s | 1.6 s | 6 s |
+|---|--:|--:|--:|--:|
+| Any machine: three replicas wait | 19.5% | 26.9% | 31.5% | 35.2% |
+| Every server: witnesses in memory wait too | 9.5% | 11.5% | 13.2% | 16.4% |
+| Every server, by a power cut | 6.4% | 7.6% | 8.5% | 11.5% |
+
+The first row is a little high, since the stopped machine is sometimes a gateway or the destroyed server: it gives 35% where we measure 34%, and 31.5% where
+dropping after 1.6 s measured 33%. No leader can find a death and commit a removal in 0.1 s, so **three replicas have a floor of about a quarter**,
+and dropping at once would buy that with a reload after every stall. Witnesses in memory would come to 16% plus the groups that had a laggard, which is the
+target at best. Only five disks get well under it. We built neither: both add a protocol to the one place where a mistake loses data, for
+clusters of five or more, against two failures within seconds. The burn's share says how hard the burn is, more than how often a city would call its operator.
+
 ## What the later seeds found
 
 | Seeds | Fault |
