@@ -2,9 +2,7 @@ package org.harbinger.client;
 
 import java.net.URI;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
@@ -12,17 +10,17 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SuspendWatch;
+import org.harbinger.api.failover.Caller;
+import org.harbinger.api.failover.Link;
 import org.harbinger.client.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One thread with its own links to every server. Lanes share nothing, so nothing is locked. Only {@link #submit} may
- * be called from another thread. While calls are under way, one tick serves as the timer of every call and link.
+ * be called from another thread.
  */
 final class ClientLane {
     private static final int MAX_CALLS = 8192;
-
-    private static final long TICK_NANOS = 10_000_000;
 
     /** A server is crowded with this many more requests under way than twice the average. */
     private static final int CROWD_SURPLUS = 3;
@@ -30,19 +28,18 @@ final class ClientLane {
     private final Transport transport;
     private final SuspendWatch suspends;
     private final List<ServerLink> links = new ArrayList<>();
-    private final Set<Call<?>> calls = new LinkedHashSet<>();
+    private final Caller caller;
     private final Holders holders;
-    private final RetryBudget budget = new RetryBudget();
     private final Throttle throttle = new Throttle();
     private int nextLink;
-    private boolean ticking;
     private boolean closed;
 
     ClientLane(Transport transport, SuspendWatch suspends, List<URI> servers, long patienceNanos) {
         this.transport = transport;
         this.suspends = suspends;
+        this.caller = new Caller(transport::monotonicNanos, transport::schedule, transport.random());
         this.holders = new Holders(servers);
-        servers.forEach(server -> links.add(new ServerLink(server, transport, patienceNanos)));
+        servers.forEach(server -> links.add(new ServerLink(server, transport, caller, patienceNanos)));
         nextLink = random().nextInt(links.size());
     }
 
@@ -59,7 +56,7 @@ final class ClientLane {
         if (closed) {
             return CompletableFuture.failedFuture(closedRefusal());
         }
-        if (calls.size() >= MAX_CALLS) {
+        if (caller.callsUnderWay() >= MAX_CALLS) {
             return CompletableFuture.failedFuture(
                     new Refusal(Refusal.Code.OVER_QUOTA, "this client has too many requests under way"));
         }
@@ -69,11 +66,7 @@ final class ClientLane {
         if (turnedAway != null) {
             return CompletableFuture.failedFuture(turnedAway);
         }
-        Call<T> call = new Call<>(this, request, nowNanos);
-        calls.add(call);
-        budget.earn(nowNanos);
-        keepTicking();
-        return call.start();
+        return new HttpCall<>(this, request).send();
     }
 
     long nowNanos() {
@@ -88,16 +81,12 @@ final class ClientLane {
         return suspends;
     }
 
-    RetryBudget budget() {
-        return budget;
+    Caller caller() {
+        return caller;
     }
 
     Throttle throttle() {
         return throttle;
-    }
-
-    void ended(Call<?> call) {
-        calls.remove(call);
     }
 
     Holders holders() {
@@ -111,21 +100,9 @@ final class ClientLane {
         if (near != null) {
             return near;
         }
-        ServerLink fallback = null;
-        for (int i = 0; i < links.size(); i++) {
-            nextLink = (nextLink + 1) % links.size();
-            ServerLink link = links.get(nextLink);
-            if (excluded.contains(link)) {
-                continue;
-            }
-            if (link.isPreferred(nowNanos)) {
-                return link;
-            }
-            if (fallback == null || (fallback.isDown() && !link.isDown())) {
-                fallback = link;
-            }
-        }
-        return fallback;
+        ServerLink next = Link.best(links, nextLink, excluded, nowNanos);
+        nextLink = links.indexOf(next) + 1;
+        return next;
     }
 
     /**
@@ -136,7 +113,7 @@ final class ClientLane {
         if (near.length == 0) {
             return null;
         }
-        int crowd = 2 * calls.size() / links.size() + CROWD_SURPLUS;
+        int crowd = 2 * caller.callsUnderWay() / links.size() + CROWD_SURPLUS;
         int first = random().nextInt(near.length);
         for (int i = 0; i < near.length + links.size(); i++) {
             ServerLink link = links.get(
@@ -148,26 +125,11 @@ final class ClientLane {
         return null;
     }
 
-    private void keepTicking() {
-        if (!ticking && !calls.isEmpty()) {
-            ticking = true;
-            transport.schedule(TICK_NANOS, this::tick);
-        }
-    }
-
-    private void tick() {
-        ticking = false;
-        long nowNanos = nowNanos();
-        links.forEach(link -> link.tick(nowNanos));
-        List.copyOf(calls).forEach(call -> call.tick(nowNanos));
-        keepTicking();
-    }
-
     /** Fails every call, present and future, and ends the thread. Any thread may call it. */
     void close() {
         submit(() -> {
             closed = true;
-            List.copyOf(calls).forEach(call -> call.fail(closedRefusal()));
+            caller.calls().forEach(call -> call.fail(closedRefusal()));
             return CompletableFuture.allOf();
         });
         transport.close();

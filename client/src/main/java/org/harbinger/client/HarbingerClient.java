@@ -15,6 +15,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SuspendWatch;
+import org.harbinger.api.failover.Link;
 import org.harbinger.client.transport.HttpTransport;
 import org.harbinger.client.transport.Line;
 import org.harbinger.client.transport.Transport;
@@ -123,7 +124,7 @@ public final class HarbingerClient implements AutoCloseable {
         private final List<URI> servers;
         private Format format = Format.PACKED;
         private int threads = 1;
-        private Duration patience = Duration.ofMillis(60);
+        private Duration patience = Duration.ofNanos(Link.USUAL_PATIENCE_NANOS);
         private boolean http2 = true;
         private boolean gzip;
         private @Nullable String apiKey;

@@ -1,6 +1,7 @@
 package org.harbinger.client;
 
 import org.harbinger.api.Refusal;
+import org.harbinger.api.failover.FadingSum;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -18,6 +18,10 @@ public enum Service {
     /** The planners of one shard exchange demand and advice. */
     DEMAND(18),
     CONTACT_AUDIT(19),
+    /** A server asks whether another that has been quiet is still there. */
+    PING(40),
+    /** A server hands a whole query to one that holds its sensors. */
+    QUERY(41),
     QUALITY(29),
     CONTACT_TOTALS(24),
     CIVIL_TIME(28);

@@ -1,21 +1,16 @@
 package org.harbinger.index.search;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.harbinger.api.Area;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Field;
-import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
-import org.harbinger.api.Reason;
-import org.harbinger.api.Rows;
 import org.harbinger.index.search.wire.AskPart;
 import org.harbinger.index.search.wire.PartReply;
 import org.harbinger.index.search.wire.QuerySpec;
@@ -23,10 +18,6 @@ import org.harbinger.index.search.wire.Totals;
 
 /** Carries a {@link PartRequest} and its {@link Part} between servers. */
 final class PartCodec {
-    private static final Label[] LABELS = Label.values();
-    private static final Reason[] REASONS = Reason.values();
-    private static final int MOST_ROW_BYTES_WITHOUT_ID = 1 + 2 + 4 + 3 * 8 + 3 * 8 + 4 + 8 + 2 * 2;
-
     private PartCodec() {}
 
     static AskPart encode(PartRequest request) {
@@ -85,7 +76,7 @@ final class PartCodec {
                 .build();
     }
 
-    private static Query decode(QuerySpec spec, boolean texts) {
+    static Query decode(QuerySpec spec, boolean texts) {
         Area area = switch (spec.getAreaCount()) {
             case 3 -> new Area.Circle(spec.getArea(0), spec.getArea(1), spec.getArea(2));
             case 4 -> new Area.Box(spec.getArea(0), spec.getArea(1), spec.getArea(2), spec.getArea(3));
@@ -114,7 +105,7 @@ final class PartCodec {
                 .setToCell(part.toCell())
                 .setChange(part.change())
                 .setTotals(totals(part.counts(), part.expectedMatches()))
-                .setRows(encode(part.rows(), nowNanos))
+                .setRows(RowCodec.encode(part.rows(), RowCodec.Rejected.PLACED, nowNanos))
                 .setRowsLeft(part.rowsLeft())
                 .addAllMovers(part.movers())
                 .addAllSuccessors(part.successors())
@@ -132,7 +123,7 @@ final class PartCodec {
                 reply.getChange(),
                 counts(reply.getTotals()),
                 reply.getTotals().getExpectedMatches(),
-                decode(reply.getRows().asReadOnlyByteBuffer(), askedAtNanos),
+                RowCodec.decode(reply.getRows(), askedAtNanos),
                 reply.getRowsLeft(),
                 reply.getMoversList(),
                 reply.getSuccessorsList(),
@@ -153,68 +144,5 @@ final class PartCodec {
     static Counts counts(Totals totals) {
         return new Counts(
                 totals.getVerifiedMatch(), totals.getPredictedMatch(), totals.getUnchecked(), totals.getRejected());
-    }
-
-    private static ByteString encode(Rows rows, long nowNanos) {
-        int bytes = Integer.BYTES;
-        for (int row = 0; row < rows.size(); row++) {
-            bytes += MOST_ROW_BYTES_WITHOUT_ID + rows.idEnd(row) - rows.idStart(row);
-            bytes += rows.nameUtf8(row).length + rows.attributes(row).packed().length;
-        }
-        ByteBuffer out = ByteBuffer.allocate(bytes).putInt(rows.size());
-        for (int row = 0; row < rows.size(); row++) {
-            Label label = rows.label(row);
-            int idBytes = rows.idEnd(row) - rows.idStart(row);
-            out.put((byte) idBytes).put(rows.idText(), rows.idStart(row), idBytes);
-            out.put((byte) label.ordinal()).putFloat(rows.probability(row)).put((byte)
-                    rows.reason(row).ordinal());
-            out.putDouble(rows.lat(row)).putDouble(rows.lon(row)).putDouble(rows.distanceMeters(row));
-            if (label != Label.REJECTED) {
-                out.putDouble(rows.value(row)).putLong(rows.seq(row)).putLong(rows.takenAtMillis(row));
-                out.putInt(rows.ageSeconds(row));
-                putText(out, rows.nameUtf8(row));
-                putText(out, rows.attributes(row).packed());
-            }
-            if (label == Label.VERIFIED_MATCH) {
-                out.putLong(rows.verifiedUntilNanos(row) - nowNanos);
-            }
-        }
-        return UnsafeByteOperations.unsafeWrap(out.array(), 0, out.position());
-    }
-
-    private static void putText(ByteBuffer out, byte[] text) {
-        out.putChar((char) text.length).put(text);
-    }
-
-    private static byte[] getText(ByteBuffer in) {
-        byte[] text = new byte[in.getChar()];
-        in.get(text);
-        return text;
-    }
-
-    private static Rows decode(ByteBuffer in, long askedAtNanos) {
-        int size = in.getInt();
-        Rows rows = new Rows(size);
-        for (int row = 0; row < size; row++) {
-            byte[] id = new byte[in.get() & 0xFF];
-            in.get(id);
-            Label label = LABELS[in.get()];
-            rows.add(id, label, in.getFloat());
-            rows.setReason(row, REASONS[in.get()]);
-            rows.setPlace(row, in.getDouble(), in.getDouble(), in.getDouble());
-            if (label != Label.REJECTED) {
-                rows.setReading(row, in.getDouble(), in.getLong(), in.getLong());
-                rows.setAgeSeconds(row, in.getInt());
-                byte[] name = getText(in);
-                byte[] attributes = getText(in);
-                if (name.length + attributes.length > 0) {
-                    rows.setTexts(row, name, Attributes.ofPacked(attributes));
-                }
-            }
-            if (label == Label.VERIFIED_MATCH) {
-                rows.setVerifiedUntilNanos(row, askedAtNanos + in.getLong());
-            }
-        }
-        return rows;
     }
 }

@@ -71,6 +71,11 @@ public final class ServerClock implements Clock {
         return suspends.expiredThroughNanos();
     }
 
+    /** See {@link SuspendWatch#sleptMillis}. */
+    public long sleptMillis() {
+        return suspends.sleptMillis();
+    }
+
     public boolean isInDoubt() {
         return suspends.sleptMillis() - judgedMillis >= LEAST_LEAP_MILLIS;
     }

@@ -1,7 +1,7 @@
-package org.harbinger.client;
+package org.harbinger.api.failover;
 
 /**
- * Rations every repeat of a request, so that clients add a tenth at most to a cluster that is already failing. Each
+ * Rations every repeat of a request, so that callers add a tenth at most to a cluster that is already failing. Each
  * request earns a share of a repeat, time earns a few, and what was earned or spent fades. Not thread-safe.
  */
 final class RetryBudget {

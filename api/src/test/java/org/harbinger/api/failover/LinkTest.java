@@ -1,20 +1,24 @@
-package org.harbinger.client;
+package org.harbinger.api.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.URI;
+import java.util.Random;
 import java.util.stream.IntStream;
-import org.harbinger.client.transport.HttpTransport;
 import org.junit.jupiter.api.Test;
 
-class ServerLinkTest {
+class LinkTest {
     private static final long SECOND_NANOS = 1_000_000_000;
+
+    private final long nowNanos = System.nanoTime();
+    private final Link link = new Link(new Caller(() -> nowNanos, (delay, task) -> {}, new Random(1)), SECOND_NANOS) {
+        @Override
+        protected Runnable ping() {
+            return () -> {};
+        }
+    };
 
     @Test
     void aServerThatComesBackGetsItsShareByDegrees() {
-        ServerLink link =
-                new ServerLink(URI.create("http://127.0.0.1:1"), new HttpTransport(true, null, 1), SECOND_NANOS);
-        long nowNanos = System.nanoTime();
         link.setDown(true, nowNanos);
         link.setDown(false, nowNanos + 5 * SECOND_NANOS);
 
@@ -25,9 +29,6 @@ class ServerLinkTest {
 
     @Test
     void aBriefSilenceDoesNotCutTheRampShort() {
-        ServerLink link =
-                new ServerLink(URI.create("http://127.0.0.1:1"), new HttpTransport(true, null, 1), SECOND_NANOS);
-        long nowNanos = System.nanoTime();
         link.setDown(true, nowNanos);
         link.setDown(false, nowNanos + 5 * SECOND_NANOS);
         link.setDown(true, nowNanos + 6 * SECOND_NANOS);
@@ -36,7 +37,9 @@ class ServerLinkTest {
         assertThat(timesPreferred(link, nowNanos + 8 * SECOND_NANOS)).isLessThan(200);
     }
 
-    private static long timesPreferred(ServerLink link, long nowNanos) {
-        return IntStream.range(0, 1_000).filter(_ -> link.isPreferred(nowNanos)).count();
+    private static long timesPreferred(Link link, long nowNanos) {
+        return IntStream.range(0, 1_000)
+                .filter(trial -> link.isPreferred(nowNanos))
+                .count();
     }
 }

@@ -1,0 +1,174 @@
+package org.harbinger.api.failover;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@link Caller}'s opinion of one server. Not thread-safe.
+ *
+ * <p>A slow reply proves nothing, since a query may wait seconds for sensors. Silence does: if a request expects life and
+ * nothing has come for {@link #QUIET_NANOS}, the link pings, and if the silence lasts for its patience as well, the
+ * server is <em>down</em>, as it is when a connection breaks. Any word from it brings it back.
+ */
+public abstract class Link {
+    public static final long USUAL_PATIENCE_NANOS = 60_000_000;
+
+    private static final long QUIET_NANOS = 30_000_000;
+    private static final long PING_PERIOD_WHILE_DOWN_NANOS = 200_000_000;
+    private static final long PING_TIMEOUT_NANOS = 2_000_000_000;
+    private static final long FIRST_SHUN_NANOS = 500_000_000;
+    private static final long LONGEST_SHUN_NANOS = 8_000_000_000L;
+
+    /** A server that comes back gets its share over this many times as long as it was away. */
+    private static final int RAMP_PER_ABSENCE = 4;
+
+    private static final long COLD_RAMP_NANOS = 4_000_000_000L;
+    private static final long LONGEST_RAMP_NANOS = 30_000_000_000L;
+
+    private final Caller caller;
+    private final long patienceNanos;
+
+    private int underWay;
+    private boolean down;
+    private long heardNanos;
+    private long shunnedUntilNanos;
+    private long shunNanos;
+    private long changedNanos;
+    private long rampNanos;
+    private long pingSentNanos;
+    private @Nullable Runnable cancelPing;
+
+    protected Link(Caller caller, long patienceNanos) {
+        this.caller = caller;
+        this.patienceNanos = patienceNanos;
+        this.heardNanos = caller.nowNanos();
+        this.shunnedUntilNanos = heardNanos;
+        this.changedNanos = heardNanos;
+        this.pingSentNanos = heardNanos;
+    }
+
+    /** Asks for a sign of life, and gives what calls that off. Unless it is, {@link #pingEnded} follows later. */
+    protected abstract Runnable ping();
+
+    protected final void pingEnded(boolean answered) {
+        cancelPing = null;
+        if (!answered) {
+            setDown(true, pingSentNanos);
+        }
+    }
+
+    /**
+     * The first of some links, from {@code start} on and round again, that is preferred; or else that is up; or else any.
+     * Null if all are {@code excluded}.
+     */
+    public static <L extends Link> @Nullable L best(List<L> links, int start, List<L> excluded, long nowNanos) {
+        L fallback = null;
+        for (int i = 0; i < links.size(); i++) {
+            L link = links.get((start + i) % links.size());
+            if (excluded.contains(link)) {
+                continue;
+            }
+            if (link.isPreferred(nowNanos)) {
+                return link;
+            }
+            if (fallback == null || (fallback.isDown() && !link.isDown())) {
+                fallback = link;
+            }
+        }
+        return fallback;
+    }
+
+    /** Something has come from the server. */
+    public final void heard() {
+        heardNanos = caller.nowNanos();
+        setDown(false, heardNanos);
+    }
+
+    public final boolean isDown() {
+        return down;
+    }
+
+    public final int underWay() {
+        return underWay;
+    }
+
+    public final boolean isPreferred(long nowNanos) {
+        return !down && nowNanos - shunnedUntilNanos >= 0 && isInShare(nowNanos);
+    }
+
+    /** A new process is slow until its code is compiled, and one that was paused has a backlog. */
+    private boolean isRampingUp(long nowNanos) {
+        return nowNanos - changedNanos < rampNanos;
+    }
+
+    /** Whether it is back from an absence that was too long to be the stall of an overloaded server. */
+    final boolean isCold(long nowNanos) {
+        return isRampingUp(nowNanos) && rampNanos >= COLD_RAMP_NANOS;
+    }
+
+    private boolean isInShare(long nowNanos) {
+        return !isRampingUp(nowNanos) || caller.random().nextLong(rampNanos + 1) < nowNanos - changedNanos;
+    }
+
+    final void setDown(boolean nowDown, long nowNanos) {
+        if (down == nowDown) {
+            return;
+        }
+        if (nowDown) {
+            caller.doubt(this);
+            // A cold server often falls silent again. It then starts over, with what was left of its ramp.
+            rampNanos = Math.max(0, rampNanos - (nowNanos - changedNanos));
+        } else {
+            rampNanos = Math.min(Math.max(RAMP_PER_ABSENCE * (nowNanos - changedNanos), rampNanos), LONGEST_RAMP_NANOS);
+        }
+        down = nowDown;
+        changedNanos = nowNanos;
+    }
+
+    /** Prefers other servers for a while, twice as long at each relapse: this one is alive, but answers worse. */
+    final void shun(long nowNanos) {
+        long forgivenNanos = nowNanos - shunnedUntilNanos;
+        if (forgivenNanos >= 0) {
+            boolean relapse = forgivenNanos < LONGEST_SHUN_NANOS;
+            shunNanos = Math.min(Math.max(relapse ? 2 * shunNanos : 0, FIRST_SHUN_NANOS), LONGEST_SHUN_NANOS);
+            shunnedUntilNanos = nowNanos + shunNanos;
+        }
+    }
+
+    final void began() {
+        underWay++;
+    }
+
+    final void ended() {
+        underWay--;
+    }
+
+    /** A request has had reason to hear from the server since {@code fromNanos}. */
+    final void expectLifeFrom(long fromNanos, long nowNanos) {
+        if (cancelPing == null && !down && Math.min(nowNanos - fromNanos, nowNanos - heardNanos) > QUIET_NANOS) {
+            caller.doubt(this);
+            sendPing(nowNanos);
+        }
+    }
+
+    /** Says whether it needs more ticks. */
+    boolean tick(long nowNanos) {
+        long sincePingNanos = nowNanos - pingSentNanos;
+        if (cancelPing == null) {
+            if (down && sincePingNanos > PING_PERIOD_WHILE_DOWN_NANOS) {
+                sendPing(nowNanos);
+            }
+        } else if (sincePingNanos > PING_TIMEOUT_NANOS) {
+            cancelPing.run();
+            cancelPing = null;
+        } else if (Math.min(sincePingNanos, nowNanos - heardNanos) > patienceNanos) {
+            setDown(true, nowNanos);
+        }
+        return down || cancelPing != null;
+    }
+
+    private void sendPing(long nowNanos) {
+        pingSentNanos = nowNanos;
+        cancelPing = ping();
+    }
+}

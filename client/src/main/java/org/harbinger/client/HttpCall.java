@@ -1,0 +1,118 @@
+package org.harbinger.client;
+
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.failover.Call;
+import org.harbinger.client.transport.Line;
+import org.harbinger.wire.Problem;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** A {@link Call} over HTTP, on its {@link ClientLane}. A round in which no server's certificate was trusted ends it. */
+final class HttpCall<T> extends Call<T, ServerLink> {
+    private static final long SLOW_NANOS = 70_000_000;
+    private static final long DEADLINE_NANOS = 5_000_000_000L;
+    private static final String UNTRUSTED =
+            "its certificate is not trusted for that name; name its authority with --trust, or trust() in Java";
+
+    private final ClientLane lane;
+    private final Request<T> request;
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final List<ServerLink> distrusted = new ArrayList<>(0);
+
+    HttpCall(ClientLane lane, Request<T> request) {
+        super(
+                lane.caller(),
+                new Terms(
+                        request.kind() == Request.Kind.WRITE ? Repeats.ONE_AT_A_TIME : Repeats.ROUNDS,
+                        request.waitNanos(),
+                        SLOW_NANOS,
+                        DEADLINE_NANOS));
+        this.lane = lane;
+        this.request = request;
+    }
+
+    CompletableFuture<T> send() {
+        start(null);
+        return result;
+    }
+
+    @Override
+    protected @Nullable ServerLink pick(List<ServerLink> excluded, long nowNanos) {
+        return lane.pick(excluded, request.place(), nowNanos);
+    }
+
+    @Override
+    protected Runnable transmit(Attempt attempt) {
+        Line.Message message = request.message().apply(attempt.spentNanos());
+        return attempt.link().line().send(message, new Line.Listener() {
+            @Override
+            public void replied(Line.Response response) {
+                read(response, attempt);
+            }
+
+            @Override
+            public void failed(Throwable cause) {
+                lose(cause, attempt);
+            }
+        })::cancel;
+    }
+
+    private void read(Line.Response response, Attempt attempt) {
+        if (response.holders() != null && request.place() != null) {
+            lane.holders().learn(request.place(), response.holders());
+        }
+        if (response.status() >= 300) {
+            attempt.refused(Problem.refusalOf(response.status(), response.body(), response.length()));
+            return;
+        }
+        try {
+            attempt.answered(request.reader().read(response, attempt.link().server(), attempt.sentNanos()));
+        } catch (IOException | JacksonException damaged) {
+            attempt.lacked(describe(damaged));
+        }
+    }
+
+    private void lose(Throwable cause, Attempt attempt) {
+        if (!isUntrusted(cause)) {
+            attempt.broke(describe(cause));
+            return;
+        }
+        distrusted.add(attempt.link());
+        if (attempt.broke(UNTRUSTED) && distrusted.containsAll(tried())) {
+            giveUp();
+        }
+    }
+
+    private static String describe(Throwable cause) {
+        return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    }
+
+    private static boolean isUntrusted(@Nullable Throwable cause) {
+        return cause != null && (cause instanceof CertificateException || isUntrusted(cause.getCause()));
+    }
+
+    @Override
+    protected boolean isWhole(T reply) {
+        return request.isWhole().test(reply);
+    }
+
+    @Override
+    protected void succeeded(T reply) {
+        lane.throttle().answered(lane.nowNanos());
+        result.complete(reply);
+    }
+
+    @Override
+    protected void failed(Refusal refusal) {
+        if (refusal.code() == Refusal.Code.OVER_QUOTA && request.kind() == Request.Kind.SEARCH) {
+            lane.throttle().refused(refusal, lane.nowNanos());
+        }
+        result.completeExceptionally(refusal);
+    }
+}

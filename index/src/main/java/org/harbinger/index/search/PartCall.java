@@ -1,0 +1,74 @@
+package org.harbinger.index.search;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.search.wire.PartReply;
+import org.harbinger.runtime.FairQueue;
+
+/** Gets one part from another server. If none has it, that is a missing part: only overload fails the call. */
+final class PartCall extends ReplicaCall<Part> {
+    private static final long REPLY_MILLIS = 4_000;
+
+    private final PartRequest request;
+    private boolean hasUnconfirmed;
+
+    PartCall(Peers peers, PartRequest request, List<String> members, FairQueue.Job job) {
+        super(
+                peers,
+                members,
+                job,
+                Service.PART,
+                terms(request.query(), 0, LocalParts.patienceMillis(request) + REPLY_MILLIS));
+        this.request = request;
+    }
+
+    CompletableFuture<Part> send() {
+        start(null);
+        return result;
+    }
+
+    /** Waits only briefly for a better part than this: one replica's patience has been spent already. */
+    CompletableFuture<Part> sendAfter(Part unconfirmed) {
+        hasUnconfirmed = true;
+        start(unconfirmed);
+        return result;
+    }
+
+    @Override
+    ByteString message(Attempt attempt) {
+        return PartCodec.encode(hasUnconfirmed ? request.withoutWait() : request).toBuilder()
+                .setSecondOpinion(hasUnconfirmed)
+                .build()
+                .toByteString();
+    }
+
+    @Override
+    void read(ByteString reply, Attempt attempt) {
+        Part part = PartCodec.decode(Futures.parse(PartReply.parser(), reply), attempt.sentNanos());
+        boolean unconfirmed = part.standing() == Part.Standing.UNCONFIRMED;
+        if (part.standing() == Part.Standing.MISSING || (unconfirmed && hasUnconfirmed)) {
+            attempt.lacked("it has no current replica");
+        } else {
+            hasUnconfirmed |= unconfirmed;
+            attempt.answered(part);
+        }
+    }
+
+    @Override
+    protected boolean isWhole(Part part) {
+        return part.standing() != Part.Standing.UNCONFIRMED;
+    }
+
+    @Override
+    protected void failed(Refusal refusal) {
+        if (refusal.code() == Refusal.Code.OVER_QUOTA || job.isClosed()) {
+            result.completeExceptionally(Refusal.overloaded());
+        } else {
+            result.complete(Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell()));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package org.harbinger.index.search;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.harbinger.api.failover.Caller;
+import org.harbinger.api.failover.Link;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Service;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Loop;
+
+/** The other servers, as each of this one's query loops has found them. Thread-safe. */
+final class Peers {
+    /** A link gives up on a ping before this, unless its loop has no more calls. */
+    private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Rpc rpc;
+    private final Clock clock;
+    private final Map<Loop, View> views = new ConcurrentHashMap<>();
+
+    Peers(Rpc rpc, Clock clock) {
+        this.rpc = rpc;
+        this.clock = clock;
+        rpc.register(Service.PING.number(), (_, nothing) -> CompletableFuture.completedFuture(nothing));
+    }
+
+    Rpc rpc() {
+        return rpc;
+    }
+
+    View seenFrom(Loop loop) {
+        View known = views.get(loop);
+        return known != null ? known : views.computeIfAbsent(loop, View::new);
+    }
+
+    /** One loop's links. Confined to it. */
+    final class View {
+        private final Loop loop;
+        private final Caller caller;
+        private final Map<String, PeerLink> links = new HashMap<>();
+
+        private View(Loop loop) {
+            this.loop = loop;
+            this.caller =
+                    new Caller(clock::monotonicNanos, loop::schedule, new SplittableRandom(clock.monotonicNanos()));
+        }
+
+        Caller caller() {
+            return caller;
+        }
+
+        PeerLink linkTo(String server) {
+            return links.computeIfAbsent(server, _ -> new PeerLink(this, server));
+        }
+    }
+
+    final class PeerLink extends Link {
+        private final Loop loop;
+        private final String server;
+
+        private PeerLink(View view, String server) {
+            super(view.caller, USUAL_PATIENCE_NANOS);
+            this.loop = view.loop;
+            this.server = server;
+        }
+
+        String server() {
+            return server;
+        }
+
+        @Override
+        protected Runnable ping() {
+            CompletableFuture<ByteString> pong =
+                    rpc.call(server, Service.PING.number(), ByteString.EMPTY, PING_TIMEOUT);
+            pong.whenCompleteAsync(
+                    (_, failure) -> {
+                        if (!pong.isCancelled()) {
+                            pingEnded(failure == null);
+                        }
+                        if (failure == null) {
+                            heard();
+                        }
+                    },
+                    loop);
+            return () -> pong.cancel(false);
+        }
+
+        @Override
+        public String toString() {
+            return server;
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package org.harbinger.index.search;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Area;
+import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.failover.Call;
+import org.harbinger.api.failover.Link;
+import org.harbinger.cluster.ClusterException;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
+import org.harbinger.runtime.FairQueue;
+import org.jspecify.annotations.Nullable;
+
+/** A query's {@link Call} to the other servers that hold a shard. Confined to its job's loop. */
+abstract class ReplicaCall<T> extends Call<T, Peers.PeerLink> {
+    /** A replica that is slower than this may be paused or cut off, so the next is asked as well. */
+    private static final long SLOW_NANOS = 40_000_000;
+
+    private static final long LARGE_SLOW_NANOS = 250_000_000;
+
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    final FairQueue.Job job;
+
+    private final Rpc rpc;
+    private final Service service;
+    private final Duration timeout;
+    private final List<Peers.PeerLink> links;
+    private final int first;
+
+    ReplicaCall(Peers peers, List<String> members, FairQueue.Job job, Service service, Terms terms) {
+        Peers.View view = peers.seenFrom(job.loop());
+        super(view.caller(), terms);
+        this.job = job;
+        this.rpc = peers.rpc();
+        this.service = service;
+        this.timeout = Duration.ofNanos(2 * (terms.waitNanos() + terms.deadlineNanos()));
+        this.links = new ArrayList<>(members.size());
+        for (String server : members) {
+            if (!server.equals(rpc.self())) {
+                links.add(view.linkTo(server));
+            }
+        }
+        this.first = links.isEmpty() ? 0 : view.caller().random().nextInt(links.size());
+    }
+
+    static Terms terms(Query query, long waitMillis, long deadlineMillis) {
+        return new Terms(
+                Repeats.ONE_ROUND,
+                waitMillis * 1_000_000,
+                query.area() instanceof Area.Circle ? SLOW_NANOS : LARGE_SLOW_NANOS,
+                deadlineMillis * 1_000_000);
+    }
+
+    abstract ByteString message(Attempt attempt);
+
+    /** Tells the attempt what a reply means. */
+    abstract void read(ByteString reply, Attempt attempt);
+
+    @Override
+    protected final Peers.@Nullable PeerLink pick(List<Peers.PeerLink> excluded, long nowNanos) {
+        return job.isClosed() ? null : Link.best(links, first, excluded, nowNanos);
+    }
+
+    @Override
+    protected final Runnable transmit(Attempt attempt) {
+        CompletableFuture<ByteString> call =
+                rpc.call(attempt.link().server(), service.number(), message(attempt), timeout);
+        Futures.continueOn(job.loop(), call.thenApply(this::keep), result, (reply, failure) -> {
+            if (failure == null) {
+                attempt.link().heard();
+                if (!result.isDone()) {
+                    read(reply, attempt);
+                }
+            } else if (!call.isCancelled()) {
+                lose(ClusterException.of(failure), attempt);
+            }
+        });
+        return () -> call.cancel(false);
+    }
+
+    /** On the network's thread, so that replies cannot pile up before a busy loop. Decoding doubles their size. */
+    private ByteString keep(ByteString reply) {
+        if (!job.hold(2L * reply.size())) {
+            throw LocalParts.busy();
+        }
+        return reply;
+    }
+
+    private void lose(ClusterException failure, Attempt attempt) {
+        switch (failure.reason()) {
+            case BUSY -> {
+                attempt.link().heard();
+                attempt.refused(Refusal.overloaded());
+            }
+            case FAILED -> attempt.lacked(String.valueOf(failure.getMessage()));
+            default -> attempt.broke(String.valueOf(failure.getMessage()));
+        }
+    }
+
+    @Override
+    protected final void succeeded(T reply) {
+        result.complete(reply);
+    }
+}
