@@ -97,11 +97,6 @@ public final class FairQueue {
         return line.admits(clock.monotonicNanos()) ? new Job(line) : null;
     }
 
-    /** Whether a new job would wait. A second copy of a request is then not worth taking. */
-    public boolean isBackedUp(String app, boolean large) {
-        return lineOf(app, large).waitNanos(clock.monotonicNanos()) > SHORT_WAIT_NANOS;
-    }
-
     /** Whether the caller runs inside a step, and so has had its turn. */
     public boolean inStep() {
         return inStep;

@@ -42,6 +42,8 @@ public abstract class Call<T, L extends Link> {
     }
 
     /**
+     * What a call may spend.
+     *
      * @param waitNanos how long a healthy server may take on purpose
      * @param slowNanos how much longer makes it late
      * @param deadlineNanos how much longer ends the call
@@ -211,10 +213,12 @@ public abstract class Call<T, L extends Link> {
                 }
             }
             succeed(reply);
-        } else if (incomplete == null && (!attempts.isEmpty() || askAnother(Need.SECOND_OPINION, false, nowNanos))) {
-            incomplete = reply;
-            lacking.add(from);
-        } else {
+            return;
+        }
+        boolean first = incomplete == null;
+        incomplete = reply;
+        lacking.add(from);
+        if (!first || (attempts.isEmpty() && !askAnother(Need.SECOND_OPINION, false, nowNanos))) {
             succeed(reply);
         }
     }
@@ -259,6 +263,11 @@ public abstract class Call<T, L extends Link> {
         } else {
             succeed(incomplete);
         }
+    }
+
+    /** Whether the call has an incomplete answer already, and only looks for a better one. */
+    protected final boolean wantsSecondOpinion() {
+        return incomplete != null;
     }
 
     /** The servers of this round. */

@@ -22,6 +22,9 @@ public enum Service {
     PING(40),
     /** A server hands a whole query to one that holds its sensors. */
     QUERY(41),
+    /** The pins of a listing over many shards are kept by a few servers. */
+    KEEP_PINS(42),
+    FIND_PINS(43),
     QUALITY(29),
     CONTACT_TOTALS(24),
     CIVIL_TIME(28);

@@ -51,6 +51,7 @@ public final class Coordinator {
     private final RecentRefusals refusals;
     private final LocalParts local;
     private final PartFetcher fetcher;
+    private final PinStore pins;
     private final Shared<Query, Answer> counts;
     private final List<FairQueue> queues;
     private final AtomicInteger turn = new AtomicInteger();
@@ -63,6 +64,7 @@ public final class Coordinator {
         this.refusals = new RecentRefusals(clock);
         this.local = new LocalParts(replicas, clock, refusals, topology);
         this.fetcher = new PartFetcher(rpc, local, topology, clock);
+        this.pins = new PinStore(rpc, host.heapBytes() / 64);
         this.counts = new Shared<>(clock, COUNT_RENEWAL_NANOS, COUNT_LIFE_NANOS, MOST_SHARED_COUNTS);
         long bytesEach = host.heapBytes() / 3 / host.queryLoops().size();
         this.queues = host.queryLoops().stream()
@@ -96,7 +98,7 @@ public final class Coordinator {
         }
     }
 
-    private FairQueue queueOf(Loop loop) {
+    FairQueue queueOf(Loop loop) {
         for (FairQueue queue : queues) {
             if (queue.loop().equals(loop)) {
                 return queue;
@@ -161,7 +163,7 @@ public final class Coordinator {
     }
 
     /** Whether a query may take long enough that the same app's others should not wait behind it. */
-    private static boolean isLarge(Query query) {
+    static boolean isLarge(Query query) {
         return !(query.area() instanceof Area.Circle circle
                 && (circle.radiusMeters() <= SMALL_AREA_METERS
                         || (query.mode() == Mode.TOP && query.limit() <= SMALL_TOP_LIMIT)));
@@ -243,13 +245,11 @@ public final class Coordinator {
                     PartCodec.encode(none, clock.monotonicNanos()).toByteString());
         }
         FairQueue queue = queues.get(Math.floorMod(turn.getAndIncrement(), queues.size()));
-        return Futures.done().thenComposeAsync(_ -> serve(PartCodec.decode(ask), ask.getHedge(), queue), queue.loop());
+        return Futures.done().thenComposeAsync(_ -> serve(PartCodec.decode(ask), queue), queue.loop());
     }
 
-    /** A hedge is refused where there is a line, since the first copy is probably waiting just as long. */
-    private CompletableFuture<ByteString> serve(PartRequest request, boolean hedge, FairQueue queue) {
-        boolean large = isLarge(request.query());
-        FairQueue.Job job = hedge && queue.isBackedUp(request.app(), large) ? null : queue.admit(request.app(), large);
+    private CompletableFuture<ByteString> serve(PartRequest request, FairQueue queue) {
+        FairQueue.Job job = queue.admit(request.app(), isLarge(request.query()));
         if (job == null) {
             return CompletableFuture.failedFuture(LocalParts.busy());
         }
@@ -284,6 +284,14 @@ public final class Coordinator {
 
     RecentRefusals refusals() {
         return refusals;
+    }
+
+    boolean isStalled(long group) {
+        return local.isStalled(group);
+    }
+
+    PinStore pins() {
+        return pins;
     }
 
     PartFetcher fetcher() {

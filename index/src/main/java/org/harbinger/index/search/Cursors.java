@@ -42,6 +42,10 @@ final class Cursors {
         return cursor;
     }
 
+    static Refusal expired() {
+        return new Refusal(Refusal.Code.EXPIRED, "cursor", "cursor has expired: start again from the first page");
+    }
+
     private static @Nullable Cursor parse(String text) {
         try {
             byte[] bytes = Base64.getUrlDecoder().decode(text);

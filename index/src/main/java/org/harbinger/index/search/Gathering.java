@@ -150,6 +150,10 @@ final class Gathering {
         return coordinator.fetcher().fetch(request, range.members(), job);
     }
 
+    Loop loop() {
+        return loop;
+    }
+
     long nowNanos() {
         return coordinator.clock().monotonicNanos();
     }

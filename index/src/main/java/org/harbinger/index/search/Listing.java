@@ -11,6 +11,7 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
+import org.harbinger.core.geo.Cells;
 import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.search.wire.Cursor;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first page reads every shard in scope and <em>pins</em> the change that each showed. Later pages list the
  * sensors as of those changes, with their current labels, so a sensor that moves or is registered meanwhile is neither
- * repeated nor skipped. The cursor carries the pins, so any server can go on.
+ * repeated nor skipped. The cursor carries the pins, or if they are many their name in the {@link PinStore}, so any
+ * server can go on.
  *
  * <p>A later page of a circle searches only a ring: outwards from the page before, over a little more area than that
  * took, and wider if that does not fill it. Otherwise every page would cost as much as the whole circle.
@@ -33,6 +35,7 @@ final class Listing {
     /** With more shards than this in cell order, it is cheaper to count first and fetch rows only from the first few. */
     private static final int MOST_SHARDS_AT_ONCE = 3;
 
+    private static final int MOST_PINS_IN_CURSOR = 8;
     private static final int MOST_MOVERS_IN_CURSOR = 200;
 
     private static final double RING_SLACK = 1.5;
@@ -55,7 +58,18 @@ final class Listing {
     }
 
     CompletableFuture<Answer> answer() {
-        return query.cursor() == null ? firstPage() : laterPage(Cursors.decode(query.cursor(), query), List.of());
+        if (query.cursor() == null) {
+            return firstPage();
+        }
+        Cursor cursor = Cursors.decode(query.cursor(), query);
+        if (!cursor.hasKeptPins()) {
+            return laterPage(cursor, List.of());
+        }
+        return coordinator
+                .pins()
+                .find(cursor.getKeptPins(), gathering.loop())
+                .thenCompose(pins -> laterPage(
+                        cursor.toBuilder().clearPins().addAllPins(pins).build(), List.of()));
     }
 
     private CompletableFuture<Answer> firstPage() {
@@ -99,11 +113,11 @@ final class Listing {
     }
 
     private CompletableFuture<Answer> laterPage(Cursor cursor, List<Area.Box> missingSoFar) {
-        List<Pin> pins = cursor.getPinsList();
+        List<Pin> pins = pinsAfter(cursor.getAfter(), cursor);
         // Each pin costs a scan, and a real cursor has one for each shard. The slack is for a stale map.
         Refusal.require(
                 pins.size() <= 2 * topology.shardsOf(query.kind()).size() + 16, "cursor", "names too many shards");
-        int needed = inCellOrder ? pinsForOnePage(cursor) : pins.size();
+        int needed = inCellOrder ? pinsForOnePage(pins, cursor) : pins.size();
         Pin firstUnasked = needed < pins.size() ? pins.get(needed) : null;
         return gathering
                 .settle(() -> fetchPage(cursor, pins.subList(0, needed), RING_SLACK * cursor.getPageSquareMeters()))
@@ -112,10 +126,7 @@ final class Listing {
                     if (all.stream().anyMatch(part -> part.standing() == Part.Standing.EXPIRED)) {
                         throw query.cursor() == null
                                 ? new Refusal(Refusal.Code.UNAVAILABLE, "a shard changed during the listing; try again")
-                                : new Refusal(
-                                        Refusal.Code.EXPIRED,
-                                        "cursor",
-                                        "cursor has expired: start again from the first page");
+                                : Cursors.expired();
                     }
                     Parts parts = new Parts(all);
                     List<Area.Box> missing = Stream.concat(missingSoFar.stream(), parts.missing(query.area()).stream())
@@ -128,7 +139,11 @@ final class Listing {
         PagePosition after = cursor.hasAfter() ? cursor.getAfter() : null;
         Query ring = narrowed(cursor.getAfter(), ringSquareMeters);
         List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
+        Cells.Footprint reach = ring.equals(query) ? null : new Cells.Footprint(ring.area());
         for (Pin pin : pins) {
+            if (reach != null && !reach.touches(pin.getFromCell(), pin.getFromCell() + pin.getCells())) {
+                continue;
+            }
             for (ShardRange range : Coordinator.rangesOf(
                     query.kind(), pin.getFromCell(), pin.getFromCell() + pin.getCells(), topology)) {
                 pieces.add(
@@ -171,12 +186,18 @@ final class Listing {
         return meters * meters;
     }
 
+    private List<Pin> pinsAfter(PagePosition position, Cursor cursor) {
+        return cursor.getPinsList().stream()
+                .filter(pin -> !inCellOrder || pin.getFromCell() + pin.getCells() > position.getKey())
+                .toList();
+    }
+
     /** In cell order, a page comes from the first few pins. Part of the very first may have been listed already. */
-    private int pinsForOnePage(Cursor cursor) {
+    private int pinsForOnePage(List<Pin> pins, Cursor cursor) {
         int needed = 0;
         long sensors = 0;
-        while (needed < cursor.getPinsCount() && sensors < query.limit()) {
-            Pin pin = cursor.getPins(needed++);
+        while (needed < pins.size() && sensors < query.limit()) {
+            Pin pin = pins.get(needed++);
             sensors += cursor.hasAfter() && cursor.getAfter().getKey() >= pin.getFromCell() ? 0 : pin.getSensors();
         }
         return needed;
@@ -211,9 +232,13 @@ final class Listing {
                 onward.setPageSquareMeters(
                         (float) (square(PageOrder.meters(after)) - square(PageOrder.meters(cursor.getAfter()))));
             }
-            cursor.getPinsList().stream()
-                    .filter(pin -> !inCellOrder || pin.getFromCell() + pin.getCells() > after.getKey())
-                    .forEach(onward::addPins);
+            List<Pin> ahead = pinsAfter(after, cursor);
+            if (ahead.size() <= MOST_PINS_IN_CURSOR) {
+                onward.addAllPins(ahead);
+            } else {
+                onward.setKeptPins(
+                        coordinator.pins().keep(cursor.getPinsList(), QueryRelay.holdersOf(query, topology)));
+            }
             next = Cursors.encode(onward, query);
         }
         if (next == null && !cursor.hasAfter()) {

@@ -14,7 +14,6 @@ final class PartCall extends ReplicaCall<Part> {
     private static final long REPLY_MILLIS = 4_000;
 
     private final PartRequest request;
-    private boolean hasUnconfirmed;
 
     PartCall(Peers peers, PartRequest request, List<String> members, FairQueue.Job job) {
         super(
@@ -33,15 +32,14 @@ final class PartCall extends ReplicaCall<Part> {
 
     /** Waits only briefly for a better part than this: one replica's patience has been spent already. */
     CompletableFuture<Part> sendAfter(Part unconfirmed) {
-        hasUnconfirmed = true;
         start(unconfirmed);
         return result;
     }
 
     @Override
     ByteString message(Attempt attempt) {
-        return PartCodec.encode(hasUnconfirmed ? request.withoutWait() : request).toBuilder()
-                .setSecondOpinion(hasUnconfirmed)
+        return PartCodec.encode(wantsSecondOpinion() ? request.withoutWait() : request).toBuilder()
+                .setSecondOpinion(wantsSecondOpinion())
                 .build()
                 .toByteString();
     }
@@ -50,10 +48,9 @@ final class PartCall extends ReplicaCall<Part> {
     void read(ByteString reply, Attempt attempt) {
         Part part = PartCodec.decode(Futures.parse(PartReply.parser(), reply), attempt.sentNanos());
         boolean unconfirmed = part.standing() == Part.Standing.UNCONFIRMED;
-        if (part.standing() == Part.Standing.MISSING || (unconfirmed && hasUnconfirmed)) {
+        if (part.standing() == Part.Standing.MISSING || (unconfirmed && wantsSecondOpinion())) {
             attempt.lacked("it has no current replica");
         } else {
-            hasUnconfirmed |= unconfirmed;
             attempt.answered(part);
         }
     }

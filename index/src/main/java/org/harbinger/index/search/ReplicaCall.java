@@ -62,6 +62,9 @@ abstract class ReplicaCall<T> extends Call<T, Peers.PeerLink> {
     /** Tells the attempt what a reply means. */
     abstract void read(ByteString reply, Attempt attempt);
 
+    /** A server that has yet to answer need not any more. */
+    void calledOff(String server) {}
+
     @Override
     protected final Peers.@Nullable PeerLink pick(List<Peers.PeerLink> excluded, long nowNanos) {
         return job.isClosed() ? null : Link.best(links, first, excluded, nowNanos);
@@ -81,7 +84,11 @@ abstract class ReplicaCall<T> extends Call<T, Peers.PeerLink> {
                 lose(ClusterException.of(failure), attempt);
             }
         });
-        return () -> call.cancel(false);
+        return () -> {
+            if (call.cancel(false)) {
+                calledOff(attempt.link().server());
+            }
+        };
     }
 
     /** On the network's thread, so that replies cannot pile up before a busy loop. Decoding doubles their size. */

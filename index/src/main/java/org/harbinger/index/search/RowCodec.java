@@ -62,6 +62,7 @@ final class RowCodec {
         return rows.nameUtf8(row).length + rows.attributes(row).packed().length;
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated above, so it starts where its array does.
     private static void putStart(ByteBuffer out, Rows rows, int row, int parts) {
         out.put((byte) (rows.label(row).ordinal() | parts)).put((byte) (rows.idEnd(row) - rows.idStart(row)));
         out.position(rows.copyId(row, out.array(), out.position())).putFloat(rows.probability(row));

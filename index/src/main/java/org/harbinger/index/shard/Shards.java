@@ -28,6 +28,7 @@ import org.harbinger.index.probe.Beat;
 import org.harbinger.index.probe.GatewayPort;
 import org.harbinger.index.probe.Prober;
 import org.harbinger.index.search.Coordinator;
+import org.harbinger.index.search.QueryRelay;
 import org.harbinger.index.search.wire.AskReads;
 import org.harbinger.index.search.wire.DemandNews;
 import org.harbinger.index.search.wire.ReadsReply;
@@ -50,7 +51,7 @@ public final class Shards {
     private final ContactAudit audit;
     private final ContactTotals contactTotals;
     private final QualitySurvey quality;
-    private final Coordinator coordinator;
+    private final QueryRelay relay;
     private final AtomicLong tidiedNanos;
 
     public Shards(Host host, Rpc rpc, Replicas replicas, Supplier<Topology> topology) {
@@ -65,7 +66,7 @@ public final class Shards {
         this.audit = new ContactAudit(host, clock, rpc);
         this.contactTotals = new ContactTotals(audit, clock, rpc);
         this.quality = new QualitySurvey(this::qualityOfLed, clock, rpc);
-        this.coordinator = new Coordinator(host, clock, rpc, replicas, topology);
+        this.relay = new QueryRelay(host, clock, rpc, new Coordinator(host, clock, rpc, replicas, topology), topology);
         this.tidiedNanos = new AtomicLong(clock.monotonicNanos());
         rpc.register(Service.READ_SENSORS.number(), (_, message) -> {
             AskReads ask = Futures.parse(AskReads.parser(), message);
@@ -87,9 +88,9 @@ public final class Shards {
         return new ShardMachine(group, this);
     }
 
-    /** See {@link Coordinator#search}. */
+    /** See {@link QueryRelay#search}. */
     public CompletableFuture<Answer> search(Query query, String app, Loop loop) {
-        return coordinator.search(query, app, loop);
+        return relay.search(query, app, loop);
     }
 
     /** What is wrong in the field, by each shard that this server leads. */

@@ -6,6 +6,9 @@ import java.util.IdentityHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.harbinger.api.SuspendWatch;
+import org.harbinger.api.failover.Call;
+import org.harbinger.api.failover.Caller;
+import org.harbinger.api.failover.Link;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.ReadPoint;
 import org.harbinger.core.geo.Cells;
@@ -35,6 +38,18 @@ public final class Bugs {
         }
 
         private AgeFromTheReply() {}
+    }
+
+    /** A relayed row's life is counted from when its answer came back, not from when its query was handed on. */
+    public static final class HopForgotten {
+        @Replaces(call = "Call$Attempt.sentNanos", in = "index.search.QueryRelay")
+        public static long sentNanos(Call<?, ?>.Attempt attempt) throws ReflectiveOperationException {
+            Field caller = Link.class.getDeclaredField("caller");
+            caller.setAccessible(true);
+            return ((Caller) caller.get(attempt.link())).nowNanos();
+        }
+
+        private HopForgotten() {}
     }
 
     /** The monotonic clock is taken to run through a suspend. */

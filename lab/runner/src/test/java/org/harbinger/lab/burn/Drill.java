@@ -20,6 +20,24 @@ public enum Drill implements Supplier<Map<String, Long>> {
     /** No faults: queries press on readings as they age, and on the edges between shards. */
     CALM(Duration.ofMinutes(1), new Event.Surge(0, 20, 60_000)),
 
+    /** Half of the queries come to a server that hands them on, and servers pause with answers on their way. */
+    RELAYS(Duration.ofMinutes(1), new Event.Surge(0, 20, 60_000)) {
+        @Override
+        int servers() {
+            return 6;
+        }
+
+        @Override
+        void perform(Rig rig) {
+            for (SimServer server : rig.servers()) {
+                letPass(rig, 5);
+                server.machine().pause();
+                letPass(rig, 3);
+                server.resume();
+            }
+        }
+    },
+
     /** Sensors at their limit move and register again, in the middle of a budget's hour. */
     MOVES_AT_THE_LIMIT(
             Duration.ofMinutes(60), new Event.Move(600_000, 50, 60_000), new Event.Reregister(700_000, 50, 60_000)),

@@ -16,6 +16,7 @@ class PlantedBugTest {
     static Stream<Arguments> bugs() {
         return Stream.of(
                 arguments(Bugs.AgeFromTheReply.class, Drill.CALM, "freshness"),
+                arguments(Bugs.HopForgotten.class, Drill.RELAYS, "freshness"),
                 arguments(Bugs.UnnoticedSuspend.class, Drill.SUSPENDS, "freshness"),
                 arguments(Bugs.SkippedShard.class, Drill.CALM, "completeness"),
                 arguments(Bugs.LedgerLeftBehind.class, Drill.MOVES_AT_THE_LIMIT, "budget"),

@@ -1,0 +1,118 @@
+package org.harbinger.index.search;
+
+import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.harbinger.api.Refusal;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.search.wire.KeptPins;
+import org.harbinger.index.search.wire.Pin;
+import org.harbinger.index.search.wire.Pins;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the pins of listings over many shards, so that a cursor need only name them. Thread-safe.
+ *
+ * <p>They are named by their hash, so listings with no registration between them share one copy. Each page sends them
+ * to the memory of a few servers, which forget the least recently used. If all have, the cursor has expired.
+ */
+final class PinStore {
+    private static final int HASH_BYTES = 16;
+    private static final int MOST_KEEPERS = 3;
+    private static final int ENTRY_BYTES = 128;
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final Rpc rpc;
+    private final long mostBytes;
+    // Guarded by this.
+    private final LinkedHashMap<ByteString, ByteString> byHash = new LinkedHashMap<>(16, 0.75f, true);
+    private long bytes;
+
+    PinStore(Rpc rpc, long mostBytes) {
+        this.rpc = rpc;
+        this.mostBytes = mostBytes;
+        rpc.register(Service.KEEP_PINS.number(), (_, pins) -> CompletableFuture.completedFuture(put(pins)));
+        rpc.register(Service.FIND_PINS.number(), (_, hash) -> CompletableFuture.completedFuture(get(hash)));
+    }
+
+    /** Has this server keep some pins, and the first of {@code others}. */
+    KeptPins keep(List<Pin> pins, List<String> others) {
+        ByteString encoded = Pins.newBuilder().addAllPins(pins).build().toByteString();
+        List<String> keepers = Stream.concat(Stream.of(rpc.self()), others.stream())
+                .distinct()
+                .limit(MOST_KEEPERS)
+                .toList();
+        keepers.stream().skip(1).forEach(keeper -> rpc.send(keeper, Service.KEEP_PINS.number(), encoded));
+        return KeptPins.newBuilder()
+                .setHash(put(encoded))
+                .addAllKeepers(keepers)
+                .build();
+    }
+
+    /** Completes on {@code loop}, where it must be called, or fails with a {@link Refusal}. */
+    CompletableFuture<List<Pin>> find(KeptPins kept, Loop loop) {
+        CompletableFuture<ByteString> found = new CompletableFuture<>();
+        ByteString own = get(kept.getHash());
+        if (own.isEmpty()) {
+            askKeepers(kept, loop, found);
+        } else {
+            found.complete(own);
+        }
+        return found.thenApply(pins -> Futures.parse(Pins.parser(), pins).getPinsList());
+    }
+
+    private void askKeepers(KeptPins kept, Loop loop, CompletableFuture<ByteString> found) {
+        List<String> keepers =
+                kept.getKeepersList().stream().limit(MOST_KEEPERS).toList();
+        Futures.each(
+                        keepers,
+                        keeper -> rpc.call(keeper, Service.FIND_PINS.number(), kept.getHash(), TIMEOUT)
+                                .handleAsync((pins, _) -> hear(pins, found), loop))
+                .thenAccept(answered -> found.completeExceptionally(
+                        answered.contains(false)
+                                ? new Refusal(
+                                        Refusal.Code.UNAVAILABLE,
+                                        "no server that knows this listing answers; try again, or start from the first page")
+                                : Cursors.expired()));
+    }
+
+    /** Says whether the keeper answered at all. */
+    private static boolean hear(@Nullable ByteString pins, CompletableFuture<ByteString> found) {
+        if (pins != null && !pins.isEmpty()) {
+            found.complete(pins);
+        }
+        return pins != null;
+    }
+
+    /** Empty if they are not here. */
+    private synchronized ByteString get(ByteString hash) {
+        return byHash.getOrDefault(hash, ByteString.EMPTY);
+    }
+
+    private synchronized ByteString put(ByteString pins) {
+        ByteString hash = hashOf(pins);
+        if (byHash.putIfAbsent(hash, pins) == null) {
+            bytes += ENTRY_BYTES + pins.size();
+        }
+        while (bytes > mostBytes) {
+            bytes -= ENTRY_BYTES + byHash.pollFirstEntry().getValue().size();
+        }
+        return hash;
+    }
+
+    private static ByteString hashOf(ByteString pins) {
+        try {
+            return ByteString.copyFrom(MessageDigest.getInstance("SHA-256").digest(pins.toByteArray()), 0, HASH_BYTES);
+        } catch (NoSuchAlgorithmException everyJvmHasIt) {
+            throw new IllegalStateException(everyJvmHasIt);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package org.harbinger.index.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Projection;
+import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.search.wire.AskQuery;
+import org.harbinger.index.search.wire.QueryRefusal;
+import org.harbinger.index.search.wire.QueryReply;
+
+/** Carries a whole query and its outcome between servers. */
+final class RelayCodec {
+    private RelayCodec() {}
+
+    static AskQuery encode(long number, Query query, String app, boolean secondOpinion) {
+        AskQuery.Builder ask = AskQuery.newBuilder()
+                .setNumber(number)
+                .setQuery(PartCodec.encode(query))
+                .setFieldBits(query.projection().fieldBits())
+                .setListsRejected(query.projection().listsRejected())
+                .setApp(app)
+                .setSecondOpinion(secondOpinion);
+        return (query.cursor() == null ? ask : ask.setCursor(query.cursor())).build();
+    }
+
+    static Query decode(AskQuery ask) {
+        return PartCodec.decode(ask.getQuery(), false)
+                .withProjection(new Projection(ask.getFieldBits(), ask.getListsRejected()))
+                .withCursor(ask.hasCursor() ? ask.getCursor() : null);
+    }
+
+    static QueryReply encode(Answer answer, Query query, long arrivedNanos) {
+        RowCodec.Rejected rejected =
+                query.projection().listsRejected() ? RowCodec.Rejected.LISTED : RowCodec.Rejected.LEFT_OUT;
+        QueryReply.Builder reply = QueryReply.newBuilder()
+                .setTotals(PartCodec.totals(answer.counts(), answer.expectedMatches()))
+                .setRows(RowCodec.encode(answer.rows(), rejected, arrivedNanos))
+                .setComplete(answer.complete());
+        for (Area.Box box : answer.missing()) {
+            reply.addAllMissing(List.of(box.west(), box.south(), box.east(), box.north()));
+        }
+        return (answer.nextCursor() == null ? reply : reply.setNextCursor(answer.nextCursor())).build();
+    }
+
+    /** {@code askedNanos} must be no later than the query's arrival at the other server. */
+    static Answer decode(QueryReply reply, long askedNanos, long nowMillis) {
+        List<Area.Box> missing = new ArrayList<>(0);
+        for (int i = 0; i < reply.getMissingCount(); i += 4) {
+            missing.add(new Area.Box(
+                    reply.getMissing(i), reply.getMissing(i + 1), reply.getMissing(i + 2), reply.getMissing(i + 3)));
+        }
+        return new Answer(
+                PartCodec.counts(reply.getTotals()),
+                reply.getTotals().getExpectedMatches(),
+                RowCodec.decode(reply.getRows(), askedNanos),
+                reply.getComplete(),
+                missing,
+                reply.hasNextCursor() ? reply.getNextCursor() : null,
+                nowMillis);
+    }
+
+    static QueryReply encode(Refusal refusal) {
+        QueryRefusal.Builder refused = QueryRefusal.newBuilder()
+                .setCode(refusal.code().ordinal())
+                .setMessage(String.valueOf(refusal.getMessage()));
+        return QueryReply.newBuilder()
+                .setRefusal(refusal.parameter() == null ? refused : refused.setParameter(refusal.parameter()))
+                .build();
+    }
+
+    static Refusal decode(QueryRefusal refused) {
+        return new Refusal(
+                Refusal.Code.values()[refused.getCode()],
+                refused.hasParameter() ? refused.getParameter() : null,
+                refused.getMessage());
+    }
+}
