@@ -14,18 +14,22 @@ public final class IdIndex {
     private static final double LOAD_AFTER_GROWING = 0.55;
 
     private final IdColumn ids;
-    private int length = 16;
+    private int length;
 
     /** A number plus one, or 0 for a free place. */
-    private NarrowColumn places = new NarrowColumn(length);
+    private NarrowColumn places;
 
     /** Some bits of the hash at each place, which spare nearly every look at another id's text. */
-    private byte[] tags = new byte[length];
+    private byte[] tags;
 
     private int size;
 
-    public IdIndex(IdColumn ids) {
+    /** Growing looks at every id again, so it starts with room for those that are expected and a few more. */
+    public IdIndex(IdColumn ids, int expectedIds) {
         this.ids = ids;
+        this.length = (int) (IdColumn.grown(expectedIds) / MOST_LOAD);
+        this.places = new NarrowColumn(length);
+        this.tags = new byte[length];
     }
 
     /** The number of {@code id}, or {@link #NONE}. */

@@ -95,20 +95,20 @@ public final class SensorTable {
     private int slots;
 
     public SensorTable(int expectedSensors) {
-        this(new IdColumn(), new Columns(expectedSensors), new TextColumn(), new TextColumn());
+        this(new IdColumn(), new Columns(expectedSensors), new TextColumn(), new TextColumn(), expectedSensors);
     }
 
-    private SensorTable(IdColumn ids, Columns columns, TextColumn names, TextColumn attributes) {
+    private SensorTable(IdColumn ids, Columns columns, TextColumn names, TextColumn attributes, int expectedIds) {
         this.names = names;
         this.attributes = attributes;
         this.ids = ids;
-        this.slotById = new IdIndex(ids);
+        this.slotById = new IdIndex(ids, expectedIds);
         this.columns = columns;
     }
 
     /** A copy to read from, which later writes to this table do not change, and which cannot find a slot by id. */
     public SensorTable frozenCopy() {
-        SensorTable copy = new SensorTable(ids, columns.resized(slots), names.copy(), attributes.copy());
+        SensorTable copy = new SensorTable(ids, columns.resized(slots), names.copy(), attributes.copy(), 0);
         copy.view = view;
         copy.slots = slots;
         copy.removedChange.putAll(removedChange);

@@ -18,7 +18,7 @@ class IdIndexTest {
     void agreesWithAMapAsIdsComeGoAndReturn(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         IdColumn ids = new IdColumn();
-        IdIndex index = new IdIndex(ids);
+        IdIndex index = new IdIndex(ids, 0);
         Map<String, Integer> live = new HashMap<>();
         List<String> added = new ArrayList<>();
         int distinct = random.nextInt(1, 1500);
@@ -45,7 +45,7 @@ class IdIndexTest {
     @Example
     void holdsMoreOfTheLongestIdsThanTwoBytesCanNumber() {
         IdColumn ids = new IdColumn();
-        IdIndex index = new IdIndex(ids);
+        IdIndex index = new IdIndex(ids, 0);
         String stem = "x".repeat(Names.MAX_ID_BYTES - 5);
         for (int number = 0; number < 70_000; number++) {
             index.put(ids.add(utf8(stem + number)));

@@ -83,9 +83,10 @@ public final class DirectoryMachine implements StateMachine {
             if (row.hasFence()) {
                 fences.put(row.getFence().getKind(), row.getFence());
             } else {
-                table.put(row);
+                table.append(row);
             }
         }
+        table.indexAll();
     }
 
     Rows read(DirectoryRead read) {

@@ -26,7 +26,7 @@ final class DirectoryTable {
     private static final int NO_HOME = 0;
 
     private final IdColumn ids = new IdColumn();
-    private final IdIndex numbers = new IdIndex(ids);
+    private IdIndex numbers = new IdIndex(ids, 0);
     private final List<String> kindNames = new ArrayList<>();
     private final Map<Integer, Intent> intents = new HashMap<>();
     private final Map<Integer, Carried> tombstones = new HashMap<>();
@@ -105,7 +105,25 @@ final class DirectoryTable {
             number = ids.add(row.getId().getBytes(StandardCharsets.UTF_8));
             lastNumber = number;
             numbers.put(number);
-            makeRoom();
+        }
+        set(number, row);
+    }
+
+    /** Adds a row of a snapshot. It cannot be found until {@link #indexAll}. */
+    void append(Row row) {
+        set(ids.add(row.getId().getBytes(StandardCharsets.UTF_8)), row);
+    }
+
+    void indexAll() {
+        numbers = new IdIndex(ids, ids.size());
+        for (int number = 0; number < ids.size(); number++) {
+            numbers.put(number);
+        }
+    }
+
+    private void set(int number, Row row) {
+        if (number == cells.length) {
+            cells = Arrays.copyOf(cells, IdColumn.grown(number));
         }
         epochs.set(number, row.getEpoch());
         cells[number] = row.getHome().getCell();
@@ -133,12 +151,6 @@ final class DirectoryTable {
         return (code != NO_HOME && IntStream.range(0, ids.size()).anyMatch(number -> kinds.get(number) == code))
                 || intents.values().stream()
                         .anyMatch(intent -> intent.getTarget().getKind().equals(kind));
-    }
-
-    private void makeRoom() {
-        if (ids.size() > cells.length) {
-            cells = Arrays.copyOf(cells, IdColumn.grown(ids.size()));
-        }
     }
 
     private int kindCode(String kind) {

@@ -74,6 +74,9 @@ class DirectoryMachineTest {
         restored.restore(new ByteArrayInputStream(out.toByteArray()));
 
         assertThat(all(restored)).hasSize(1_000).isEqualTo(captured);
+        assertThat(restored.read(DirectoryRead.newBuilder().addIds("é7").build())
+                        .getRowsList())
+                .containsExactly(captured.get(7));
     }
 
     private void register(String id) {
