@@ -13,8 +13,10 @@ public enum Service {
     SPLIT_BUSIEST(6),
     /** A coordinator asks a replica for its part of an answer. */
     PART(16),
-    /** A waiting query asks a shard's leader to read sensors. */
+    /** Waiting queries ask their shards' leaders to read sensors. */
     READ_SENSORS(17),
+    /** The leaders' replies. */
+    SENSORS_READ(50),
     /** The planners of one shard exchange demand and advice. */
     DEMAND(18),
     CONTACT_AUDIT(19),

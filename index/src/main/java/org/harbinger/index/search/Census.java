@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
@@ -12,7 +12,6 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
-import org.harbinger.index.calls.Futures;
 import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.Movers;
@@ -28,9 +27,14 @@ record Census(Parts parts, Counts counts, double expectedMatches, Set<String> re
     private static final int MOST_ROUNDS = 5;
 
     /** Takes a census whose parts have up to {@code rowLimit} rows each. */
-    static CompletableFuture<Census> take(
-            Gathering gathering, Query query, Topology map, List<ShardRange> ranges, int rowLimit) {
-        return new Taker(gathering, query, map, ranges, rowLimit, new HashSet<>()).round(1);
+    static void take(
+            Gathering gathering,
+            Query query,
+            Topology map,
+            List<ShardRange> ranges,
+            int rowLimit,
+            Consumer<Census> then) {
+        new Taker(gathering, query, map, ranges, rowLimit, new HashSet<>(), then).round(1);
     }
 
     private record Taker(
@@ -39,67 +43,78 @@ record Census(Parts parts, Counts counts, double expectedMatches, Set<String> re
             Topology map,
             List<ShardRange> ranges,
             int rowLimit,
-            Set<String> movesSeen) {
-        CompletableFuture<Census> round(int round) {
+            Set<String> movesSeen,
+            Consumer<Census> then) {
+        void round(int round) {
             boolean shared = round == 1 && Coordinator.isSharedCount(query);
             long startedNanos = gathering.nowNanos() - (shared ? LocalParts.TOTALS_LIFE_NANOS : 0);
-            return gathering
-                    .settle(() -> gathering.fetchAll(query, ranges, rowLimit, round == 1 ? 1 : 0))
-                    .thenCompose(all -> {
-                        Parts parts = new Parts(all);
-                        // With slack for clocks that run at different rates.
-                        long roundNanos = (gathering.nowNanos() - startedNanos) * 101 / 100;
-                        boolean tooSlow = all.size() > 1 && roundNanos > Movers.LIFE_NANOS;
-                        boolean inDoubt = movesSeen.addAll(parts.movesInDoubt(query.area(), roundNanos)) || tooSlow;
-                        if (inDoubt && round < MOST_ROUNDS) {
-                            return round(round + 1);
-                        }
-                        return withoutRepeats(parts, inDoubt, parts.movers(roundNanos));
-                    });
+            gathering.settle(
+                    next -> gathering.fetchAll(query, ranges, rowLimit, round == 1 ? 1 : 0, next),
+                    all -> judge(new Parts(all), round, startedNanos));
         }
 
-        private CompletableFuture<Census> withoutRepeats(Parts parts, boolean inDoubt, Set<String> suspects) {
-            Census raw = new Census(parts, parts.counts(), parts.expectedMatches(), Set.of(), inDoubt);
-            if (parts.all().size() == 1 || (suspects.isEmpty() && parts.complete())) {
-                return CompletableFuture.completedFuture(raw);
+        private void judge(Parts parts, int round, long startedNanos) {
+            if (parts.all().size() == 1) {
+                then.accept(of(parts, Set.of(), false));
+                return;
             }
-            if (rowLimit > 0 && parts.rowsLeft() == 0) {
-                return CompletableFuture.completedFuture(raw.lessRepeatsAmong(parts));
+            // With slack for clocks that run at different rates.
+            long roundNanos = (gathering.nowNanos() - startedNanos) * 101 / 100;
+            boolean inDoubt =
+                    movesSeen.addAll(parts.movesInDoubt(query.area(), roundNanos)) || roundNanos > Movers.LIFE_NANOS;
+            if (inDoubt && round < MOST_ROUNDS) {
+                round(round + 1);
+            } else {
+                dropRepeats(parts, inDoubt, parts.movers(roundNanos));
             }
-            if (parts.complete()) {
-                return rowsOf(List.copyOf(suspects), parts.all())
-                        .thenApply(Parts::new)
-                        // Without every shard's word, any suspect may turn up twice on later pages.
-                        .thenApply(found -> found.complete()
-                                ? raw.lessRepeatsAmong(found)
-                                : new Census(parts, raw.counts, raw.expectedMatches, suspects, true));
+        }
+
+        private void dropRepeats(Parts parts, boolean inDoubt, Set<String> suspects) {
+            Census raw = of(parts, Set.of(), inDoubt);
+            if (suspects.isEmpty() && parts.complete()) {
+                then.accept(raw);
+            } else if (rowLimit > 0 && parts.rowsLeft() == 0) {
+                then.accept(raw.lessRepeatsAmong(parts));
+            } else if (parts.complete()) {
+                // Without every shard's word, any suspect may turn up twice on later pages.
+                findRows(
+                        List.copyOf(suspects),
+                        parts,
+                        found -> then.accept(
+                                found.complete() ? raw.lessRepeatsAmong(found) : of(parts, suspects, true)));
+            } else if (query.mode() == Mode.COUNT) {
+                then.accept(raw);
+            } else {
+                forPagesInDoubt(parts, inDoubt, suspects);
             }
-            return query.mode() == Mode.COUNT
-                    ? CompletableFuture.completedFuture(raw)
-                    : forPagesInDoubt(parts, inDoubt, suspects);
         }
 
         /**
          * A replica that is not current may hold a sensor that left long ago, without knowing, and only a look at every
-         * row shows which. If there are too many for that, its range is named as missing.
+         * row shows which. If there are too many for that, its rows are left out.
          */
-        private CompletableFuture<Census> forPagesInDoubt(Parts parts, boolean inDoubt, Set<String> suspects) {
+        private void forPagesInDoubt(Parts parts, boolean inDoubt, Set<String> suspects) {
             if (rowLimit < Query.MAX_LIMIT && parts.counts().inScope() <= Query.MAX_LIMIT) {
-                return new Taker(gathering, query, map, ranges, Query.MAX_LIMIT, movesSeen).round(2);
+                new Taker(gathering, query, map, ranges, Query.MAX_LIMIT, movesSeen, then).round(2);
+            } else {
+                then.accept(of(parts.currentOnly(), suspects, inDoubt));
             }
-            Parts current = parts.currentOnly();
-            return CompletableFuture.completedFuture(
-                    new Census(current, current.counts(), current.expectedMatches(), suspects, inDoubt));
         }
 
         /** Asks each shard which of some sensors it had at the change that its part showed. */
-        private CompletableFuture<List<Part>> rowsOf(List<String> ids, List<Part> parts) {
-            return Futures.gather(
-                    parts,
-                    part -> Futures.gather(
-                            Coordinator.rangesOf(query.kind(), part.fromCell(), part.toCell(), map),
-                            range -> gathering.fetchOnly(query, range, part.change(), ids)));
+        private void findRows(List<String> ids, Parts parts, Consumer<Parts> found) {
+            Round round = new Round(gathering, all -> found.accept(new Parts(all)));
+            for (Part part : parts.all()) {
+                for (ShardRange range : Coordinator.rangesOf(query.kind(), part.fromCell(), part.toCell(), map)) {
+                    gathering.fetchOnly(round, query, range, part.change(), ids);
+                }
+            }
+            round.done();
         }
+    }
+
+    private static Census of(Parts parts, Set<String> repeats, boolean inDoubt) {
+        return new Census(parts, parts.counts(), parts.expectedMatches(), repeats, inDoubt);
     }
 
     boolean complete() {

@@ -3,10 +3,8 @@ package org.harbinger.index.search;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
@@ -39,9 +37,6 @@ public final class Coordinator {
     private static final long COUNT_RENEWAL_NANOS = 400_000_000;
 
     private static final int MOST_SHARED_COUNTS = 1_024;
-    /** About what it costs to encode and send a row, much of which is done after a query's last step. */
-    private static final long ROW_NANOS = 150;
-
     private static final double SMALL_AREA_METERS = 3_000;
     private static final int SMALL_TOP_LIMIT = 100;
 
@@ -49,6 +44,7 @@ public final class Coordinator {
     private final Rpc rpc;
     private final Supplier<Topology> topology;
     private final RecentRefusals refusals;
+    private final Parking parking;
     private final LocalParts local;
     private final PartFetcher fetcher;
     private final PinStore pins;
@@ -62,6 +58,7 @@ public final class Coordinator {
         this.rpc = rpc;
         this.topology = topology;
         this.refusals = new RecentRefusals(clock);
+        this.parking = new Parking(host, rpc);
         this.local = new LocalParts(replicas, clock, refusals, topology);
         this.fetcher = new PartFetcher(rpc, local, topology, clock);
         this.pins = new PinStore(rpc, host.heapBytes() / 64);
@@ -112,54 +109,17 @@ public final class Coordinator {
         if (job == null) {
             return CompletableFuture.failedFuture(Refusal.overloaded());
         }
-        Ending ending = new Ending(queue, job);
-        Futures.attempt(() -> gather(query, map, new Gathering(this, query, app, map.version(), job)))
-                .whenComplete(ending);
-        return ending;
-    }
-
-    /** A query's outcome. However it is completed, that gives up the query's place in the queue. */
-    private static final class Ending extends CompletableFuture<Answer>
-            implements BiConsumer<Answer, Throwable>, FairQueue.Step {
-        private final FairQueue queue;
-        private final FairQueue.Job job;
-        private @Nullable Answer answer;
-
-        Ending(FairQueue queue, FairQueue.Job job) {
-            this.queue = queue;
-            this.job = job;
-        }
-
-        /** An answer that other servers made has yet to take its turn here. */
-        @Override
-        public void accept(Answer found, @Nullable Throwable failure) {
-            answer = found;
-            if (failure != null) {
-                completeExceptionally(failure);
-            } else if (queue.inStep()) {
-                run();
-            } else {
-                job.queue(this);
+        Gathering gathering = new Gathering(this, query, app, map.version(), queue, job);
+        try {
+            switch (query.mode()) {
+                case TOP -> new Ranking(this, query, map, gathering).start();
+                case COUNT -> count(query, map, gathering);
+                case RELIABLE -> new Listing(this, query, map, gathering).start();
             }
+        } catch (RuntimeException failure) {
+            gathering.fail(failure);
         }
-
-        @Override
-        public void run() {
-            job.charge(Objects.requireNonNull(answer).rows().size() * ROW_NANOS);
-            job.close();
-            complete(answer);
-        }
-
-        @Override
-        public void drop() {
-            completeExceptionally(Refusal.overloaded());
-        }
-
-        @Override
-        public boolean completeExceptionally(Throwable failure) {
-            job.close();
-            return super.completeExceptionally(failure);
-        }
+        return gathering.outcome();
     }
 
     /** Whether a query may take long enough that the same app's others should not wait behind it. */
@@ -186,23 +146,20 @@ public final class Coordinator {
         return List.of(Cells.bounds(area, 0, Cells.END));
     }
 
-    private CompletableFuture<Answer> gather(Query query, Topology map, Gathering gathering) {
-        return switch (query.mode()) {
-            case TOP -> new Ranking(this, query, map, gathering).answer();
-            case COUNT -> count(query, map, gathering);
-            case RELIABLE -> new Listing(this, query, map, gathering).answer();
-        };
-    }
-
-    private CompletableFuture<Answer> count(Query query, Topology map, Gathering gathering) {
-        return Census.take(gathering, query, map, rangesOf(query, map), 0)
-                .thenApply(census -> answer(
+    private void count(Query query, Topology map, Gathering gathering) {
+        Census.take(
+                gathering,
+                query,
+                map,
+                rangesOf(query, map),
+                0,
+                census -> gathering.finish(answer(
                         census.counts(),
                         census.expectedMatches(),
                         new Rows(0),
                         census.complete(),
                         census.missing(query.area()),
-                        null));
+                        null)));
     }
 
     /** City-wide counts are all alike, so those within a second of each other share their work. */
@@ -292,6 +249,10 @@ public final class Coordinator {
 
     PinStore pins() {
         return pins;
+    }
+
+    Parking parking() {
+        return parking;
     }
 
     PartFetcher fetcher() {

@@ -1,106 +1,144 @@
 package org.harbinger.index.search;
 
-import com.google.protobuf.ByteString;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.harbinger.api.Label;
-import org.harbinger.api.Purpose;
+import java.util.function.Consumer;
+import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
-import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
-import org.harbinger.api.Rows;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.probe.Prober;
 import org.harbinger.index.search.wire.PagePosition;
-import org.harbinger.index.search.wire.ReadsReply;
-import org.harbinger.index.search.wire.WantedRead;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One query's dealings with its shards: rounds of parts, with waits for sensors between them. A shard is asked again
- * only if it wanted reads. Confined to the query's loop.
+ * One query, from its admission to its answer: rounds of parts, with waits for sensors between them. A shard is asked
+ * again only if it wanted reads. Confined to the query's loop.
+ *
+ * <p>It runs to completion: each stage calls the next, so the step that makes a query's last part also merges, encodes
+ * and writes it. It stops only for what another thread must do, and then whoever brings that carries it on.
  */
-final class Gathering {
-    /** How long one set of reads is waited for before asking again, so that one lost reply stalls nothing. */
-    private static final int WAVE_MILLIS = 350;
+final class Gathering implements FairQueue.Step {
     /** A wait with less left could not bring a reading. It is longer than the leader's beat. */
     private static final int LEAST_WAIT_MILLIS = 40;
-    /** Kept for the request's way to the leader, and the reply's way back. */
-    private static final int REPLY_MILLIS = 10;
+    /** About what it costs to encode and send a row, much of which is done after a query's last step. */
+    private static final long ROW_NANOS = 100;
 
-    private static final Reason[] REASONS = Reason.values();
-
-    /** Fetches one round of parts. */
-    interface Round {
-        CompletableFuture<List<Part>> fetch();
+    /** One look at the shards, which may be taken again. */
+    interface Look {
+        void take(Consumer<List<Part>> then);
     }
+
+    /** The caller's handle. However it is completed, that gives up the query's place in the queue. */
+    private final CompletableFuture<Answer> outcome = new CompletableFuture<>() {
+        @Override
+        public boolean completeExceptionally(Throwable failure) {
+            job.close();
+            return super.completeExceptionally(failure);
+        }
+    };
 
     private final Coordinator coordinator;
     private final String app;
     private final long mapVersion;
+    private final FairQueue queue;
     private final FairQueue.Job job;
-    private final Loop loop;
     private final long deadlineNanos;
-    /** Parts of earlier rounds that had nothing to wait for, and so have counted the demand, by their first cell. */
-    private final Map<Long, Part> finished = new HashMap<>();
-
-    private final Map<String, Reason> refused = new HashMap<>();
     private boolean waitIsOver;
-    private int asker = RecentRefusals.NO_ASKER;
+    /** Null until a shard wants a read. Most never do. */
+    private @Nullable Waits waits;
 
-    Gathering(Coordinator coordinator, Query query, String app, long mapVersion, FairQueue.Job job) {
-        this.mapVersion = mapVersion;
-        this.job = job;
+    private @Nullable Answer answer;
+
+    Gathering(Coordinator coordinator, Query query, String app, long mapVersion, FairQueue queue, FairQueue.Job job) {
         this.coordinator = coordinator;
         this.app = app;
-        this.loop = job.loop();
-        this.deadlineNanos = coordinator.clock().monotonicNanos() + query.waitMillis() * 1_000_000L;
+        this.mapVersion = mapVersion;
+        this.queue = queue;
+        this.job = job;
         this.waitIsOver = query.waitMillis() == 0;
+        this.deadlineNanos = waitIsOver ? 0 : nowNanos() + query.waitMillis() * 1_000_000L;
     }
 
-    /** Fetches rounds until no shard wants a sensor read or the wait is over, and returns the last. */
-    CompletableFuture<List<Part>> settle(Round round) {
-        return round.fetch().thenCompose(parts -> {
-            List<CompletableFuture<Boolean>> reads = new ArrayList<>(0);
-            for (Part part : parts) {
-                if (part.wantsReads()) {
-                    reads.add(askLeader(part));
-                }
+    CompletableFuture<Answer> outcome() {
+        return outcome;
+    }
+
+    /** Runs the query's next stage. What that throws, such as a {@link Refusal}, ends the query. */
+    <T> void resume(Consumer<T> stage, T input) {
+        try {
+            stage.accept(input);
+        } catch (RuntimeException failure) {
+            fail(failure);
+        }
+    }
+
+    /** Runs it once another server has replied. The call must complete on the query's loop. */
+    <T> void await(CompletableFuture<T> call, Consumer<T> stage) {
+        call.whenComplete((reply, failure) -> {
+            if (failure == null) {
+                resume(stage, reply);
+            } else {
+                fail(Futures.cause(failure));
             }
-            if (reads.isEmpty()) {
-                parts.forEach(this::explain);
-                return CompletableFuture.completedFuture(parts);
-            }
-            parts.stream()
-                    .filter(part -> part.standing() == Part.Standing.CURRENT && !part.wantsReads())
-                    .forEach(part -> finished.put(part.fromCell(), part));
-            return Futures.each(reads, Function.identity()).thenCompose(anyRead -> {
-                if (anyRead.contains(true)) {
-                    return settle(round);
-                }
-                boolean passing =
-                        refused.containsValue(Reason.GATEWAY_BUSY) || refused.containsValue(Reason.SHARD_UNAVAILABLE);
-                if (passing && Prober.mayTryAgain(waitLeftMillis())) {
-                    return Futures.after(loop, Prober.BUSY_PAUSE_NANOS).thenCompose(_ -> settle(round));
-                }
-                waitIsOver = true;
-                return settle(round);
-            });
         });
     }
 
-    /** One range's parts, with the wait that is left. {@code share} counts toward demand unless it has already. */
-    CompletableFuture<List<Part>> fetch(
-            Query query, ShardRange range, int rowLimit, int asOfChange, @Nullable PagePosition after, float share) {
+    void fail(Throwable failure) {
+        outcome.completeExceptionally(failure);
+    }
+
+    /** An answer that other servers made has yet to take its turn here. */
+    void finish(Answer found) {
+        answer = found;
+        if (queue.inStep()) {
+            run();
+        } else {
+            job.queue(this);
+        }
+    }
+
+    @Override
+    public void run() {
+        job.charge(Objects.requireNonNull(answer).rows().size() * ROW_NANOS);
+        job.close();
+        outcome.complete(answer);
+    }
+
+    @Override
+    public void drop() {
+        fail(Refusal.overloaded());
+    }
+
+    /** Takes a look again and again, until no shard wants a sensor read or the wait is over, and passes on the last. */
+    void settle(Look look, Consumer<List<Part>> then) {
+        look.take(parts -> {
+            for (Part part : parts) {
+                if (part.wantsReads()) {
+                    waits = waits == null ? new Waits(this, coordinator, app) : waits;
+                    waits.await(parts, () -> resume(again -> settle(again, then), look));
+                    return;
+                }
+            }
+            if (waits != null) {
+                parts.forEach(waits::explain);
+            }
+            then.accept(parts);
+        });
+    }
+
+    /** Adds one range's parts to a round, with the wait that is left. {@code share} counts toward demand unless it has. */
+    void fetch(
+            Round round,
+            Query query,
+            ShardRange range,
+            int rowLimit,
+            int asOfChange,
+            @Nullable PagePosition after,
+            float share) {
         PartRequest request = new PartRequest(
                 query,
                 range.group(),
@@ -110,29 +148,30 @@ final class Gathering {
                 asOfChange,
                 after,
                 waitLeftMillis(),
-                finished.containsKey(range.fromCell()) ? 0 : share,
+                finishedAt(range) == null ? share : 0,
                 app,
-                asker,
+                waits == null ? RecentRefusals.NO_ASKER : waits.asker(),
                 mapVersion,
                 List.of());
-        return coordinator.fetcher().fetch(request, range.members(), job);
+        coordinator.fetcher().fetch(request, range.members(), round);
     }
 
     /** The parts of several ranges, which share the query's weight. With no weight, all are fetched afresh. */
-    CompletableFuture<List<Part>> fetchAll(Query query, List<ShardRange> ranges, int rowLimit, float weight) {
-        List<CompletableFuture<List<Part>>> pieces = new ArrayList<>(ranges.size());
+    void fetchAll(Query query, List<ShardRange> ranges, int rowLimit, float weight, Consumer<List<Part>> then) {
+        Round round = new Round(this, then);
         for (ShardRange range : ranges) {
-            Part kept = weight > 0 ? finished.get(range.fromCell()) : null;
-            pieces.add(
-                    kept != null && kept.toCell() == range.toCell()
-                            ? CompletableFuture.completedFuture(List.of(kept))
-                            : fetch(query, range, rowLimit, PartRequest.NOW, null, weight / ranges.size()));
+            Part kept = weight > 0 ? finishedAt(range) : null;
+            if (kept != null && kept.toCell() == range.toCell()) {
+                round.add(kept);
+            } else {
+                fetch(round, query, range, rowLimit, PartRequest.NOW, null, weight / ranges.size());
+            }
         }
-        return PartFetcher.concat(pieces);
+        round.done();
     }
 
-    /** Some sensors' rows in a range, as of a change. */
-    CompletableFuture<List<Part>> fetchOnly(Query query, ShardRange range, int asOfChange, List<String> ids) {
+    /** Adds some sensors' rows in a range, as of a change. */
+    void fetchOnly(Round round, Query query, ShardRange range, int asOfChange, List<String> ids) {
         PartRequest request = new PartRequest(
                 query,
                 range.group(),
@@ -144,98 +183,56 @@ final class Gathering {
                 0,
                 0,
                 app,
-                asker,
+                RecentRefusals.NO_ASKER,
                 mapVersion,
                 ids);
-        return coordinator.fetcher().fetch(request, range.members(), job);
+        coordinator.fetcher().fetch(request, range.members(), round);
     }
 
-    Loop loop() {
-        return loop;
+    private @Nullable Part finishedAt(ShardRange range) {
+        return waits == null ? null : waits.finishedAt(range.fromCell());
+    }
+
+    /** Goes on in the query's next turn on its loop, so that others may run between two long pieces of its work. */
+    <T> void inNextTurn(Consumer<T> stage, T input) {
+        job.queue(new FairQueue.Step() {
+            @Override
+            public void run() {
+                resume(stage, input);
+            }
+
+            @Override
+            public void drop() {
+                Gathering.this.drop();
+            }
+        });
+    }
+
+    int waitLeftMillis() {
+        if (waitIsOver) {
+            return 0;
+        }
+        int leftMillis = (int) ((deadlineNanos - nowNanos()) / 1_000_000);
+        return leftMillis < LEAST_WAIT_MILLIS ? 0 : leftMillis;
+    }
+
+    void endWait() {
+        waitIsOver = true;
+    }
+
+    long deadlineNanos() {
+        return deadlineNanos;
     }
 
     long nowNanos() {
         return coordinator.clock().monotonicNanos();
     }
 
-    private int waitLeftMillis() {
-        if (waitIsOver) {
-            return 0;
-        }
-        int leftMillis = (int) ((deadlineNanos - coordinator.clock().monotonicNanos()) / 1_000_000);
-        return leftMillis < LEAST_WAIT_MILLIS ? 0 : leftMillis;
+    FairQueue.Job job() {
+        return job;
     }
 
-    /** Completes with whether anything was read. A leader that cannot be reached reads nothing. */
-    private CompletableFuture<Boolean> askLeader(Part part) {
-        int leftMillis = waitLeftMillis();
-        if (leftMillis == 0) {
-            return CompletableFuture.completedFuture(false);
-        }
-        asker = asker == RecentRefusals.NO_ASKER ? coordinator.refusals().newAsker() : asker;
-        int leadersMillis = leftMillis - REPLY_MILLIS;
-        ByteString ask = part.wants().toBuilder()
-                .setWaitMs(Math.min(WAVE_MILLIS, leadersMillis))
-                .setLeftMs(leadersMillis)
-                .setApp(app)
-                .build()
-                .toByteString();
-        return coordinator
-                .rpc()
-                .call(part.leader(), Service.READ_SENSORS.number(), ask, Duration.ofMillis(leftMillis))
-                .handleAsync(
-                        (bytes, failure) -> {
-                            if (failure != null) {
-                                part.wants()
-                                        .getReadsList()
-                                        .forEach(read -> refused.put(read.getId(), Reason.SHARD_UNAVAILABLE));
-                                return false;
-                            }
-                            ReadsReply reply = Futures.parse(ReadsReply.parser(), bytes);
-                            part.wants().getReadsList().forEach(read -> refused.remove(read.getId()));
-                            reply.getRefusedList()
-                                    .forEach(read -> refused.put(read.getId(), REASONS[read.getReason()]));
-                            part.wants().getReadsList().forEach(this::remember);
-                            return reply.getAnyRead();
-                        },
-                        loop);
-    }
-
-    private void remember(WantedRead read) {
-        Reason reason = refused.get(read.getId());
-        if (reason != null && reason != Reason.SHARD_UNAVAILABLE && read.getPurpose() != Purpose.VERIFY.ordinal()) {
-            coordinator.refusals().note(read.getId(), app, read.getValue(), reason, asker);
-        }
-    }
-
-    /** Completes in the query's next turn on its loop, so that others may run between two long pieces of its work. */
-    <T> CompletableFuture<T> inNextTurn(T value) {
-        CompletableFuture<T> turn = new CompletableFuture<>();
-        job.queue(new FairQueue.Step() {
-            @Override
-            public void run() {
-                turn.complete(value);
-            }
-
-            @Override
-            public void drop() {
-                turn.completeExceptionally(Refusal.overloaded());
-            }
-        });
-        return turn;
-    }
-
-    /** Gives the leader's reason to each unchecked sensor that it would not read. */
-    private void explain(Part part) {
-        if (refused.isEmpty() || part.standing() != Part.Standing.CURRENT) {
-            return;
-        }
-        Rows rows = part.rows();
-        for (int row = 0; row < rows.size(); row++) {
-            Reason reason = rows.label(row) == Label.UNCHECKED ? refused.get(rows.id(row)) : null;
-            if (reason != null && rows.reason(row) != Reason.NO_REPLY) {
-                rows.setReason(row, reason);
-            }
-        }
+    Loop loop() {
+        return job.loop();
     }
 }

@@ -1,10 +1,9 @@
 package org.harbinger.index.search;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
@@ -57,36 +56,38 @@ final class Listing {
         this.inCellOrder = !(query.area() instanceof Area.Circle);
     }
 
-    CompletableFuture<Answer> answer() {
+    void start() {
         if (query.cursor() == null) {
-            return firstPage();
+            firstPage();
+            return;
         }
         Cursor cursor = Cursors.decode(query.cursor(), query);
-        if (!cursor.hasKeptPins()) {
-            return laterPage(cursor, List.of());
+        if (cursor.hasKeptPins()) {
+            gathering.await(
+                    coordinator.pins().find(cursor.getKeptPins(), gathering.loop()),
+                    pins -> laterPage(
+                            cursor.toBuilder().clearPins().addAllPins(pins).build(), List.of()));
+        } else {
+            laterPage(cursor, List.of());
         }
-        return coordinator
-                .pins()
-                .find(cursor.getKeptPins(), gathering.loop())
-                .thenCompose(pins -> laterPage(
-                        cursor.toBuilder().clearPins().addAllPins(pins).build(), List.of()));
     }
 
-    private CompletableFuture<Answer> firstPage() {
+    private void firstPage() {
         List<ShardRange> ranges = Coordinator.rangesOf(query, topology);
         boolean countFirst = inCellOrder && ranges.size() > MOST_SHARDS_AT_ONCE;
         int rowLimit = countFirst ? 0 : query.limit();
-        return Census.take(gathering, query, topology, ranges, rowLimit).thenCompose(census -> {
+        Census.take(gathering, query, topology, ranges, rowLimit, census -> {
             Parts parts = census.parts();
             List<Area.Box> missing = census.missing(query.area());
-            if (parts.counts().inScope() > rowLimit) {
-                return countFirst
-                        ? laterPage(pin(census), missing)
-                        : CompletableFuture.completedFuture(page(pin(census), parts, null, missing));
+            if (parts.counts().inScope() <= rowLimit) {
+                Rows rows = withoutRepeats(parts.takeRows(), census.repeats(), new TreeSet<>());
+                gathering.finish(coordinator.answer(
+                        census.counts(), census.expectedMatches(), rows, census.complete(), missing, null));
+            } else if (countFirst) {
+                laterPage(pin(census), missing);
+            } else {
+                gathering.finish(page(pin(census), parts, null, missing));
             }
-            Rows rows = withoutRepeats(parts.takeRows(), census.repeats(), new TreeSet<>());
-            return CompletableFuture.completedFuture(coordinator.answer(
-                    census.counts(), census.expectedMatches(), rows, census.complete(), missing, null));
         });
     }
 
@@ -112,33 +113,46 @@ final class Listing {
         return cursor.build();
     }
 
-    private CompletableFuture<Answer> laterPage(Cursor cursor, List<Area.Box> missingSoFar) {
+    private void laterPage(Cursor cursor, List<Area.Box> missingSoFar) {
         List<Pin> pins = pinsAfter(cursor.getAfter(), cursor);
         // Each pin costs a scan, and a real cursor has one for each shard. The slack is for a stale map.
         Refusal.require(
                 pins.size() <= 2 * topology.shardsOf(query.kind()).size() + 16, "cursor", "names too many shards");
         int needed = inCellOrder ? pinsForOnePage(pins, cursor) : pins.size();
         Pin firstUnasked = needed < pins.size() ? pins.get(needed) : null;
-        return gathering
-                .settle(() -> fetchPage(cursor, pins.subList(0, needed), RING_SLACK * cursor.getPageSquareMeters()))
-                .thenCompose(gathering::inNextTurn)
-                .thenApply(all -> {
-                    if (all.stream().anyMatch(part -> part.standing() == Part.Standing.EXPIRED)) {
-                        throw query.cursor() == null
-                                ? new Refusal(Refusal.Code.UNAVAILABLE, "a shard changed during the listing; try again")
-                                : Cursors.expired();
-                    }
-                    Parts parts = new Parts(all);
-                    List<Area.Box> missing = Stream.concat(missingSoFar.stream(), parts.missing(query.area()).stream())
-                            .toList();
-                    return page(cursor, parts, firstUnasked, missing);
-                });
+        Consumer<List<Part>> finish = all -> {
+            if (all.stream().anyMatch(part -> part.standing() == Part.Standing.EXPIRED)) {
+                throw query.cursor() == null
+                        ? new Refusal(Refusal.Code.UNAVAILABLE, "a shard changed during the listing; try again")
+                        : Cursors.expired();
+            }
+            Parts parts = new Parts(all);
+            List<Area.Box> missing = Stream.concat(missingSoFar.stream(), parts.missing(query.area()).stream())
+                    .toList();
+            gathering.finish(page(cursor, parts, firstUnasked, missing));
+        };
+        gathering.settle(
+                then -> fetchPage(cursor, pins.subList(0, needed), RING_SLACK * cursor.getPageSquareMeters(), then),
+                all -> gathering.inNextTurn(finish, all));
     }
 
-    private CompletableFuture<List<Part>> fetchPage(Cursor cursor, List<Pin> pins, double ringSquareMeters) {
+    private void fetchPage(Cursor cursor, List<Pin> pins, double ringSquareMeters, Consumer<List<Part>> then) {
         PagePosition after = cursor.hasAfter() ? cursor.getAfter() : null;
         Query ring = narrowed(cursor.getAfter(), ringSquareMeters);
-        List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
+        Round round = new Round(gathering, all -> {
+            long found = all.stream()
+                    .mapToLong(part -> (long) part.rows().size() + part.rowsLeft())
+                    .sum();
+            // A row beyond the page shows that the ring reached its end, and that there is another page.
+            if (ring.equals(query) || found > query.limit() || all.stream().anyMatch(Part::wantsReads)) {
+                then.accept(all);
+                return;
+            }
+            lost = all.stream()
+                    .filter(part -> part.standing() == Part.Standing.MISSING)
+                    .toList();
+            fetchPage(cursor, pins, RING_GROWTH * ringSquareMeters, then);
+        });
         Cells.Footprint reach = ring.equals(query) ? null : new Cells.Footprint(ring.area());
         for (Pin pin : pins) {
             if (reach != null && !reach.touches(pin.getFromCell(), pin.getFromCell() + pin.getCells())) {
@@ -146,26 +160,14 @@ final class Listing {
             }
             for (ShardRange range : Coordinator.rangesOf(
                     query.kind(), pin.getFromCell(), pin.getFromCell() + pin.getCells(), topology)) {
-                pieces.add(
-                        isLost(range)
-                                ? CompletableFuture.completedFuture(
-                                        List.of(Part.without(Part.Standing.MISSING, range.fromCell(), range.toCell())))
-                                : gathering.fetch(ring, range, query.limit(), pin.getChange(), after, 0));
+                if (isLost(range)) {
+                    round.add(Part.without(Part.Standing.MISSING, range.fromCell(), range.toCell()));
+                } else {
+                    gathering.fetch(round, ring, range, query.limit(), pin.getChange(), after, 0);
+                }
             }
         }
-        return PartFetcher.concat(pieces).thenCompose(all -> {
-            long found = all.stream()
-                    .mapToLong(part -> (long) part.rows().size() + part.rowsLeft())
-                    .sum();
-            // A row beyond the page shows that the ring reached its end, and that there is another page.
-            if (ring.equals(query) || found > query.limit() || all.stream().anyMatch(Part::wantsReads)) {
-                return CompletableFuture.completedFuture(all);
-            }
-            lost = all.stream()
-                    .filter(part -> part.standing() == Part.Standing.MISSING)
-                    .toList();
-            return fetchPage(cursor, pins, RING_GROWTH * ringSquareMeters);
-        });
+        round.done();
     }
 
     private boolean isLost(ShardRange range) {

@@ -3,6 +3,7 @@ package org.harbinger.index.search;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Query;
@@ -11,17 +12,15 @@ import org.harbinger.cluster.Group;
 import org.harbinger.cluster.ReadPoint;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.core.search.Vouch;
-import org.harbinger.index.calls.Futures;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.FairQueue;
-import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
-/** Serves parts from this server's replicas, each after confirming that it is current. Thread-safe. */
+/** Serves parts from this server's replicas, each once it is known to be current. Thread-safe. */
 final class LocalParts {
     /**
      * How long a replica may go without confirming a read. An election after a silent failure takes longer, and no
@@ -53,10 +52,18 @@ final class LocalParts {
         this.totals = new Shared<>(clock, TOTALS_LIFE_NANOS, TOTALS_LIFE_NANOS, MOST_SHARED_TOTALS);
     }
 
-    /** Whether this server has a sound replica of the group. */
-    boolean has(long groupId) {
+    /** Gets a part, or a failure, on the job's loop and never inside the call that asked for it. */
+    interface Reader {
+        void take(Part part);
+
+        void fail(Throwable failure);
+    }
+
+    /** This server's replica of a group, if it has one that is sound. */
+    @Nullable
+    Group soundReplica(long groupId) {
         Group group = replicas.local(groupId);
-        return group != null && group.isSound();
+        return group != null && group.isSound() ? group : null;
     }
 
     /** Whether a read would most likely go unconfirmed. */
@@ -70,57 +77,107 @@ final class LocalParts {
         return Math.max(LEAST_PATIENCE_NANOS, PATIENCE_MILLIS * 1_000_000 - stalledNanos);
     }
 
-    /** Completes on the job's loop, where it must be called. The work waits its turn there. */
-    CompletableFuture<Part> read(PartRequest request, FairQueue.Job job) {
+    /** Call it on the job's loop. The work waits its turn there. */
+    void read(Group group, PartRequest request, FairQueue.Job job, Reader reader) {
         Query query = request.query();
         // A request that carries no demand is a second look, and must be a fresh one.
         if (!Coordinator.isSharedCount(query) || request.demandShare() == 0) {
-            return new Read(request, job).start();
+            new Read(group, request, job, reader).start();
+            return;
         }
-        return totals.get(
-                new TotalsKey(query, request.group(), request.fromCell(), request.toCell(), request.mapVersion()),
-                job.loop(),
-                () -> new Read(request, job).start());
+        TotalsKey key =
+                new TotalsKey(query, request.group(), request.fromCell(), request.toCell(), request.mapVersion());
+        totals.get(key, job.loop(), () -> later(own -> new Read(group, request, job, own).start()))
+                .whenComplete((part, failure) -> {
+                    if (failure == null) {
+                        reader.take(part);
+                    } else {
+                        reader.fail(failure);
+                    }
+                });
     }
 
-    /** One request, from its confirmation to its part. Confined to its loop. */
+    /** As {@link #read(Group, PartRequest, FairQueue.Job, Reader)}, for another server. */
+    CompletableFuture<Part> read(PartRequest request, FairQueue.Job job) {
+        Group group = replicas.local(request.group());
+        return group == null
+                ? CompletableFuture.completedFuture(missing(request))
+                : later(reader -> read(group, request, job, reader));
+    }
+
+    private static CompletableFuture<Part> later(Consumer<Reader> start) {
+        CompletableFuture<Part> result = new CompletableFuture<>();
+        start.accept(new Reader() {
+            @Override
+            public void take(Part part) {
+                result.complete(part);
+            }
+
+            @Override
+            public void fail(Throwable failure) {
+                result.completeExceptionally(failure);
+            }
+        });
+        return result;
+    }
+
+    private static Part missing(PartRequest request) {
+        return Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell());
+    }
+
+    /**
+     * One request, from the proof that its replica is current to its part. Under a lease the proof is there at once.
+     * Otherwise it waits for a round, which it shares with the group's other readers. Confined to its loop.
+     */
     private final class Read implements FairQueue.Step {
+        private final Group group;
         private final PartRequest request;
         private final FairQueue.Job job;
-        private final Loop loop;
-        private final CompletableFuture<Part> result = new CompletableFuture<>();
+        private final Reader reader;
         private @Nullable CompletableFuture<ReadPoint> confirming;
         private @Nullable Cancellable timer;
-        private @Nullable ReadPoint point;
+        private @Nullable Vouch vouch;
         private boolean decided;
 
-        Read(PartRequest request, FairQueue.Job job) {
-            this.job = job;
+        Read(Group group, PartRequest request, FairQueue.Job job, Reader reader) {
+            this.group = group;
             this.request = request;
-            this.loop = job.loop();
+            this.job = job;
+            this.reader = reader;
         }
 
-        CompletableFuture<Part> start() {
+        void start() {
+            Vouch leased = group.machine() instanceof ShardMachine shard
+                    ? shard.vouchNow(request.query().area())
+                    : null;
+            if (leased != null) {
+                answer(leased);
+                return;
+            }
             long waitLeftNanos = request.waitLeftMillis() * 1_000_000L;
-            timer = loop.schedule(Math.max(patienceLeftNanos(request.group()), waitLeftNanos), this::giveUp);
+            timer = job.loop().schedule(Math.max(patienceLeftNanos(request.group()), waitLeftNanos), this::giveUp);
             confirm();
-            return result;
         }
 
         private void confirm() {
-            Group group = replicas.local(request.group());
-            if (decided || group == null || job.isClosed()) {
+            if (decided || !isHere() || job.isClosed()) {
                 answer(null);
                 return;
             }
             confirming = group.confirmRead();
-            Futures.continueOn(loop, confirming, result, (confirmed, failure) -> {
-                if (failure == null) {
-                    answer(confirmed);
-                } else if (!decided) {
-                    loop.schedule(RETRY_NANOS, this::confirm);
-                }
-            });
+            confirming.whenCompleteAsync(
+                    (point, failure) -> {
+                        if (failure == null) {
+                            answer(ShardMachine.vouch(point));
+                        } else if (!decided) {
+                            job.loop().schedule(RETRY_NANOS, this::confirm);
+                        }
+                    },
+                    job.loop());
+        }
+
+        private boolean isHere() {
+            return group.equals(replicas.local(request.group()));
         }
 
         /** On a busy loop the confirmation may be in, but queued behind this. */
@@ -131,7 +188,7 @@ final class LocalParts {
             }
         }
 
-        private void answer(@Nullable ReadPoint confirmed) {
+        private void answer(@Nullable Vouch confirmed) {
             if (decided) {
                 return;
             }
@@ -139,26 +196,22 @@ final class LocalParts {
             if (timer != null) {
                 timer.cancel();
             }
-            point = confirmed;
+            vouch = confirmed;
             job.queue(this);
         }
 
         @Override
         public void drop() {
-            result.completeExceptionally(busy());
+            reader.fail(busy());
         }
 
         @Override
         public void run() {
-            Group group = replicas.local(request.group());
             ShardMachine machine =
-                    group != null && group.isSound() && group.machine() instanceof ShardMachine shard ? shard : null;
+                    isHere() && group.isSound() && group.machine() instanceof ShardMachine shard ? shard : null;
             Contents contents = machine == null ? null : machine.contents();
-            if (group == null
-                    || machine == null
-                    || contents == null
-                    || request.mapVersion() < machine.leastMapVersion()) {
-                result.complete(Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell()));
+            if (machine == null || contents == null || request.mapVersion() < machine.leastMapVersion()) {
+                reader.take(missing(request));
                 return;
             }
             machine.countQuery();
@@ -168,13 +221,12 @@ final class LocalParts {
             contents.search()
                     .evidence()
                     .setMaxAgeSeconds(kind.maxAgeSecondsAt(map.settings().qualityPollSeconds()));
-            Vouch vouch = point == null ? null : ShardMachine.vouch(point);
             String leader = Objects.requireNonNullElse(group.leader(), "");
             long startedNanos = clock.monotonicNanos();
             Part part = PartMaker.make(request, contents, vouch, leader, clock, refusals);
             machine.countWork(clock.monotonicNanos() - startedNanos, part.rows().size() * USUAL_ROW_BYTES);
             if (job.hold(part.rows().heapBytes())) {
-                result.complete(part);
+                reader.take(part);
             } else {
                 drop();
             }

@@ -1,20 +1,17 @@
 package org.harbinger.index.search;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.ClusterException;
+import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.wire.Successor;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.FairQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gets the parts that cover a range of cells, from this server's replica if it can confirm that it is current and
@@ -36,57 +33,83 @@ final class PartFetcher {
         return peers;
     }
 
-    /** The parts, in order of cell, tile the request's range exactly. Call it on the job's loop, where it completes. */
-    CompletableFuture<List<Part>> fetch(PartRequest request, List<String> servers, FairQueue.Job job) {
-        CompletableFuture<Part> first = local.has(request.group())
-                ? local.read(request, job)
-                        .exceptionally(PartFetcher::refuseIfBusy)
-                        .thenCompose(part -> switch (part.standing()) {
-                            case MISSING -> new PartCall(peers, request, servers, job).send();
-                            case UNCONFIRMED -> new PartCall(peers, request, servers, job).sendAfter(part);
-                            case CURRENT, EXPIRED -> CompletableFuture.completedFuture(part);
-                        })
-                : new PartCall(peers, request, servers, job).send();
-        return first.thenCompose(part -> part.toCell() == request.toCell()
-                ? CompletableFuture.completedFuture(List.of(part))
-                : followSplits(request, part, job));
+    /** Adds to a round the parts that tile the request's range exactly. Call it on the query's loop. */
+    void fetch(PartRequest request, List<String> servers, Round round) {
+        round.awaitOneMore();
+        new Fetch(request, servers, round).start();
     }
 
-    private static Part refuseIfBusy(Throwable failure) {
-        throw isBusy(failure) ? Refusal.overloaded() : new CompletionException(Futures.cause(failure));
-    }
+    private final class Fetch implements LocalParts.Reader {
+        private final PartRequest request;
+        private final List<String> servers;
+        private final Round round;
+        private final FairQueue.Job job;
 
-    private static boolean isBusy(@Nullable Throwable failure) {
-        return failure != null && ClusterException.of(failure).reason() == ClusterException.Reason.BUSY;
-    }
-
-    /** The map was stale: the shard has given part of its range away, and says to whom. */
-    private CompletableFuture<List<Part>> followSplits(PartRequest request, Part part, FairQueue.Job job) {
-        List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
-        if (part.toCell() > part.fromCell()) {
-            pieces.add(CompletableFuture.completedFuture(List.of(part)));
+        Fetch(PartRequest request, List<String> servers, Round round) {
+            this.request = request;
+            this.servers = servers;
+            this.round = round;
+            this.job = round.gathering().job();
         }
-        long cell = part.toCell();
-        // A shard gives away the top of its range, so its last successor is the nearest.
-        for (Successor successor : part.successors().reversed()) {
-            long end = Math.min(successor.getToCell(), request.toCell());
-            if (successor.getFromCell() <= cell && cell < end) {
-                List<String> known = topology.get().membersOf(successor.getGroup());
-                pieces.add(fetch(
-                        request.forRange(successor.getGroup(), cell, end),
-                        known.isEmpty() ? successor.getServersList() : known,
-                        job));
-                cell = end;
+
+        void start() {
+            Group group = local.soundReplica(request.group());
+            if (group == null) {
+                await(new PartCall(peers, request, servers, job).send());
+            } else {
+                local.read(group, request, job, this);
             }
         }
-        if (cell < request.toCell()) {
-            pieces.add(CompletableFuture.completedFuture(
-                    List.of(Part.without(Part.Standing.MISSING, cell, request.toCell()))));
-        }
-        return concat(pieces);
-    }
 
-    static CompletableFuture<List<Part>> concat(List<CompletableFuture<List<Part>>> pieces) {
-        return pieces.size() == 1 ? pieces.getFirst() : Futures.gather(pieces, Function.identity());
+        @Override
+        public void take(Part part) {
+            switch (part.standing()) {
+                case MISSING -> await(new PartCall(peers, request, servers, job).send());
+                case UNCONFIRMED -> await(new PartCall(peers, request, servers, job).sendAfter(part));
+                case CURRENT, EXPIRED -> finish(part);
+            }
+        }
+
+        @Override
+        public void fail(Throwable failure) {
+            boolean busy = ClusterException.of(failure).reason() == ClusterException.Reason.BUSY;
+            round.gathering().fail(busy ? Refusal.overloaded() : Futures.cause(failure));
+        }
+
+        private void await(CompletableFuture<Part> call) {
+            round.gathering().await(call, this::finish);
+        }
+
+        private void finish(Part part) {
+            if (part.toCell() == request.toCell()) {
+                round.add(part);
+            } else {
+                followSplits(part);
+            }
+            round.done();
+        }
+
+        /** The map was stale: the shard has given part of its range away, and says to whom. */
+        private void followSplits(Part part) {
+            if (part.toCell() > part.fromCell()) {
+                round.add(part);
+            }
+            long cell = part.toCell();
+            // A shard gives away the top of its range, so its last successor is the nearest.
+            for (Successor successor : part.successors().reversed()) {
+                long end = Math.min(successor.getToCell(), request.toCell());
+                if (successor.getFromCell() <= cell && cell < end) {
+                    List<String> known = topology.get().membersOf(successor.getGroup());
+                    fetch(
+                            request.forRange(successor.getGroup(), cell, end),
+                            known.isEmpty() ? successor.getServersList() : known,
+                            round);
+                    cell = end;
+                }
+            }
+            if (cell < request.toCell()) {
+                round.add(Part.without(Part.Standing.MISSING, cell, request.toCell()));
+            }
+        }
     }
 }

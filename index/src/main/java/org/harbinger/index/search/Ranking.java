@@ -1,14 +1,12 @@
 package org.harbinger.index.search;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
@@ -35,39 +33,41 @@ final class Ranking {
         this.gathering = gathering;
     }
 
-    CompletableFuture<Answer> answer() {
-        return gathering.settle(this::round).thenApply(all -> {
-            Parts parts = new Parts(all);
-            Rows rows = all.size() == 1 ? parts.rows() : best(parts.rows());
-            return coordinator.answer(
-                    rows.counts(),
-                    PartMaker.expectedMatches(rows),
-                    rows,
-                    parts.complete(),
-                    parts.missing(query.area()),
-                    null);
-        });
+    void start() {
+        gathering.settle(this::look, this::finish);
     }
 
-    private CompletableFuture<List<Part>> round() {
+    private void finish(List<Part> all) {
+        Parts parts = new Parts(all);
+        Rows rows = best(all);
+        gathering.finish(coordinator.answer(
+                rows.counts(),
+                PartMaker.expectedMatches(rows),
+                rows,
+                parts.complete(),
+                parts.missing(query.area()),
+                null));
+    }
+
+    private void look(Consumer<List<Part>> then) {
         if (!(query.area() instanceof Area.Circle circle)) {
-            return gathering.fetchAll(query, Coordinator.rangesOf(query, topology), query.limit(), 1);
+            gathering.fetchAll(query, Coordinator.rangesOf(query, topology), query.limit(), 1, then);
+            return;
         }
         ShardRange home = topology.shardAt(query.kind(), Cells.of(circle.lat(), circle.lon()));
-        return gathering
-                .fetch(query, home, query.limit(), PartRequest.NOW, null, 1)
-                .thenCompose(first -> {
-                    Query nearer = narrowed(
-                            circle, first.size() == 1 ? first.getFirst().rows() : best(new Parts(first).rows()));
-                    List<CompletableFuture<List<Part>>> pieces = new ArrayList<>();
-                    pieces.add(CompletableFuture.completedFuture(first));
-                    for (ShardRange range : Coordinator.rangesOf(nearer, topology)) {
-                        if (range.group() != home.group()) {
-                            pieces.add(gathering.fetch(nearer, range, query.limit(), PartRequest.NOW, null, 1));
-                        }
-                    }
-                    return PartFetcher.concat(pieces);
-                });
+        Round atHome = new Round(gathering, first -> {
+            Query nearer = narrowed(circle, best(first));
+            Round around = new Round(gathering, then);
+            first.forEach(around::add);
+            for (ShardRange range : Coordinator.rangesOf(nearer, topology)) {
+                if (range.group() != home.group()) {
+                    gathering.fetch(around, nearer, range, query.limit(), PartRequest.NOW, null, 1);
+                }
+            }
+            around.done();
+        });
+        gathering.fetch(atHome, query, home, query.limit(), PartRequest.NOW, null, 1);
+        atHome.done();
     }
 
     private Query narrowed(Area.Circle circle, Rows found) {
@@ -79,7 +79,11 @@ final class Ranking {
     }
 
     /** The first {@code limit} rows by rank, each id once. */
-    private Rows best(Rows all) {
+    private Rows best(List<Part> parts) {
+        Rows all = new Parts(parts).rows();
+        if (parts.size() == 1) {
+            return all;
+        }
         boolean byDistance = query.area() instanceof Area.Circle;
         Comparator<Integer> rank = Comparator.<Integer>comparingInt(row -> tier(all, row))
                 .thenComparingDouble(row -> byDistance ? all.distanceMeters(row) : -all.probability(row))

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.harbinger.api.Answer;
@@ -27,6 +26,7 @@ import org.harbinger.index.map.Topology;
 import org.harbinger.index.probe.Beat;
 import org.harbinger.index.probe.GatewayPort;
 import org.harbinger.index.probe.Prober;
+import org.harbinger.index.probe.ReadRequests;
 import org.harbinger.index.search.Coordinator;
 import org.harbinger.index.search.QueryRelay;
 import org.harbinger.index.search.wire.AskReads;
@@ -68,12 +68,7 @@ public final class Shards {
         this.quality = new QualitySurvey(this::qualityOfLed, clock, rpc);
         this.relay = new QueryRelay(host, clock, rpc, new Coordinator(host, clock, rpc, replicas, topology), topology);
         this.tidiedNanos = new AtomicLong(clock.monotonicNanos());
-        rpc.register(Service.READ_SENSORS.number(), (_, message) -> {
-            AskReads ask = Futures.parse(AskReads.parser(), message);
-            long arrivedNanos = clock.monotonicNanos();
-            return onLeader(
-                    ask.getGroup(), prober -> prober.request(ask, arrivedNanos).thenApply(ReadsReply::toByteString));
-        });
+        rpc.register(Service.READ_SENSORS.number(), new ReadRequests(rpc, host.networkLoop(), this::onLeader));
         rpc.register(Service.DEMAND.number(), (_, message) -> {
             DemandNews news = Futures.parse(DemandNews.parser(), message);
             Group group = replicas.local(news.getGroup());
@@ -169,28 +164,23 @@ public final class Shards {
         }
     }
 
-    private CompletableFuture<ByteString> onLeader(long groupId, Function<Prober, CompletableFuture<ByteString>> work) {
-        CompletableFuture<ByteString> reply = new CompletableFuture<>();
-        ClusterException notLeader =
-                new ClusterException(ClusterException.Reason.NOT_LEADER, "this server does not lead the shard");
-        Group group = replicas.local(groupId);
+    private CompletableFuture<ReadsReply> onLeader(AskReads ask) {
+        long arrivedNanos = clock.monotonicNanos();
+        Group group = replicas.local(ask.getGroup());
         if (group == null) {
-            return CompletableFuture.failedFuture(notLeader);
+            return notLeader();
         }
-        beatOf(group).execute(() -> {
-            Prober prober = group.machine() instanceof ShardMachine machine ? machine.prober() : null;
-            if (prober == null) {
-                reply.completeExceptionally(notLeader);
-            } else {
-                work.apply(prober).whenComplete((bytes, failure) -> {
-                    if (failure == null) {
-                        reply.complete(bytes);
-                    } else {
-                        reply.completeExceptionally(failure);
-                    }
-                });
-            }
-        });
-        return reply;
+        return Futures.done()
+                .thenComposeAsync(
+                        _ -> {
+                            Prober prober = group.machine() instanceof ShardMachine machine ? machine.prober() : null;
+                            return prober == null ? notLeader() : prober.request(ask, arrivedNanos);
+                        },
+                        beatOf(group));
+    }
+
+    private static CompletableFuture<ReadsReply> notLeader() {
+        return CompletableFuture.failedFuture(
+                new ClusterException(ClusterException.Reason.NOT_LEADER, "this server does not lead the shard"));
     }
 }

@@ -35,6 +35,8 @@ class QueryRelayTest {
         List<Sensor> registered = cluster.register(sensors);
         cluster.runSeconds(30);
         cluster.settle();
+        // A sensor that the leader before has just read can be neither vouched for nor read again.
+        cluster.runSeconds(6);
         return registered;
     }
 

@@ -1,0 +1,119 @@
+package org.harbinger.index.search;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Label;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Reason;
+import org.harbinger.api.Rows;
+import org.harbinger.index.probe.Prober;
+import org.harbinger.index.search.wire.ReadsReply;
+import org.harbinger.index.search.wire.RefusedRead;
+import org.harbinger.index.search.wire.WantedRead;
+import org.jspecify.annotations.Nullable;
+
+/** One query's waits for sensors, and what it has heard from the leaders. Confined to the query's loop. */
+final class Waits {
+    private static final Reason[] REASONS = Reason.values();
+
+    private final Gathering gathering;
+    private final RecentRefusals recent;
+    private final Parking parking;
+    private final String app;
+    private final int asker;
+    private final Map<String, Reason> refused = new HashMap<>();
+    /** Parts of earlier rounds that had nothing to wait for, and so have counted the demand, by their first cell. */
+    private final Map<Long, Part> finished = new HashMap<>();
+
+    // Of the wait under way.
+    private int unanswered;
+    private boolean anyRead;
+
+    Waits(Gathering gathering, Coordinator coordinator, String app) {
+        this.gathering = gathering;
+        this.recent = coordinator.refusals();
+        this.parking = coordinator.parking();
+        this.app = app;
+        this.asker = recent.newAsker();
+    }
+
+    /** The query's number in {@link RecentRefusals}. */
+    int asker() {
+        return asker;
+    }
+
+    @Nullable
+    Part finishedAt(long fromCell) {
+        return finished.get(fromCell);
+    }
+
+    /** Waits for the reads that some parts want, and then has the query look again. */
+    void await(List<Part> parts, Runnable lookAgain) {
+        boolean inTime = gathering.waitLeftMillis() > 0;
+        anyRead = false;
+        for (Part part : parts) {
+            if (part.wantsReads() && inTime) {
+                unanswered++;
+                parking.park(new Parking.Parked(
+                        part.wants(), part.leader(), app, gathering.deadlineNanos(), gathering.loop(), reply -> {
+                            hear(part, reply);
+                            if (--unanswered == 0) {
+                                goOn(lookAgain);
+                            }
+                        }));
+            } else if (part.standing() == Part.Standing.CURRENT && !part.wantsReads()) {
+                finished.put(part.fromCell(), part);
+            }
+        }
+        if (!inTime) {
+            lookAgain.run();
+        }
+    }
+
+    /** A leader that cannot be reached reads nothing. */
+    private void hear(Part part, @Nullable ReadsReply reply) {
+        List<WantedRead> wanted = part.wants().getReadsList();
+        if (reply == null) {
+            wanted.forEach(read -> refused.put(read.getId(), Reason.SHARD_UNAVAILABLE));
+            return;
+        }
+        anyRead |= reply.getAnyRead();
+        wanted.forEach(read -> refused.remove(read.getId()));
+        for (RefusedRead read : reply.getRefusedList()) {
+            refused.put(read.getId(), REASONS[read.getReason()]);
+        }
+        for (WantedRead read : wanted) {
+            Reason reason = refused.get(read.getId());
+            if (reason != null && reason != Reason.SHARD_UNAVAILABLE && read.getPurpose() != Purpose.VERIFY.ordinal()) {
+                recent.note(read.getId(), app, read.getValue(), reason, asker);
+            }
+        }
+    }
+
+    private void goOn(Runnable lookAgain) {
+        if (anyRead) {
+            lookAgain.run();
+        } else if ((refused.containsValue(Reason.GATEWAY_BUSY) || refused.containsValue(Reason.SHARD_UNAVAILABLE))
+                && Prober.mayTryAgain(gathering.waitLeftMillis())) {
+            gathering.loop().schedule(Prober.BUSY_PAUSE_NANOS, lookAgain);
+        } else {
+            gathering.endWait();
+            lookAgain.run();
+        }
+    }
+
+    /** Gives the leader's reason to each unchecked sensor that it would not read. */
+    void explain(Part part) {
+        if (refused.isEmpty() || part.standing() != Part.Standing.CURRENT) {
+            return;
+        }
+        Rows rows = part.rows();
+        for (int row = 0; row < rows.size(); row++) {
+            Reason reason = rows.label(row) == Label.UNCHECKED ? refused.get(rows.id(row)) : null;
+            if (reason != null && rows.reason(row) != Reason.NO_REPLY) {
+                rows.setReason(row, reason);
+            }
+        }
+    }
+}
