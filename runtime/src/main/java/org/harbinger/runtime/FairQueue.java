@@ -22,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FairQueue {
     private static final long TURN_NANOS = 1_000_000;
-    /** When refusals take much of the loop, turns grow to match, up to this. */
+    /**
+     * Refusals may take this many times as much of the loop as work does. A loop that falls behind with them makes every
+     * caller late, those that it answers too.
+     */
+    private static final int SOCKET_SHARES = 2;
+
     private static final long LONGEST_TURN_NANOS = 16_000_000;
     /** What any step is charged, so that lines take turns on a clock that work does not move. */
     private static final long LEAST_STEP_NANOS = 5_000;
@@ -35,10 +40,13 @@ public final class FairQueue {
     /** A herd fills a thin network for seconds, and waiting for that costs no core. */
     private static final int NETWORK_PATIENCE_TIMES = 4;
 
-    /** In an overload a line takes jobs that should start this soon, and sheds those that are a little later. */
-    private static final long OVERLOAD_WAIT_NANOS = 40_000_000;
-
+    /** In an overload a line takes jobs that should start this soon. */
+    private static final long OVERLOAD_WAIT_NANOS = 20_000_000;
+    /** The network takes answers in bursts, and would idle between them with a shorter line. */
+    private static final long NETWORK_OVERLOAD_WAIT_NANOS = 40_000_000;
+    /** It sheds those that wait this long all the same. That should be rare, since it makes a refusal late. */
     private static final long OVERLOAD_PATIENCE_NANOS = 50_000_000;
+
     private static final long CALM_NANOS = 4_000_000_000L;
     private static final long PACE_PERIOD_NANOS = 100_000_000;
     private static final int FEWEST_ALLOWED_STEPS = 24;
@@ -113,8 +121,8 @@ public final class FairQueue {
 
     private void turn() {
         long nowNanos = clock.monotonicNanos();
-        long leftNanos =
-                Math.clamp(turnEndedNanos == 0 ? 0 : nowNanos - turnEndedNanos, TURN_NANOS, LONGEST_TURN_NANOS);
+        long leftNanos = Math.clamp(
+                turnEndedNanos == 0 ? 0 : (nowNanos - turnEndedNanos) / SOCKET_SHARES, TURN_NANOS, LONGEST_TURN_NANOS);
         boolean networkFull = false;
         while (leftNanos > 0 && !waiting.isEmpty()) {
             if (uplink.queuedBytes() >= WINDOW_BYTES) {
@@ -139,6 +147,10 @@ public final class FairQueue {
             // A timer, unlike a queued task, runs after the loop has looked at its sockets.
             loop.schedule(networkFull ? WINDOW_LOOK_NANOS : 0, turn);
         }
+    }
+
+    private boolean isNetworkBound(long nowNanos) {
+        return nowNanos - networkFullNanos < STANDING_NANOS;
     }
 
     private Line leastUsed() {
@@ -171,7 +183,8 @@ public final class FairQueue {
         private long comingFromNanos = overloadedUntilNanos;
 
         boolean admits(long nowNanos) {
-            long allowed = Math.max(stepsInLastPeriod, stepsInPeriod) * OVERLOAD_WAIT_NANOS / PACE_PERIOD_NANOS;
+            long waitNanos = isNetworkBound(nowNanos) ? NETWORK_OVERLOAD_WAIT_NANOS : OVERLOAD_WAIT_NANOS;
+            long allowed = Math.max(stepsInLastPeriod, stepsInPeriod) * waitNanos / PACE_PERIOD_NANOS;
             if (nowNanos - comingFromNanos >= OVERLOAD_PATIENCE_NANOS) {
                 comingFromNanos = nowNanos;
                 coming = 0;
@@ -215,7 +228,7 @@ public final class FairQueue {
 
         /** Drops the steps at the front that nobody wants, or that have waited too long. */
         void shed(long nowNanos) {
-            int times = nowNanos - networkFullNanos < STANDING_NANOS ? NETWORK_PATIENCE_TIMES : 1;
+            int times = isNetworkBound(nowNanos) ? NETWORK_PATIENCE_TIMES : 1;
             long waitNanos = waitNanos(nowNanos);
             if (waitNanos <= SHORT_WAIT_NANOS) {
                 longest = 0;

@@ -33,6 +33,9 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     /** Replies are read as they come, so flow control has nothing to protect, and could only delay them. */
     private static final int WINDOW_BYTES = 1 << 30;
 
+    /** Most replies then fit in one frame. */
+    private static final int FRAME_BYTES = 128 << 10;
+
     private static final int LAST_STREAM_ID = 1 << 30;
     private static final int MOST_SILENT_SECONDS = 5;
 
@@ -59,8 +62,10 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         this.codec = new Http2ConnectionHandlerBuilder()
                 .server(false)
                 .frameListener(frames)
-                .initialSettings(
-                        Http2Settings.defaultSettings().pushEnabled(false).initialWindowSize(WINDOW_BYTES))
+                .initialSettings(Http2Settings.defaultSettings()
+                        .pushEnabled(false)
+                        .initialWindowSize(WINDOW_BYTES)
+                        .maxFrameSize(FRAME_BYTES))
                 // An address is never sent twice, and would only push the other headers out of the table.
                 .headerSensitivityDetector((name, value) ->
                         Http2Headers.PseudoHeaderName.PATH.value().contentEquals(name))

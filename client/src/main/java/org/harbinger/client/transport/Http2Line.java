@@ -8,8 +8,8 @@ import java.util.List;
  * whose thread in the server is busy, holds up only a few.
  *
  * <p>Writes go by HTTP/1.1. The close that calls one off then follows it directly, where a reset could queue behind
- * other streams while a paused server wakes and carries it out. So do reads, for a while, if the other end turns out to
- * speak nothing else.
+ * other streams while a paused server wakes and carries it out. So do the operator's reads, which a server then keeps
+ * apart from searches; and all reads, for a while, if the other end turns out to speak nothing else.
  */
 final class Http2Line implements Line {
     private static final int MOST_CONNECTIONS = 8;
@@ -30,7 +30,8 @@ final class Http2Line implements Line {
 
     @Override
     public Exchange send(Message message, Listener listener) {
-        if (!message.method().equals("GET") || System.nanoTime() - http1UntilNanos < 0) {
+        boolean operators = !message.method().equals("GET") || message.headers().containsKey("authorization");
+        if (operators || System.nanoTime() - http1UntilNanos < 0) {
             return http1.send(message, listener);
         }
         Http2Connection best = null;

@@ -1,16 +1,18 @@
 package org.harbinger.server.http;
 
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
 
 /** Lets pages from any origin call what apps may call. That is safe because no route trusts a cookie. */
 final class Cors {
+    private static final AsciiString ANY = AsciiString.cached("*");
+
     private Cors() {}
 
     static Reply allowAnyOrigin(Reply reply) {
-        return reply.with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+        return reply.with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, ANY)
                 .with(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, HttpHeaderNames.RETRY_AFTER);
     }
 
@@ -18,8 +20,7 @@ final class Cors {
     static Reply replyToOtherMethod(HttpMethod method, Router.Match match) {
         Route get = match.routeFor(HttpMethod.GET);
         if (method.equals(HttpMethod.OPTIONS) && get != null && get.access() == Route.Access.APP) {
-            return allowAnyOrigin(
-                            new Reply(HttpResponseStatus.NO_CONTENT, new DefaultHttpHeaders(), Content.of(new byte[0])))
+            return allowAnyOrigin(Reply.bare(HttpResponseStatus.NO_CONTENT, Content.of(new byte[0])))
                     .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET")
                     .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "x-api-key")
                     .with(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "86400");

@@ -30,17 +30,18 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
     private static final long LINGER_NANOS = 5_000_000_000L;
 
     private final HttpFront front;
-    private final HttpLane lane;
     private final Turn turn;
     /** Requests sent ahead of their turn. Reading stops while there are any, so this holds one read's worth. */
     private final Deque<HttpObject> early = new ArrayDeque<>(1);
 
+    private HttpLane lane;
+    private boolean moving;
     private @Nullable Current current;
     private @Nullable Transfer transfer;
 
-    Http1Client(HttpFront front, HttpLane lane, Turn turn) {
+    Http1Client(HttpFront front, Turn turn) {
         this.front = front;
-        this.lane = lane;
+        this.lane = front.reserve();
         this.turn = turn;
     }
 
@@ -67,10 +68,15 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
     }
 
     private boolean wantsInput() {
-        return current == null || !current.fullyRead;
+        return !moving && (current == null || !current.fullyRead);
     }
 
     private void take(ChannelHandlerContext context, HttpObject part) {
+        if (lane.equals(front.reserve()) && part instanceof HttpRequest head && !front.mayUseReserve(head)) {
+            early.addFirst(part);
+            moveToQueryLoop(context);
+            return;
+        }
         try {
             if (part instanceof HttpRequest head) {
                 if (transfer != null) {
@@ -90,6 +96,15 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private void moveToQueryLoop(ChannelHandlerContext context) {
+        moving = true;
+        front.leaveReserve(context.channel(), arrivedAt -> {
+            lane = arrivedAt;
+            moving = false;
+            takeEarly(context);
+        });
+    }
+
     private void takeEarly(ChannelHandlerContext context) {
         while (!early.isEmpty() && wantsInput()) {
             take(context, early.remove());
@@ -99,7 +114,7 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (HttpFront.CLOSE_IF_IDLE.equals(event) && current == null) {
+        if (HttpFront.CLOSE_IF_IDLE.equals(event) && current == null && !moving) {
             context.close();
         }
     }

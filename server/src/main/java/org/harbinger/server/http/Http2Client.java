@@ -2,13 +2,16 @@ package org.harbinger.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
@@ -20,6 +23,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import io.netty.util.AsciiString;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +36,9 @@ final class Http2Client extends Http2ConnectionHandler {
     private static final long GOODBYE_MILLIS = 5_000;
     /** A client that leaves a paused server calls off all its requests at once. Netty's own limit is 200 in 30 s. */
     private static final int MAX_RESETS_A_SECOND = 4 * MAX_STREAMS;
+
+    /** Flow control hands the socket only so much at a time, and each time is a system call. */
+    private static final WriteBufferWaterMark A_TURN_OF_REPLIES = new WriteBufferWaterMark(128 << 10, 320 << 10);
 
     private static final DefaultHttpHeadersFactory CHECKED_BY_THE_CODEC =
             DefaultHttpHeadersFactory.headersFactory().withValidation(false);
@@ -67,7 +74,13 @@ final class Http2Client extends Http2ConnectionHandler {
             }
 
             Http2Client finish() {
-                return initialSettings(new Http2Settings()
+                // Replies leave whole and in turn, which costs less than weighing their streams.
+                Http2Connection connection = new DefaultHttp2Connection(true);
+                UniformStreamByteDistributor inTurn = new UniformStreamByteDistributor(connection);
+                inTurn.minAllocationChunk(2 * Content.PIECE_BYTES);
+                connection.remote().flowController(new DefaultHttp2RemoteFlowController(connection, inTurn));
+                return connection(connection)
+                        .initialSettings(new Http2Settings()
                                 .maxConcurrentStreams(MAX_STREAMS)
                                 .maxHeaderListSize(Versions.MAX_LINE_BYTES + Versions.MAX_HEADER_BYTES)
                                 .initialWindowSize(BODY_WINDOW_BYTES))
@@ -83,7 +96,8 @@ final class Http2Client extends Http2ConnectionHandler {
     @Override
     public void handlerAdded(ChannelHandlerContext context) throws Exception {
         super.handlerAdded(context);
-        replies = new Http2Replies(this, context, lane.loop());
+        replies = new Http2Replies(this, context, lane);
+        context.channel().config().setWriteBufferWaterMark(A_TURN_OF_REPLIES);
         decoder().flowController().incrementWindowSize(connection().connectionStream(), BODY_WINDOW_BYTES);
     }
 
@@ -94,6 +108,9 @@ final class Http2Client extends Http2ConnectionHandler {
             replies.dropExpired();
         }
         super.flush(context);
+        if (replies != null) {
+            replies.flushed();
+        }
     }
 
     @Override

@@ -5,11 +5,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -19,33 +22,34 @@ import org.jspecify.annotations.Nullable;
  * <p>A piece is made only while few bytes are unsent, so a reply that waits for a slow reader is fresh when its turn
  * comes. If its last piece is then held up until it expires, that never leaves: the stream is reset while flow control
  * still has it, and otherwise the connection.
+ *
+ * <p>A piece whose own stream has no window left is <em>held</em>, and does not count as unsent: behind a proxy, each
+ * stream has a reader of its own.
  */
 final class Http2Replies {
     private static final int MOST_UNSENT_BYTES = 192 << 10;
-    /** Over a loop's connections. Each holds up to a page of rows. */
-    private static final int MOST_WAITING = 1024;
 
     /** A piece with less left than this does not wait for the end of the turn. */
     private static final long URGENT_NANOS = 500_000_000;
 
     private static final long EXPIRY_CHECK_NANOS = 5_000_000;
 
-    private static final ThreadLocal<int[]> WAITING_ON_THIS_LOOP = ThreadLocal.withInitial(() -> new int[1]);
-
     private final Http2ConnectionHandler codec;
     private final ChannelHandlerContext context;
+    private final HttpLane lane;
     private final Loop loop;
-    private final int[] waitingOnLoop = WAITING_ON_THIS_LOOP.get();
     private final Deque<Outgoing> waiting = new ArrayDeque<>();
     private final List<Outgoing> expiring = new ArrayList<>();
+    private final Set<Outgoing> unsent = new LinkedHashSet<>();
     private int unsentBytes;
     private boolean turnDue;
     private boolean expiryWatched;
 
-    Http2Replies(Http2ConnectionHandler codec, ChannelHandlerContext context, Loop loop) {
+    Http2Replies(Http2ConnectionHandler codec, ChannelHandlerContext context, HttpLane lane) {
         this.codec = codec;
         this.context = context;
-        this.loop = loop;
+        this.lane = lane;
+        this.loop = lane.loop();
         context.channel().closeFuture().addListener(_ -> wantTurn());
     }
 
@@ -54,7 +58,7 @@ final class Http2Replies {
         Outgoing reply = new Outgoing(stream, head, content, whenSent);
         if (waiting.isEmpty() && hasRoom()) {
             reply.writePiece();
-        } else if (waitingOnLoop[0] < MOST_WAITING) {
+        } else if (lane.mayWait()) {
             await(reply);
         } else {
             reply.reset(Http2Error.ENHANCE_YOUR_CALM);
@@ -64,7 +68,7 @@ final class Http2Replies {
 
     private void await(Outgoing reply) {
         waiting.add(reply);
-        waitingOnLoop[0]++;
+        lane.countWaiting(1);
     }
 
     private boolean hasRoom() {
@@ -85,7 +89,7 @@ final class Http2Replies {
         turnDue = false;
         try {
             while (!waiting.isEmpty() && (!context.channel().isOpen() || hasRoom())) {
-                waitingOnLoop[0]--;
+                lane.countWaiting(-1);
                 waiting.remove().writePiece();
             }
             context.channel().flush();
@@ -117,12 +121,23 @@ final class Http2Replies {
         }
     }
 
-    private final class Outgoing {
+    /** Call it after each flush, which may have used up some streams' windows. */
+    void flushed() {
+        if (unsentBytes >= MOST_UNSENT_BYTES) {
+            List.copyOf(unsent).forEach(Outgoing::holdIfWindowIsShut);
+            if (unsentBytes < MOST_UNSENT_BYTES && !waiting.isEmpty()) {
+                wantTurn();
+            }
+        }
+    }
+
+    private final class Outgoing implements HttpLane.Blocked {
         private final Http2Stream stream;
         private final Content content;
         private final Runnable whenSent;
         private @Nullable Http2Headers head;
         private long expiresNanos;
+        private int pieceBytes;
 
         Outgoing(Http2Stream stream, Http2Headers head, Content content, Runnable whenSent) {
             this.stream = stream;
@@ -138,7 +153,7 @@ final class Http2Replies {
                 return;
             }
             ByteBuf piece = content.nextPiece(context.alloc());
-            int bytes = piece.readableBytes();
+            pieceBytes = piece.readableBytes();
             boolean last = content.isDone();
             boolean mayExpire = last && content.expiresNanos().isPresent();
             if (mayExpire) {
@@ -149,11 +164,14 @@ final class Http2Replies {
                 codec.encoder().writeHeaders(context, stream.id(), head, 0, false, context.newPromise());
                 head = null;
             }
-            unsentBytes += bytes;
+            unsent.add(this);
+            unsentBytes += pieceBytes;
             codec.encoder()
                     .writeData(context, stream.id(), piece, 0, last, context.newPromise())
                     .addListener(done -> {
-                        unsentBytes -= bytes;
+                        if (!uncount()) {
+                            lane.unblocked(this);
+                        }
                         if (mayExpire) {
                             expiring.remove(this);
                         }
@@ -173,6 +191,25 @@ final class Http2Replies {
             if (mayExpire && expiresNanos - System.nanoTime() < URGENT_NANOS) {
                 context.channel().flush();
             }
+        }
+
+        private boolean uncount() {
+            boolean counted = unsent.remove(this);
+            unsentBytes -= counted ? pieceBytes : 0;
+            return counted;
+        }
+
+        void holdIfWindowIsShut() {
+            Http2RemoteFlowController flow = codec.encoder().flowController();
+            if (flow.windowSize(stream) <= 0 && flow.hasFlowControlled(stream) && uncount()) {
+                lane.blocked(this);
+            }
+        }
+
+        @Override
+        public void cut() {
+            expire();
+            wantTurn();
         }
 
         void expire() {

@@ -6,11 +6,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -26,16 +28,25 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.NettyLoop;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Transport;
+import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An HTTP/1.1 and HTTP/2 server on a host's own event loops, with the bounds that its connections share. */
+/**
+ * An HTTP/1.1 and HTTP/2 server on a host's own event loops, with the bounds that its connections share.
+ *
+ * <p>Every connection begins on the <em>reserve</em>, a loop of the front's own, and stays there while it brings only the
+ * operator's requests, writes among them, and health checks. So those never wait among apps' sockets. At its first other
+ * request it moves to one of the loops for queries, as it does at once for HTTP/2.
+ */
 public final class HttpFront implements AutoCloseable {
     /** An event for a connection's pipeline. */
     static final Object CLOSE_IF_IDLE = new Object();
@@ -63,6 +74,8 @@ public final class HttpFront implements AutoCloseable {
     private final Observer observer;
     private final Map<Loop, HttpLane> lanes = new HashMap<>();
     private final EventLoopGroup acceptor = Transport.newEventLoops("http-accept", 1);
+    private final EventLoopGroup reserveLoop = Transport.newEventLoops("http-reserve", 1);
+    private final HttpLane reserve;
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     /** A handshake costs as much as dozens of queries, and hundreds may come at once. */
@@ -81,6 +94,7 @@ public final class HttpFront implements AutoCloseable {
         this.handshakes = Executors.newFixedThreadPool(
                 Math.ceilDiv(host.queryLoops().size(), 2),
                 new DefaultThreadFactory("https-handshake", true, Thread.MIN_PRIORITY + 1));
+        this.reserve = new HttpLane(new NettyLoop(reserveLoop.next(), host::halt));
         host.queryLoops().forEach(loop -> lanes.put(loop, new HttpLane(loop)));
     }
 
@@ -98,7 +112,7 @@ public final class HttpFront implements AutoCloseable {
 
     int listen(HostPort address, @Nullable SslContext tls, int maxConnections) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
-                .group(acceptor, host.eventLoops())
+                .group(acceptor, reserveLoop)
                 .channel(Transport.serverChannel())
                 .option(ChannelOption.SO_BACKLOG, 4096)
                 .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
@@ -123,8 +137,36 @@ public final class HttpFront implements AutoCloseable {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
         }
-        HttpLane lane = Objects.requireNonNull(lanes.get(host.loopOf(channel.eventLoop())));
-        channel.pipeline().addLast(new Versions(this, lane));
+        channel.pipeline().addLast(new Versions(this));
+    }
+
+    HttpLane reserve() {
+        return reserve;
+    }
+
+    boolean mayUseReserve(HttpRequest head) {
+        try {
+            Route route = router.match(Url.parse(head.uri())).routeFor(head.method());
+            if (route != null && route.access() == Route.Access.OPERATOR) {
+                guard.check(route.access(), head.headers());
+                return true;
+            }
+            return route != null && route.access() == Route.Access.ANYONE && route.handler() instanceof Route.OnLoop;
+        } catch (Refusal refused) {
+            return false;
+        }
+    }
+
+    /** Stops reading from a connection with no reply under way, moves it, and calls {@code arrived} on its new loop. */
+    void leaveReserve(Channel channel, Consumer<HttpLane> arrived) {
+        EventLoop loop = host.eventLoops().next();
+        channel.config().setAutoRead(false);
+        channel.deregister()
+                .addListener(_ -> loop.register(channel).addListener(registered -> {
+                    if (registered.isSuccess()) {
+                        arrived.accept(Objects.requireNonNull(lanes.get(host.loopOf(loop))));
+                    }
+                }));
     }
 
     void reserveBodyBytes(long bytes) {
@@ -194,6 +236,7 @@ public final class HttpFront implements AutoCloseable {
         channels.newCloseFuture().awaitUninterruptibly();
         handshakes.shutdown();
         acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        reserveLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         dispatcher.close();
     }
 }

@@ -11,11 +11,20 @@ final class HttpLane {
     /** So does each of these. With no bound, a burst of large answers would all be half sent at once. */
     private static final int MAX_YIELDING_TRANSFERS = 16;
 
+    /** And so does each reply that waits for room on an HTTP/2 connection. */
+    private static final int MAX_WAITING_REPLIES = 1024;
+
     private static final long LAG_PERIOD_NANOS = 100_000_000;
 
+    /** A reply that waits for its reader. */
+    interface Blocked {
+        void cut();
+    }
+
     private final Loop loop;
-    private final LinkedHashSet<Transfer> blocked = new LinkedHashSet<>();
+    private final LinkedHashSet<Blocked> blocked = new LinkedHashSet<>();
     private int yielding;
+    private int waiting;
     private long tickedNanos = System.nanoTime();
     private volatile long lagNanos;
 
@@ -50,15 +59,23 @@ final class HttpLane {
         yielding--;
     }
 
-    /** Notes that a reader's socket is full. If too many are, the one that has been full for longest is cut. */
-    void blocked(Transfer transfer) {
+    boolean mayWait() {
+        return waiting < MAX_WAITING_REPLIES;
+    }
+
+    void countWaiting(int more) {
+        waiting += more;
+    }
+
+    /** Notes that a reader's socket or window is full. If too many are, the one that has been full for longest is cut. */
+    void blocked(Blocked transfer) {
         blocked.add(transfer);
         if (blocked.size() > MAX_BLOCKED_TRANSFERS) {
             blocked.removeFirst().cut();
         }
     }
 
-    void unblocked(Transfer transfer) {
+    void unblocked(Blocked transfer) {
         blocked.remove(transfer);
     }
 }

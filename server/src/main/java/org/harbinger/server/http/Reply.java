@@ -1,12 +1,16 @@
 package org.harbinger.server.http;
 
-import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.harbinger.api.Refusal;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Problem;
@@ -18,16 +22,30 @@ import org.slf4j.LoggerFactory;
 public record Reply(HttpResponseStatus status, HttpHeaders headers, Content content) {
     private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
 
+    private static final DefaultHttpHeadersFactory UNCHECKED =
+            DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+    private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
+    private static final AsciiString NO_SNIFFING = AsciiString.cached("nosniff");
+    private static final AsciiString ONE_SECOND = AsciiString.cached("1");
+    /** Only the program names media types, so there are few. */
+    private static final Map<String, AsciiString> MEDIA_TYPES = new ConcurrentHashMap<>();
+
     private record Encoded(Problem problem, byte[] body) {}
 
     /** In an overload most replies are the same refusal. */
     private static volatile @Nullable Encoded lastProblem;
 
     public static Reply of(HttpResponseStatus status, String mediaType, Content content) {
-        return new Reply(status, new DefaultHttpHeaders(), content)
-                .with(HttpHeaderNames.CONTENT_TYPE, mediaType)
-                .with(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                .with("x-content-type-options", "nosniff");
+        Reply reply = bare(status, content);
+        reply.headers
+                .add(HttpHeaderNames.CONTENT_TYPE, MEDIA_TYPES.computeIfAbsent(mediaType, AsciiString::cached))
+                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .add(CONTENT_TYPE_OPTIONS, NO_SNIFFING);
+        return reply;
+    }
+
+    static Reply bare(HttpResponseStatus status, Content content) {
+        return new Reply(status, UNCHECKED.newHeaders().add(HttpHeaderNames.DATE, DateHeader.now()), content);
     }
 
     public static Reply of(String mediaType, byte[] body) {
@@ -49,7 +67,7 @@ public record Reply(HttpResponseStatus status, HttpHeaders headers, Content cont
         Reply reply = of(status, Problem.MEDIA_TYPE, Content.of(encoded.body));
         return switch (status.code()) {
             case 401 -> reply.with(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-            case 429, 503 -> reply.with(HttpHeaderNames.RETRY_AFTER, "1");
+            case 429, 503 -> reply.with(HttpHeaderNames.RETRY_AFTER, ONE_SECOND);
             default -> reply;
         };
     }
@@ -67,7 +85,11 @@ public record Reply(HttpResponseStatus status, HttpHeaders headers, Content cont
         return problem(HttpResponseStatus.INTERNAL_SERVER_ERROR, "the server failed; its log says why", null);
     }
 
+    /** An {@link AsciiString} is taken to be a constant. Any other value is checked, so that it cannot end its line. */
     public Reply with(CharSequence header, CharSequence value) {
+        if (!(value instanceof AsciiString) && HttpHeaderValidationUtil.validateValidHeaderValue(value) >= 0) {
+            throw new IllegalArgumentException("not a valid value of the header " + header);
+        }
         headers.set(header, value);
         return this;
     }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * leaves. If the reader is slow and that piece expires, the connection is reset, which also drops what the kernel holds.
  * On a {@linkplain HttpLane#isCrowded crowded} loop a reply does not wait its turn, so it gives up its memory sooner.
  */
-final class Transfer {
+final class Transfer implements HttpLane.Blocked {
     /** A reader that has kept the socket full for this long in all is slow. */
     private static final long SLOW_NANOS = 250_000_000;
 
@@ -132,7 +132,8 @@ final class Transfer {
         }
     }
 
-    void cut() {
+    @Override
+    public void cut() {
         cut(context.channel());
     }
 

@@ -12,17 +12,16 @@ import java.util.List;
 /** Tells HTTP/2 from HTTP/1 by a connection's first bytes, with TLS or without, and then leaves the pipeline. */
 final class Versions extends ByteToMessageDecoder {
     static final int MAX_HEADER_BYTES = 8 << 10;
-    /** A cursor grows with the shards that its query touches. */
+    /** A cursor names the sensors that were changing shards during its first page. */
     static final int MAX_LINE_BYTES = 32 << 10;
 
     private static final ByteBuf PREFACE = Http2CodecUtil.connectionPrefaceBuf();
 
     private final HttpFront front;
-    private final HttpLane lane;
+    private boolean moving;
 
-    Versions(HttpFront front, HttpLane lane) {
+    Versions(HttpFront front) {
         this.front = front;
-        this.lane = lane;
     }
 
     @Override
@@ -35,10 +34,18 @@ final class Versions extends ByteToMessageDecoder {
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
                     .setMaxChunkSize(Content.PIECE_BYTES);
             context.pipeline()
-                    .addLast(new HttpServerCodec(limits), new Http1Client(front, lane, turn))
+                    .addLast(new HttpServerCodec(limits), new Http1Client(front, turn))
                     .remove(this);
-        } else if (compared == PREFACE.readableBytes()) {
-            context.pipeline().addLast(Http2Client.create(front, lane, turn)).remove(this);
+        } else if (compared == PREFACE.readableBytes() && !moving) {
+            moving = true;
+            front.leaveReserve(context.channel(), lane -> {
+                if (context.channel().isActive()) {
+                    context.pipeline()
+                            .addLast(Http2Client.create(front, lane, turn))
+                            .remove(this);
+                    context.channel().config().setAutoRead(true);
+                }
+            });
         }
     }
 

@@ -146,6 +146,39 @@ class Http2Test {
     }
 
     @Test
+    void streamsThatTheirReadersHoldUpDelayNoOther() throws IOException {
+        try (Socket socket = connect(65_535)) {
+            write(
+                    socket,
+                    WINDOW_UPDATE,
+                    0,
+                    0,
+                    ByteBuffer.allocate(4).putInt(1 << 30).array());
+            for (int stream = 1; stream < 20; stream += 2) {
+                write(socket, HEADERS, END_HEADERS | END_STREAM, stream, head("GET", "/zeros/1000000"));
+            }
+            for (int bytes = 0; bytes < 10 * 65_535; ) {
+                bytes += next(socket, DATA).payload().length();
+            }
+
+            write(socket, HEADERS, END_HEADERS | END_STREAM, 21, head("GET", "/zeros/5"));
+            assertThat(next(socket, DATA).stream()).isEqualTo(21);
+
+            write(
+                    socket,
+                    WINDOW_UPDATE,
+                    0,
+                    7,
+                    ByteBuffer.allocate(4).putInt(1_000_000).array());
+            for (int bytes = 65_535; bytes < 1_000_000; ) {
+                Frame frame = next(socket, DATA);
+                assertThat(frame.stream()).isEqualTo(7);
+                bytes += frame.payload().length();
+            }
+        }
+    }
+
+    @Test
     void takesABodyWithinItsLimit() throws IOException {
         try (Socket socket = connect(1000)) {
             write(socket, HEADERS, END_HEADERS, 1, head("PUT", "/size"));

@@ -2,6 +2,7 @@ package org.harbinger.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -115,6 +116,41 @@ class HttpFrontTest {
                 + "GET /echo/z HTTP/1.1\r\n" + CLOSE);
         assertThat(replies)
                 .containsSubsequence("\"a/b\"", "401 Unauthorized", "www-authenticate", "\r\n\r\n7\n", "\"z\"");
+    }
+
+    @Test
+    void servesTheOperatorAndHealthChecksWhileEveryQueryLoopIsStuck() throws IOException {
+        List<Route> routes = List.of(
+                Route.of("PUT /write", OPERATOR, request -> request.write(() -> completedFuture("saved"))),
+                Route.onLoop("GET /healthz", ANYONE, _ -> completedFuture(Reply.json(HttpResponseStatus.OK, "ok"))),
+                Route.onLoop(
+                        "GET /search",
+                        APP,
+                        _ -> completedFuture(Reply.json(
+                                HttpResponseStatus.OK,
+                                "on a query loop: "
+                                        + host.queryLoops().getFirst().inLoop()))));
+        Semaphore unstuck = new Semaphore(0);
+        try (HttpFront own = new HttpFront(host, routes, (_, _) -> "", (_, _, _) -> {});
+                Socket socket =
+                        new Socket(InetAddress.getLoopbackAddress(), own.listen(HostPort.parse("127.0.0.1:0"), null))) {
+            host.queryLoops().getFirst().execute(unstuck::acquireUninterruptibly);
+            socket.getOutputStream()
+                    .write(("GET /healthz HTTP/1.1\r\n\r\nPUT /write HTTP/1.1\r\n\r\nGET /search HTTP/1.1\r\n\r\n"
+                                    + "PUT /write HTTP/1.1\r\n" + CLOSE)
+                            .getBytes(US_ASCII));
+            StringBuilder early = new StringBuilder();
+            while (early.indexOf("saved") < 0) {
+                early.append((char) socket.getInputStream().read());
+            }
+            unstuck.release();
+
+            assertThat(early).containsSubsequence("date: ", " GMT", "ok", "saved");
+            assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+                    .containsSubsequence("on a query loop: true", "saved");
+        } finally {
+            unstuck.release();
+        }
     }
 
     @Test
@@ -255,8 +291,15 @@ class HttpFrontTest {
     @Test
     void aWriteThatWasAbandonedDuringAPauseIsNeverStarted() throws Exception {
         Semaphore pause = new Semaphore(0);
-        host.loops().getFirst().execute(pause::acquireUninterruptibly);
-        send("PUT /write HTTP/1.1\r\n\r\n").close();
+        // The first request takes the connection to the loop that is paused.
+        try (Socket socket = send("GET /echo/~ HTTP/1.1\r\n\r\n")) {
+            for (int read = 0; read != '~'; ) {
+                read = socket.getInputStream().read();
+            }
+            socket.getInputStream().skipNBytes(2);
+            host.loops().getFirst().execute(pause::acquireUninterruptibly);
+            socket.getOutputStream().write("PUT /write HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+        }
         pause.release();
         WRITES_ENDED.acquire();
         assertThat(WRITES).isEmpty();

@@ -1,0 +1,150 @@
+package org.harbinger.api.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import org.harbinger.api.Refusal;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Calls of one round to three made-up servers, on a virtual clock. */
+class CallTest {
+    private static final long MILLI = 1_000_000;
+
+    private record Task(long atNanos, long order, Runnable work) {}
+
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::atNanos).thenComparingLong(Task::order));
+    private long nowNanos;
+    private long order;
+    private final Caller caller = new Caller(() -> nowNanos, this::schedule, new Random(1));
+    private final List<Server> servers = List.of(new Server(), new Server(), new Server());
+    private final List<Long> tookMillis = new ArrayList<>();
+
+    @Test
+    void serversThatAreAllSlowGetLittleMoreThanTheirOwnLoad() {
+        servers.forEach(server -> server.replyMillis = 300);
+
+        offer(10_000);
+
+        assertThat(tookMillis).hasSize(10_000);
+        assertThat(servers.stream().mapToInt(server -> server.asked).sum()).isBetween(10_000, 10_600);
+        assertThat(servers).noneMatch(Link::isDown);
+    }
+
+    @Test
+    void aSilentServerIsLeftUntilItIsHeardAgain() {
+        Server paused = servers.get(0);
+        offer(5_000);
+        paused.silent = true;
+        offer(200);
+        assertThat(tookMillis).hasSize(5_200).allMatch(millis -> millis <= 60);
+
+        paused.asked = 0;
+        offer(20_000);
+        assertThat(paused.asked).isZero();
+        assertThat(paused.isDown()).isTrue();
+
+        paused.silent = false;
+        offer(10_000);
+        assertThat(paused.asked).isPositive();
+    }
+
+    @Test
+    void aServerWithWorseAnswersIsAskedLastUntilTimeHasPassed() {
+        Server cutOff = servers.get(0);
+        cutOff.whole = false;
+        offer(10);
+        assertThat(cutOff.isPreferred(nowNanos - 900 * MILLI)).isFalse();
+        assertThat(cutOff.isPreferred(nowNanos)).isTrue();
+        assertThat(tookMillis).hasSize(10);
+    }
+
+    private void schedule(long delayNanos, Runnable work) {
+        tasks.add(new Task(nowNanos + delayNanos, order++, work));
+    }
+
+    /** One a millisecond, and then a second's calm. */
+    private void offer(int calls) {
+        for (int i = 0; i < calls; i++) {
+            int first = i % servers.size();
+            schedule(i * MILLI, () -> new Asking(first).start(null));
+        }
+        long endNanos = nowNanos + (calls + 1_000) * MILLI;
+        while (!tasks.isEmpty() && tasks.peek().atNanos <= endNanos) {
+            Task next = tasks.remove();
+            nowNanos = next.atNanos;
+            next.work.run();
+        }
+        nowNanos = endNanos;
+    }
+
+    private final class Server extends Link {
+        long replyMillis = 1;
+        boolean silent;
+        boolean whole = true;
+        int asked;
+
+        Server() {
+            super(caller, USUAL_PATIENCE_NANOS);
+        }
+
+        void answerIn(long millis, Runnable reply) {
+            if (!silent) {
+                schedule(millis * MILLI, () -> {
+                    heard();
+                    reply.run();
+                });
+            }
+        }
+
+        @Override
+        protected Runnable ping() {
+            answerIn(1, () -> pingEnded(true));
+            return () -> {};
+        }
+    }
+
+    private final class Asking extends Call<Boolean, Server> {
+        private final int first;
+        private final long startNanos = nowNanos;
+
+        Asking(int first) {
+            super(caller, new Terms(Repeats.ONE_ROUND, 0, 40 * MILLI, 4_000 * MILLI));
+            this.first = first;
+        }
+
+        @Override
+        protected @Nullable Server pick(List<Server> excluded, long atNanos) {
+            return Link.best(servers, first, excluded, atNanos);
+        }
+
+        @Override
+        protected Runnable transmit(Attempt attempt) {
+            Server server = attempt.link();
+            server.asked++;
+            server.answerIn(server.replyMillis, () -> attempt.answered(server.whole));
+            return () -> {};
+        }
+
+        @Override
+        protected boolean isWhole(Boolean whole) {
+            return whole;
+        }
+
+        @Override
+        protected void succeeded(Boolean whole) {
+            assertThat(whole).isTrue();
+            tookMillis.add((nowNanos - startNanos) / MILLI);
+        }
+
+        @Override
+        protected void failed(Refusal refusal) {
+            throw refusal;
+        }
+    }
+}
