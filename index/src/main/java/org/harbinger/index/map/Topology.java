@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -42,7 +44,7 @@ public final class Topology {
     private final Map<String, Gateway> gateways;
     private final Map<String, Kind> kinds;
     private final Map<String, ApiKey> keysByHash;
-    private final Map<Long, GroupEntry> groups;
+    private final SortedMap<Long, GroupEntry> groups;
     private final Map<String, List<ShardRange>> shards;
     private final List<GroupEntry> directoryGroups;
 
@@ -55,12 +57,12 @@ public final class Topology {
         gateways = Map.of();
         kinds = Map.of();
         keysByHash = Map.of();
-        groups = Map.of();
+        groups = Collections.emptySortedMap();
         shards = Map.of();
         directoryGroups = List.of();
     }
 
-    /** Applies {@code delta} to {@code old}, and shares with it each index that did not change. */
+    /** Applies {@code delta} to {@code old}, and shares with it each index that did not change. Groups change all the time, so theirs are patched. */
     private Topology(Topology old, Delta delta) {
         version = delta.getVersion();
         entries = new LinkedHashMap<>(old.entries);
@@ -82,13 +84,18 @@ public final class Topology {
         keysByHash = touches(delta, ValueCase.KEY)
                 ? index(ValueCase.KEY, entry -> Entries.key(entry.getKey()), ApiKey::secretHash)
                 : old.keysByHash;
-        boolean groupsChanged = touches(delta, ValueCase.GROUP);
-        groups = groupsChanged ? index(ValueCase.GROUP, Entry::getGroup, GroupEntry::getId) : old.groups;
-        shards = groupsChanged ? rangesByKind(groups.values()) : old.shards;
-        directoryGroups = groups.values().stream()
-                .filter(GroupEntry::hasDirectoryPartition)
-                .sorted(Comparator.comparingInt(GroupEntry::getDirectoryPartition))
-                .toList();
+        Map<Long, Entry> changedGroups = new HashMap<>();
+        delta.getEntriesList().stream()
+                .filter(Entry::hasGroup)
+                .forEach(entry -> changedGroups.put(entry.getGroup().getId(), entries.get(Entries.keyOf(entry))));
+        groups = changedGroups.isEmpty() ? old.groups : patchGroups(old.groups, changedGroups);
+        shards = changedGroups.isEmpty() ? old.shards : patchRanges(old.shards, changedGroups);
+        directoryGroups = changedGroups.values().stream().noneMatch(entry -> entry.getGroup().hasDirectoryPartition() || entry.getDeleted())
+                ? old.directoryGroups
+                : groups.values().stream()
+                        .filter(GroupEntry::hasDirectoryPartition)
+                        .sorted(Comparator.comparingInt(GroupEntry::getDirectoryPartition))
+                        .toList();
     }
 
     /** Rises with every change; 0 until this server has joined a cluster. */
@@ -280,11 +287,23 @@ public final class Topology {
         return Collections.unmodifiableMap(index);
     }
 
-    private static Map<String, List<ShardRange>> rangesByKind(Collection<GroupEntry> groups) {
+    private static SortedMap<Long, GroupEntry> patchGroups(SortedMap<Long, GroupEntry> old, Map<Long, Entry> changed) {
+        SortedMap<Long, GroupEntry> groups = new TreeMap<>(old);
+        changed.forEach((id, entry) -> groups.compute(id, (_, _) -> entry.getDeleted() ? null : entry.getGroup()));
+        return Collections.unmodifiableSortedMap(groups);
+    }
+
+    private static Map<String, List<ShardRange>> patchRanges(Map<String, List<ShardRange>> old, Map<Long, Entry> changed) {
         Map<String, List<ShardRange>> ranges = new HashMap<>();
-        for (GroupEntry group : groups) {
+        old.forEach((kind, list) -> {
+            List<ShardRange> kept = new ArrayList<>(list);
+            kept.removeIf(range -> changed.containsKey(range.group()));
+            ranges.put(kind, kept);
+        });
+        for (Entry entry : changed.values()) {
+            GroupEntry group = entry.getGroup();
             ShardEntry shard = group.getShard();
-            if (group.hasShard() && shard.getParent() == 0) {
+            if (!entry.getDeleted() && group.hasShard() && shard.getParent() == 0) {
                 ranges.computeIfAbsent(shard.getKind(), kind -> new ArrayList<>())
                         .add(new ShardRange(
                                 group.getId(),
@@ -295,7 +314,7 @@ public final class Topology {
             }
         }
         ranges.replaceAll((kind, list) -> list.stream()
-                .sorted(Comparator.comparingLong(ShardRange::fromCell))
+                .sorted(Comparator.comparingLong(ShardRange::fromCell).thenComparingLong(ShardRange::group))
                 .toList());
         return ranges;
     }

@@ -14,6 +14,8 @@ import org.harbinger.index.map.wire.Change;
 import org.harbinger.index.map.wire.ChangeResult;
 import org.harbinger.index.map.wire.Delta;
 import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
 import org.harbinger.runtime.Disk;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;
@@ -43,6 +45,31 @@ class TopologyTest {
         assertThat(List.copyOf(cache.gateways()))
                 .isEqualTo(List.copyOf(map.topology().gateways()));
         assertThat(cache.since(30)).isEqualTo(map.topology().since(30));
+    }
+
+    @Property(tries = 50, seed = "4")
+    void shouldKnowTheSameGroupsFromPatchesAsFromTheWholeMap(@ForAll long seed) {
+        Random random = new Random(seed);
+        MapMachine map = new MapMachine(_ -> {});
+        for (int step = 0; step < 60; step++) {
+            int id = 2 + random.nextInt(12);
+            GroupEntry.Builder group = GroupEntry.newBuilder().setId(id).addMembers("s" + step);
+            Entry entry = Entries.of(
+                    id < 5
+                            ? group.setDirectoryPartition(5 - id)
+                            : group.setShard(ShardEntry.newBuilder()
+                                    .setKind("kind" + id % 2)
+                                    .setParent(random.nextInt(4) == 0 ? 1 : 0)
+                                    .setFromCell(random.nextInt(20))));
+            write(map, random.nextInt(4) > 0 ? entry : Entries.deleted(entry), map.topology().versionOf(entry));
+
+            Topology patched = map.topology();
+            Topology whole = Topology.EMPTY.with(patched.since(0));
+            assertThat(patched.groups()).containsExactlyElementsOf(whole.groups());
+            assertThat(patched.directoryGroups()).isEqualTo(whole.directoryGroups());
+            assertThat(patched.shardsOf("kind0")).isEqualTo(whole.shardsOf("kind0"));
+            assertThat(patched.shardsOf("kind1")).isEqualTo(whole.shardsOf("kind1"));
+        }
     }
 
     @Test
