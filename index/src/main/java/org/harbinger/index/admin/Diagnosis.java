@@ -1,6 +1,7 @@
 package org.harbinger.index.admin;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -16,14 +17,15 @@ import org.harbinger.index.admin.ClusterStatus.GroupStatus;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.admin.ClusterStatus.Problem;
 import org.harbinger.index.admin.ClusterStatus.ServerStatus;
+import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Surveys;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.placement.GroupLoad;
 import org.harbinger.index.placement.GroupRole;
 import org.harbinger.index.placement.HeapBudget;
 import org.harbinger.index.placement.PlacementDraft;
-import org.harbinger.index.placement.Reporter;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
 
@@ -37,11 +39,18 @@ final class Diagnosis {
     private final List<Problem> problems = new ArrayList<>();
 
     /** Asks every server. The map must be from before they answer, or a newer group would seem to have no replicas. */
-    static CompletableFuture<Diagnosis> of(Topology topology, Reporter reporter) {
-        return reporter.survey(topology.serverNames()).thenApply(reports -> new Diagnosis(topology, reports));
+    static CompletableFuture<Diagnosis> of(Topology topology, Surveys surveys) {
+        return surveys.ofAll(Service.REPORT, Heartbeat.parser())
+                .thenApply(reports -> new Diagnosis(topology, reports.values()));
     }
 
-    private Diagnosis(Topology topology, List<Heartbeat> reports) {
+    /** As {@link #of}, but takes no other server's word, for a cluster whose map cannot be trusted. */
+    static CompletableFuture<Diagnosis> firstHand(Topology topology, Surveys surveys) {
+        return surveys.of(topology.serverNames(), Service.REPORT, Heartbeat.parser())
+                .thenApply(reports -> new Diagnosis(topology, reports.values()));
+    }
+
+    private Diagnosis(Topology topology, Collection<Heartbeat> reports) {
         this.topology = topology;
         reports.forEach(report -> this.reports.put(report.getServer(), report));
         this.loads = GroupLoad.byGroup(reports);

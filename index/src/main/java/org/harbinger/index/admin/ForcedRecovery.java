@@ -19,13 +19,13 @@ import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
 import org.harbinger.index.map.ShardRange;
+import org.harbinger.index.map.Surveys;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.Change;
 import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.placement.GroupTasks;
 import org.harbinger.index.placement.PlacementDraft;
-import org.harbinger.index.placement.Reporter;
 import org.harbinger.index.placement.Split;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Distrust;
@@ -52,7 +52,7 @@ final class ForcedRecovery {
     private final Replicas replicas;
     private final MapCache map;
     private final MapWatch watch;
-    private final Reporter reporter;
+    private final Surveys surveys;
     private final ShardCalls shards;
     private final Directory directory;
 
@@ -75,14 +75,14 @@ final class ForcedRecovery {
             Replicas replicas,
             MapCache map,
             MapWatch watch,
-            Reporter reporter,
+            Surveys surveys,
             ShardCalls shards,
             Directory directory) {
         this.host = host;
         this.replicas = replicas;
         this.map = map;
         this.watch = watch;
-        this.reporter = reporter;
+        this.surveys = surveys;
         this.shards = shards;
         this.directory = directory;
     }
@@ -137,11 +137,11 @@ final class ForcedRecovery {
 
     /** Looks twice, an election apart, and refuses unless every silent server of a stuck group is named as lost. */
     private CompletableFuture<Findings> examine(List<String> lost) {
-        return Diagnosis.of(map.topology(), reporter)
+        return Diagnosis.firstHand(map.topology(), surveys)
                 .thenCompose(first -> first.leaderless().isEmpty()
                         ? CompletableFuture.completedFuture(new Findings(first, first))
                         : Futures.after(map.loop(), ELECTION_NANOS)
-                                .thenCompose(_ -> Diagnosis.of(map.topology(), reporter))
+                                .thenCompose(_ -> Diagnosis.firstHand(map.topology(), surveys))
                                 .thenApply(last -> new Findings(first, last)))
                 .thenApply(found -> {
                     List<String> running =

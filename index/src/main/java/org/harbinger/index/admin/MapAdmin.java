@@ -34,12 +34,12 @@ import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
 import org.harbinger.index.map.Server;
 import org.harbinger.index.map.Settings;
+import org.harbinger.index.map.Surveys;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.placement.PlacementDraft;
 import org.harbinger.index.placement.Presplit;
-import org.harbinger.index.placement.Reporter;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.SplitReply;
 import org.harbinger.index.placement.wire.SplitRequest;
@@ -57,7 +57,7 @@ public final class MapAdmin implements Admin {
     private final Rpc rpc;
     private final MapCache map;
     private final MapWatch watch;
-    private final Reporter reporter;
+    private final Surveys surveys;
     private final ShardCalls shards;
     private final Directory directory;
     private final ForcedRecovery recovery;
@@ -67,17 +67,17 @@ public final class MapAdmin implements Admin {
             Cluster cluster,
             MapCache map,
             MapWatch watch,
-            Reporter reporter,
+            Surveys surveys,
             ShardCalls shards,
             Directory directory) {
         this.host = host;
         this.rpc = cluster.rpc();
         this.map = map;
         this.watch = watch;
-        this.reporter = reporter;
+        this.surveys = surveys;
         this.shards = shards;
         this.directory = directory;
-        this.recovery = new ForcedRecovery(host, cluster.replicas(), map, watch, reporter, shards, directory);
+        this.recovery = new ForcedRecovery(host, cluster.replicas(), map, watch, surveys, shards, directory);
     }
 
     @Override
@@ -89,8 +89,8 @@ public final class MapAdmin implements Admin {
     public CompletableFuture<Void> putKind(Kind kind) {
         Predicate<GroupEntry> unready =
                 group -> !group.getCreated() && group.getShard().getKind().equals(kind.name());
-        return map.serve(patience -> reporter.survey(map.topology().serverNames())
-                .thenApply(reports -> reports.stream().map(Heartbeat::getServer).toList())
+        return map.serve(patience -> surveys.ofAll(Service.REPORT, Heartbeat.parser())
+                .thenApply(reports -> List.copyOf(reports.keySet()))
                 .thenCompose(alive -> map.edit(patience, topology -> kindEntries(topology, kind, alive)))
                 .thenCompose(_ -> awaitNone(unready, "the kind's first shard is not created yet", patience)));
     }
@@ -195,7 +195,7 @@ public final class MapAdmin implements Admin {
 
     @Override
     public CompletableFuture<Void> removeServer(String name) {
-        return map.serve(patience -> reporter.survey(List.of(name))
+        return map.serve(patience -> surveys.of(List.of(name), Service.REPORT, Heartbeat.parser())
                 .thenCompose(reports ->
                         Futures.discard(map.edit(patience, topology -> removal(topology, name, !reports.isEmpty())))));
     }
@@ -212,7 +212,7 @@ public final class MapAdmin implements Admin {
 
     @Override
     public CompletableFuture<ClusterStatus> status() {
-        return Diagnosis.of(map.topology(), reporter).thenApplyAsync(Diagnosis::status, host.background());
+        return Diagnosis.of(map.topology(), surveys).thenApplyAsync(Diagnosis::status, host.background());
     }
 
     @Override

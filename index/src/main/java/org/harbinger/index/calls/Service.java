@@ -11,6 +11,8 @@ public enum Service {
     HEARTBEAT(4),
     REPORT(5),
     SPLIT_BUSIEST(6),
+    /** The map's leader puts one question to every server. */
+    SURVEY(7),
     /** A coordinator asks a replica for its part of an answer. */
     PART(16),
     /** Waiting queries ask their shards' leaders to read sensors. */

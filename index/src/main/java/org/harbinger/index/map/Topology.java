@@ -90,7 +90,8 @@ public final class Topology {
                 .forEach(entry -> changedGroups.put(entry.getGroup().getId(), entries.get(Entries.keyOf(entry))));
         groups = changedGroups.isEmpty() ? old.groups : patchGroups(old.groups, changedGroups);
         shards = changedGroups.isEmpty() ? old.shards : patchRanges(old.shards, changedGroups);
-        directoryGroups = changedGroups.values().stream().noneMatch(entry -> entry.getGroup().hasDirectoryPartition() || entry.getDeleted())
+        directoryGroups = changedGroups.values().stream()
+                        .noneMatch(entry -> entry.getGroup().hasDirectoryPartition() || entry.getDeleted())
                 ? old.directoryGroups
                 : groups.values().stream()
                         .filter(GroupEntry::hasDirectoryPartition)
@@ -293,7 +294,8 @@ public final class Topology {
         return Collections.unmodifiableSortedMap(groups);
     }
 
-    private static Map<String, List<ShardRange>> patchRanges(Map<String, List<ShardRange>> old, Map<Long, Entry> changed) {
+    private static Map<String, List<ShardRange>> patchRanges(
+            Map<String, List<ShardRange>> old, Map<Long, Entry> changed) {
         Map<String, List<ShardRange>> ranges = new HashMap<>();
         old.forEach((kind, list) -> {
             List<ShardRange> kept = new ArrayList<>(list);

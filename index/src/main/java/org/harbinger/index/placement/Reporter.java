@@ -1,8 +1,6 @@
 package org.harbinger.index.placement;
 
-import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +8,6 @@ import org.harbinger.cluster.Group;
 import org.harbinger.cluster.GroupStatus;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
-import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
@@ -35,11 +32,6 @@ public final class Reporter {
     private static final double LOAD_MEMORY_SECONDS = 120;
 
     private static final double LEAST_WATCHED_SECONDS = 30;
-    private static final Duration SURVEY_TIMEOUT = Duration.ofMillis(1_500);
-
-    /** Each server that is asked may need a new connection, and the handshakes take turns. */
-    private static final Duration SURVEY_TIMEOUT_PER_SERVER = Duration.ofMillis(10);
-
     private final Clock clock;
     private final Loop loop;
     private final Rpc rpc;
@@ -101,20 +93,6 @@ public final class Reporter {
     /** Starts the heartbeats. */
     public void start() {
         loop.execute(this::beat);
-    }
-
-    /** Asks each of {@code servers} for a report now, and gives those that come in time. Any thread. */
-    public CompletableFuture<List<Heartbeat>> survey(List<String> servers) {
-        Duration timeout = SURVEY_TIMEOUT.plus(SURVEY_TIMEOUT_PER_SERVER.multipliedBy(servers.size()));
-        return Futures.gather(
-                servers,
-                server -> rpc.call(
-                                server,
-                                Service.REPORT.number(),
-                                Heartbeat.getDefaultInstance().toByteString(),
-                                timeout)
-                        .handle((bytes, failure) ->
-                                failure == null ? List.of(Futures.parse(Heartbeat.parser(), bytes)) : List.of()));
     }
 
     private void beat() {

@@ -22,6 +22,7 @@ import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.audit.QualitySurvey;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
+import org.harbinger.index.map.Surveys;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.probe.Beat;
 import org.harbinger.index.probe.GatewayPort;
@@ -54,7 +55,7 @@ public final class Shards {
     private final QueryRelay relay;
     private final AtomicLong tidiedNanos;
 
-    public Shards(Host host, Rpc rpc, Replicas replicas, Supplier<Topology> topology) {
+    public Shards(Host host, Rpc rpc, Replicas replicas, Supplier<Topology> topology, Surveys surveys) {
         this.host = host;
         this.clock = new ServerClock(host, rpc);
         this.rpc = rpc;
@@ -64,8 +65,8 @@ public final class Shards {
         this.beats =
                 host.loops().stream().map(loop -> new Beat(loop, host.clock())).toList();
         this.audit = new ContactAudit(host, clock, rpc);
-        this.contactTotals = new ContactTotals(audit, clock, rpc);
-        this.quality = new QualitySurvey(this::qualityOfLed, clock, rpc);
+        this.contactTotals = new ContactTotals(audit, clock, rpc, surveys);
+        this.quality = new QualitySurvey(this::qualityOfLed, clock, rpc, surveys);
         this.relay = new QueryRelay(host, clock, rpc, new Coordinator(host, clock, rpc, replicas, topology), topology);
         this.tidiedNanos = new AtomicLong(clock.monotonicNanos());
         rpc.register(Service.READ_SENSORS.number(), new ReadRequests(rpc, host.networkLoop(), this::onLeader));

@@ -61,7 +61,10 @@ class TopologyTest {
                                     .setKind("kind" + id % 2)
                                     .setParent(random.nextInt(4) == 0 ? 1 : 0)
                                     .setFromCell(random.nextInt(20))));
-            write(map, random.nextInt(4) > 0 ? entry : Entries.deleted(entry), map.topology().versionOf(entry));
+            write(
+                    map,
+                    random.nextInt(4) > 0 ? entry : Entries.deleted(entry),
+                    map.topology().versionOf(entry));
 
             Topology patched = map.topology();
             Topology whole = Topology.EMPTY.with(patched.since(0));

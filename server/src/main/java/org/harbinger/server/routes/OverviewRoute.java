@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class OverviewRoute {
     private static final long KEEP_NANOS = 1_000_000_000;
 
+    /** An overview lists every server, so a large cluster keeps it for longer. */
+    private static final long KEEP_NANOS_PER_SERVER = 10_000_000;
+
     record Overview(
             ClusterStatus.Health health,
             long sensors,
@@ -43,7 +46,9 @@ public final class OverviewRoute {
     }
 
     private synchronized CompletableFuture<Overview> recent() {
-        if (latest == null || (latest.isDone() && System.nanoTime() - askedAtNanos > KEEP_NANOS)) {
+        long keepNanos = Math.max(
+                KEEP_NANOS, KEEP_NANOS_PER_SERVER * node.topology().servers().size());
+        if (latest == null || (latest.isDone() && System.nanoTime() - askedAtNanos > keepNanos)) {
             askedAtNanos = System.nanoTime();
             CompletableFuture<List<Quality>> quality = node.quality().everywhere();
             CompletableFuture<List<Total>> totals = node.contactTotals().gather();

@@ -1,0 +1,128 @@
+package org.harbinger.index.map;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.map.wire.Survey;
+import org.harbinger.index.map.wire.SurveyReplies;
+
+/**
+ * Puts one question to every server. Every reply is from after the call. Thread-safe.
+ *
+ * <p>In a large cluster the map's leader asks on behalf of all, so that the servers need not connect to one another, and
+ * callers share its rounds, so that no number of them adds to its work. If it does not answer, each asks for itself.
+ */
+public final class Surveys {
+    static final int MOST_ASKED_DIRECTLY = 32;
+
+    private static final List<Service> QUESTIONS = List.of(Service.REPORT, Service.CONTACT_TOTALS, Service.QUALITY);
+    private static final Duration TIMEOUT = Duration.ofMillis(1_500);
+
+    /** Each server that is asked may need a new connection, and the handshakes take turns. */
+    private static final Duration TIMEOUT_PER_SERVER = Duration.ofMillis(10);
+
+    /** Keeps the leader to 500 calls a second for each question. */
+    private static final long ROUND_NANOS_PER_SERVER = 2_000_000;
+
+    private final Rpc rpc;
+    private final MapCache map;
+    private final MapWatch watch;
+
+    /** The rounds that have callers and have not begun. */
+    private final Map<Service, CompletableFuture<SurveyReplies>> comingRounds = new EnumMap<>(Service.class);
+
+    public Surveys(Rpc rpc, MapCache map, MapWatch watch) {
+        this.rpc = rpc;
+        this.map = map;
+        this.watch = watch;
+        rpc.register(Service.SURVEY.number(), (_, request) -> {
+            int number = Futures.parse(Survey.parser(), request).getService();
+            Service question = QUESTIONS.stream()
+                    .filter(service -> service.number() == number)
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException("service " + number + " takes no survey"));
+            return comingRound(question).thenApply(SurveyReplies::toByteString);
+        });
+    }
+
+    /** The replies that come in time, by server. Never fails. */
+    public <T> CompletableFuture<SortedMap<String, T>> ofAll(Service question, Parser<T> parser) {
+        List<String> servers = Stream.concat(map.topology().serverNames().stream(), Stream.of(rpc.self()))
+                .distinct()
+                .toList();
+        String leader = watch.leader();
+        if (servers.size() <= MOST_ASKED_DIRECTLY || leader == null || !watch.hearsLeader()) {
+            return of(servers, question, parser);
+        }
+        Survey survey = Survey.newBuilder().setService(question.number()).build();
+        Duration timeout = timeout(servers.size()).plus(TIMEOUT).plusNanos(ROUND_NANOS_PER_SERVER * servers.size());
+        return rpc.call(leader, Service.SURVEY.number(), survey.toByteString(), timeout)
+                .thenApply(reply -> parse(Futures.parse(SurveyReplies.parser(), reply), parser))
+                .exceptionallyCompose(_ -> of(servers, question, parser));
+    }
+
+    /** The replies that this server itself can get from {@code servers}. */
+    public <T> CompletableFuture<SortedMap<String, T>> of(
+            Collection<String> servers, Service question, Parser<T> parser) {
+        return ask(servers, question).thenApply(replies -> parse(replies, parser));
+    }
+
+    private synchronized CompletableFuture<SurveyReplies> comingRound(Service question) {
+        return comingRounds.computeIfAbsent(
+                question,
+                _ -> Futures.after(
+                                map.loop(),
+                                ROUND_NANOS_PER_SERVER
+                                        * map.topology().servers().size())
+                        .thenComposeAsync(_ -> beginRound(question), map.loop()));
+    }
+
+    /** The leader hears within a second from a server that is back, so it need not wait for those that are down. */
+    private CompletableFuture<SurveyReplies> beginRound(Service question) {
+        synchronized (this) {
+            comingRounds.remove(question);
+        }
+        return ask(
+                map.topology().servers().stream()
+                        .filter(server -> !server.down())
+                        .map(Server::name)
+                        .toList(),
+                question);
+    }
+
+    private CompletableFuture<SurveyReplies> ask(Collection<String> servers, Service question) {
+        Duration timeout = timeout(servers.size());
+        return Futures.gather(
+                        servers,
+                        server -> rpc.call(server, question.number(), ByteString.EMPTY, timeout)
+                                .handle((reply, failure) -> failure == null
+                                        ? List.of(Map.entry(server, reply))
+                                        : List.<Map.Entry<String, ByteString>>of()))
+                .thenApply(replies -> {
+                    SurveyReplies.Builder all = SurveyReplies.newBuilder();
+                    replies.forEach(reply -> all.putByServer(reply.getKey(), reply.getValue()));
+                    return all.build();
+                });
+    }
+
+    private static Duration timeout(int servers) {
+        return TIMEOUT.plus(TIMEOUT_PER_SERVER.multipliedBy(servers));
+    }
+
+    private static <T> SortedMap<String, T> parse(SurveyReplies replies, Parser<T> parser) {
+        SortedMap<String, T> parsed = new TreeMap<>();
+        replies.getByServerMap().forEach((server, reply) -> parsed.put(server, Futures.parse(parser, reply)));
+        return parsed;
+    }
+}
