@@ -1,6 +1,7 @@
 package org.harbinger.api;
 
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,133 +86,79 @@ public record Query(
     }
 
     public Query withArea(Area area) {
-        return new Query(
-                kind,
-                area,
-                range,
-                mode,
-                waitMillis,
-                confidence,
-                rejectBelow,
-                limit,
-                cursor,
-                maxAgeSeconds,
-                projection,
-                where);
+        return with(draft -> draft.area = area);
     }
 
     public Query withWaitMillis(int waitMillis) {
-        return new Query(
-                kind,
-                area,
-                range,
-                mode,
-                waitMillis,
-                confidence,
-                rejectBelow,
-                limit,
-                cursor,
-                maxAgeSeconds,
-                projection,
-                where);
+        return with(draft -> draft.waitMillis = waitMillis);
     }
 
     public Query withThresholds(double confidence, double rejectBelow) {
-        return new Query(
-                kind,
-                area,
-                range,
-                mode,
-                waitMillis,
-                confidence,
-                rejectBelow,
-                limit,
-                cursor,
-                maxAgeSeconds,
-                projection,
-                where);
+        return with(draft -> {
+            draft.confidence = confidence;
+            draft.rejectBelow = rejectBelow;
+        });
     }
 
     public Query withLimit(int limit) {
-        return new Query(
-                kind,
-                area,
-                range,
-                mode,
-                waitMillis,
-                confidence,
-                rejectBelow,
-                limit,
-                cursor,
-                maxAgeSeconds,
-                projection,
-                where);
+        return with(draft -> draft.limit = limit);
     }
 
     public Query withCursor(@Nullable String cursor) {
-        return new Query(
-                kind,
-                area,
-                range,
-                mode,
-                waitMillis,
-                confidence,
-                rejectBelow,
-                limit,
-                cursor,
-                maxAgeSeconds,
-                projection,
-                where);
+        return with(draft -> draft.cursor = cursor);
     }
 
     public Query withMaxAgeSeconds(@Nullable Integer maxAgeSeconds) {
-        return new Query(
-                kind,
-                area,
-                range,
-                mode,
-                waitMillis,
-                confidence,
-                rejectBelow,
-                limit,
-                cursor,
-                maxAgeSeconds,
-                projection,
-                where);
+        return with(draft -> draft.maxAgeSeconds = maxAgeSeconds);
     }
 
     public Query withProjection(Projection projection) {
-        return new Query(
-                kind,
-                area,
-                range,
-                mode,
-                waitMillis,
-                confidence,
-                rejectBelow,
-                limit,
-                cursor,
-                maxAgeSeconds,
-                projection,
-                where);
+        return with(draft -> draft.projection = projection);
     }
 
     public Query withWhere(Map<String, String> attributes) {
         Refusal.require(!attributes.containsValue(""), "where", "must not have an empty value");
-        Attributes where = Attributes.of(attributes);
-        return new Query(
-                kind,
-                area,
-                range,
-                mode,
-                waitMillis,
-                confidence,
-                rejectBelow,
-                limit,
-                cursor,
-                maxAgeSeconds,
-                projection,
-                where);
+        return with(draft -> draft.where = Attributes.of(attributes));
+    }
+
+    private Query with(Consumer<Draft> change) {
+        Draft draft = new Draft();
+        change.accept(draft);
+        return draft.toQuery();
+    }
+
+    /** A copy whose parts can be changed before they are checked together. */
+    private final class Draft {
+        Area area = area();
+        int waitMillis = waitMillis();
+        double confidence = confidence();
+        double rejectBelow = rejectBelow();
+        int limit = limit();
+
+        @Nullable
+        String cursor = cursor();
+
+        @Nullable
+        Integer maxAgeSeconds = maxAgeSeconds();
+
+        Projection projection = projection();
+        Attributes where = where();
+
+        Query toQuery() {
+            return new Query(
+                    kind,
+                    area,
+                    range,
+                    mode,
+                    waitMillis,
+                    confidence,
+                    rejectBelow,
+                    limit,
+                    cursor,
+                    maxAgeSeconds,
+                    projection,
+                    where);
+        }
     }
 
     /** The label of a sensor that stopped being verified so long ago. It stays a candidate, whatever its forecast. */

@@ -143,18 +143,24 @@ public final class Rows {
     }
 
     public void addAll(Rows source) {
-        int textBytes = source.idStarts[source.size];
-        reserve(source.size, textBytes);
+        addAll(source, source.size);
+    }
+
+    /** Appends copies of the first so many rows of {@code source}. */
+    public void addAll(Rows source, int count) {
+        int textBytes = source.idStarts[count];
+        reserve(count, textBytes);
         System.arraycopy(source.idText, 0, idText, idStarts[size], textBytes);
-        for (int row = 1; row <= source.size; row++) {
-            idStarts[size + row] = idStarts[size] + source.idStarts[row];
+        int shift = idStarts[size];
+        for (int row = 1; row <= count; row++) {
+            idStarts[size + row] = shift + source.idStarts[row];
         }
-        System.arraycopy(source.cells, 0, cells, size * STRIDE, source.size * STRIDE);
-        System.arraycopy(source.verdicts, 0, verdicts, size, source.size);
-        for (int row = 0; row < Math.min(source.size, source.texts.length / 2); row++) {
+        System.arraycopy(source.cells, 0, cells, size * STRIDE, count * STRIDE);
+        System.arraycopy(source.verdicts, 0, verdicts, size, count);
+        for (int row = 0; row < Math.min(count, source.texts.length / 2); row++) {
             copyTexts(source, row, size + row);
         }
-        size += source.size;
+        size += count;
     }
 
     private void copyTexts(Rows source, int row, int copy) {

@@ -35,8 +35,8 @@ public enum Format {
 
     /** The weight that a header such as {@code Accept-Encoding} gives to a name, or 0 if it lacks it. */
     public static double weightIn(String header, String name) {
-        if (header.isEmpty() || header.equals(name)) {
-            return header.isEmpty() ? 0 : 1;
+        if (header.indexOf(',') < 0 && header.indexOf(';') < 0) {
+            return header.strip().equalsIgnoreCase(name) ? 1 : 0;
         }
         for (String range : header.toLowerCase(Locale.ROOT).split(",", -1)) {
             String[] parts = range.split(";", -1);

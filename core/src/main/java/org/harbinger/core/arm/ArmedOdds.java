@@ -200,6 +200,11 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
     }
 
     @Override
+    public void lastReads(int[] slots, int from, int to, long[] readMillis, boolean[] stuck) {
+        plain.lastReads(slots, from, to, readMillis, stuck);
+    }
+
+    @Override
     public boolean isStuck(int slot) {
         return plain.isStuck(slot);
     }

@@ -112,6 +112,19 @@ public final class Scope implements SensorTable.Finds {
         size = kept;
     }
 
+    /** Keeps only these entries, in this order. They have no forecasts yet. */
+    public void select(int[] indexes) {
+        int[] keptSlots = new int[indexes.length];
+        double[] keptMeters = new double[indexes.length];
+        for (int i = 0; i < indexes.length; i++) {
+            keptSlots[i] = slots[indexes[i]];
+            keptMeters[i] = distancesMeters[indexes[i]];
+        }
+        size = indexes.length;
+        System.arraycopy(keptSlots, 0, slots, 0, size);
+        System.arraycopy(keptMeters, 0, distancesMeters, 0, size);
+    }
+
     /** Drops the entries from an index on that are no farther than a distance. */
     void dropWithin(int from, double meters) {
         int kept = from;

@@ -86,7 +86,7 @@ final class Listing {
             } else if (countFirst) {
                 laterPage(pin(census), missing);
             } else {
-                gathering.finish(page(pin(census), parts, null, missing));
+                gathering.finish(answer(pin(census), parts, Page.first(parts.rows(), query.limit()), null, missing));
             }
         });
     }
@@ -129,7 +129,8 @@ final class Listing {
             Parts parts = new Parts(all);
             List<Area.Box> missing = Stream.concat(missingSoFar.stream(), parts.missing(query.area()).stream())
                     .toList();
-            gathering.finish(page(cursor, parts, firstUnasked, missing));
+            Page page = inCellOrder ? Page.joined(all, query.limit()) : Page.first(parts.rows(), query.limit());
+            gathering.finish(answer(cursor, parts, page, firstUnasked, missing));
         };
         gathering.settle(
                 then -> fetchPage(cursor, pins.subList(0, needed), RING_SLACK * cursor.getPageSquareMeters(), then),
@@ -205,8 +206,7 @@ final class Listing {
         return needed;
     }
 
-    private Answer page(Cursor cursor, Parts parts, @Nullable Pin firstUnasked, List<Area.Box> named) {
-        Page page = Page.first(parts.rows(), query.limit());
+    private Answer answer(Cursor cursor, Parts parts, Page page, @Nullable Pin firstUnasked, List<Area.Box> named) {
         Set<String> unlisted = new TreeSet<>(cursor.getUnlistedMoversList());
         Set<String> listed = new TreeSet<>(cursor.getListedMoversList());
         Rows rows = withoutRepeats(page.rows(), unlisted, listed);

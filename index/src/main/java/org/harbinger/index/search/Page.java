@@ -2,6 +2,7 @@ package org.harbinger.index.search;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.List;
 import org.harbinger.api.Rows;
 import org.harbinger.index.search.wire.PagePosition;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +18,35 @@ record Page(Rows rows, @Nullable PagePosition last, int left) {
         for (int row : chosen) {
             rows.add(all, row);
         }
-        if (chosen.length == 0) {
-            return new Page(rows, null, selection.left());
+        return endingAtItsLastRow(rows, selection.left());
+    }
+
+    /** As {@link #first}, for parts whose rows are in order already, each part's before the next one's. */
+    static Page joined(List<Part> parts, int limit) {
+        Rows rows = new Rows(0);
+        int left = 0;
+        for (Part part : parts) {
+            Rows more = part.rows();
+            int taken = Math.min(more.size(), limit - rows.size());
+            left += more.size() - taken;
+            if (rows.size() == 0 && taken == more.size()) {
+                rows = more;
+            } else {
+                rows.addAll(more, taken);
+            }
         }
-        int last = chosen[chosen.length - 1];
+        return endingAtItsLastRow(rows, left);
+    }
+
+    private static Page endingAtItsLastRow(Rows rows, int left) {
+        int last = rows.size() - 1;
+        if (last < 0) {
+            return new Page(rows, null, left);
+        }
         PagePosition position = PagePosition.newBuilder()
-                .setKey(keys[last])
-                .setId(ByteString.copyFrom(all.idUtf8(last)))
+                .setKey(PageOrder.key(rows.distanceMeters(last), rows.lat(last), rows.lon(last)))
+                .setId(ByteString.copyFrom(rows.idUtf8(last)))
                 .build();
-        return new Page(rows, position, selection.left());
+        return new Page(rows, position, left);
     }
 }

@@ -2,7 +2,6 @@ package org.harbinger.index.search;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.search.wire.PagePosition;
 import org.jspecify.annotations.Nullable;
@@ -29,19 +28,29 @@ final class PageOrder {
     static Selection select(
             long[] keys, java.util.function.IntFunction<byte[]> ids, @Nullable PagePosition after, int limit) {
         byte[] afterId = after == null ? new byte[0] : after.getId().toByteArray();
-        int[] later = IntStream.range(0, keys.length)
-                .filter(i -> after == null
-                        || keys[i] > after.getKey()
-                        || (keys[i] == after.getKey() && Arrays.compareUnsigned(ids.apply(i), afterId) > 0))
-                .toArray();
+        int[] later = new int[keys.length];
+        int count = 0;
+        boolean rising = true;
+        for (int i = 0; i < keys.length; i++) {
+            if (after == null
+                    || keys[i] > after.getKey()
+                    || (keys[i] == after.getKey() && Arrays.compareUnsigned(ids.apply(i), afterId) > 0)) {
+                rising &= count == 0 || keys[i] > keys[later[count - 1]];
+                later[count++] = i;
+            }
+        }
         // Sensors are found nearly in cell order, which a merge sort only has to confirm.
-        IntArrays.mergeSort(
-                later,
-                (a, b) -> keys[a] != keys[b]
-                        ? Long.compare(keys[a], keys[b])
-                        : Arrays.compareUnsigned(ids.apply(a), ids.apply(b)));
-        int taken = Math.min(limit, later.length);
-        return new Selection(Arrays.copyOf(later, taken), later.length - taken);
+        if (!rising) {
+            IntArrays.mergeSort(
+                    later,
+                    0,
+                    count,
+                    (a, b) -> keys[a] != keys[b]
+                            ? Long.compare(keys[a], keys[b])
+                            : Arrays.compareUnsigned(ids.apply(a), ids.apply(b)));
+        }
+        int taken = Math.min(limit, count);
+        return new Selection(Arrays.copyOf(later, taken), count - taken);
     }
 
     /** The chosen indexes in page order, and how many more there were. */

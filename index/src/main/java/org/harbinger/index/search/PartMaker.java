@@ -2,7 +2,6 @@ package org.harbinger.index.search;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -110,7 +109,7 @@ final class PartMaker {
                 leader);
     }
 
-    /** Fills the scope, and returns how many sensors a later page left out of it. */
+    /** Fills the scope, and returns how many sensors a later page left out of it. Such a page is in order. */
     private int findScope(int change, long fromCell, long toCell, long nowMillis) {
         ShardSearch search = contents.search();
         boolean top = query.mode() == Mode.TOP;
@@ -138,9 +137,7 @@ final class PartMaker {
         if (request.asOfChange() != PartRequest.NOW) {
             PageOrder.Selection page =
                     PageOrder.select(pageKeys(), i -> table.idUtf8(slots[i]), request.after(), request.rowLimit());
-            BitSet chosen = new BitSet(scope.size());
-            Arrays.stream(page.chosen()).forEach(chosen::set);
-            scope.retain(chosen::get);
+            scope.select(page.chosen());
             left = page.left();
         }
         if (!top) {
