@@ -1,6 +1,6 @@
 # Scaling out
 
-The figures are in [docs/scale.md](../docs/results.md#scale). This is what the runs taught.
+The figures are in [the results](../docs/results.md#scale). This is what the runs taught.
 
 ## A herd killed a shard
 
@@ -78,3 +78,44 @@ heaps of 220 MB, under half of what the manual asks, `2dc4b94` answered all whol
 - Twice a load process started before the kind models had been uploaded, and stopped. One run had four fifths of its
   traffic, which is the 100-server row; the other had none and was repeated.
 - The region's read-back was cut short when its servers were shut down too early.
+
+# Preparing a second try
+
+## Where the minutes of a large run go
+
+A thousand machines cost 17 core-hours a minute, so each step was timed first. Building the city takes a JVM 10 s, nearly all of it
+reading traces. The script did that on every field just to compress a log, read two million sensors back from one process, and fetched
+from 400 fields in turn. Training the kinds' models (84 s on two cores) began only after the registration. All four now overlap or are shared out.
+
+The check was timed on made-up logs of the whole of `harborline-spread`: 3.7 million contacts, 1.5 million queries, 400 fields and 16 loads.
+A load reduces its own in 9 to 22 s, and the last step takes 17 s on two cores. The logs shrink only from 845 to 149 MB, since every
+reading shown must still meet the contact log somewhere. Sending each row to its sensor's field instead would leave a few kB to gather, at the
+price of a connection from every load to every field. We did not build it, as the last step is not what takes the time.
+
+One lost machine used to cost the verdict: the script waited half an hour for it, and a lost field's readings would all have counted as
+invented. The run now names what is missing, and checks the rest.
+
+## Nothing asks every server
+
+Status, the overview and the quality estimates each called every server from whichever one took the request. Behind a load balancer that
+ends in a connection between every pair.
+
+| Option | Why, or why not |
+|---|---|
+| Answer from the heartbeats that the map's leader has | Free, but up to 3 s old, and a diagnosis needs reports from after its map. It has no contact totals either. |
+| A tree of servers | Worth it at ten times the size. Every inner server's death is a new case. |
+| **The map's leader asks for all, in shared rounds** | It has a link to every server already. A caller joins the next round, so no reply is stale. |
+
+Up to 32 servers each still asks for itself, as it does when the leader is silent, and a forced recovery never takes another's word.
+
+## Handshakes
+
+They already had a thread of their own, in order of arrival. But a handshake has two costly steps, so a crowd's first steps all came before
+any second one, and a crowd that needs over 10 s for those would time out with no connection made, and come again. A limit on handshakes under way was the
+obvious cure, but then a few peers that connect and say nothing hold every slot. Running the oldest connection's step first needs no slots. This is reasoned, and tested on a model; no real
+run has had a crowd that large.
+
+## The map's index
+
+Changes travelled as differences, but each one rebuilt every index of the groups. In a simulation of 560 servers that was 30% of all work, in steady
+traffic. The groups are now patched. Each change still copies two maps; a persistent map would end that, for a new library and slower look-ups.
