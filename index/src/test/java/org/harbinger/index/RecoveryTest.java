@@ -162,9 +162,36 @@ class RecoveryTest {
         cluster.runSeconds(2);
         cluster.await(cluster.admin().forceRecovery(lost));
 
+        assertThat(cluster.await(cluster.admin().markRestore(false))).isEqualTo(surviving.size() < sensors.size());
         cluster.assertHolds(surviving);
         assertThat(cluster.await(cluster.registry().putAll(sensors)).unchanged())
                 .isEqualTo(surviving.size());
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldCallNoAnswerCompleteAfterLosingAWholeShardUntilTheOperatorSaysSo() {
+        TestCluster cluster = new TestCluster(4, 7);
+        List<Sensor> sensors = cluster.register(300);
+        cluster.settle();
+        Topology topology = cluster.node().topology();
+        List<String> lost = sensors.stream()
+                .map(one ->
+                        topology.shardAt(KIND, Cells.of(one.lat(), one.lon())).members())
+                .filter(members -> !members.containsAll(topology.membersOf(Topology.MAP_GROUP)))
+                .findFirst()
+                .orElseThrow();
+
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(2);
+        cluster.await(cluster.admin().forceRecovery(lost));
+
+        for (String server : cluster.running()) {
+            assertThat(cluster.search(server, TestCluster.everything()).complete())
+                    .isFalse();
+        }
+        cluster.await(cluster.registry().putAll(sensors));
+        cluster.await(cluster.admin().markRestore(false));
         cluster.assertHolds(sensors);
     }
 

@@ -100,8 +100,8 @@ final class Diagnosis {
         if (topology.cluster().getRestoring()) {
             note(
                     Health.IMPAIRED,
-                    "A restore has not finished, so no answer is complete.",
-                    "If it has stopped, run it again, or go on without the rest with: harbinger restore --abandon");
+                    "A restore has not finished, or a recovery lost a whole shard, so no answer is complete.",
+                    "Unless a restore is running, run one, or go on without the rest with: harbinger restore --abandon");
         }
         checkLeaders();
         topology.servers().forEach(this::checkServer);

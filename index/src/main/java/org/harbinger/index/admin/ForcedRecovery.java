@@ -22,6 +22,7 @@ import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.map.Surveys;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.Change;
+import org.harbinger.index.map.wire.ClusterEntry;
 import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.placement.GroupTasks;
@@ -94,7 +95,7 @@ final class ForcedRecovery {
                         patience(),
                         seen -> seen.cluster().getSeqFloor() >= highestSeq + SEQ_LEAP
                                 ? List.of()
-                                : List.of(raisedFloor(seen, highestSeq)))
+                                : List.of(Entries.of(raisedFloor(seen, highestSeq))))
                 .thenCompose(topology -> Futures.discard(Futures.each(
                         topology.kinds(),
                         kind -> shards.submitToAll(kind.name(), distrustForRestore(topology), patience()))));
@@ -196,7 +197,10 @@ final class ForcedRecovery {
                                 group.hasShard() ? distrust().build().toByteString() : ByteString.EMPTY,
                                 log)))
                 .thenRun(() -> gone.forEach(group -> log.add(title(group) + " had no replica left, and starts empty."
-                        + (group.hasShard() ? " Import or restore its sensors again." : ""))));
+                        + (group.hasShard()
+                                ? " No answer is complete until you restore a backup, or import its"
+                                        + " sensors again and run: harbinger restore --abandon"
+                                : ""))));
     }
 
     /** Raises the floor, marks the lost servers as down, and replaces the groups that are wholly gone. */
@@ -211,7 +215,9 @@ final class ForcedRecovery {
         }
         layout.replaceLost(gone.stream().map(GroupEntry::getId).toList());
         List<Entry> entries = new ArrayList<>(layout.changes());
-        entries.add(raisedFloor(seen, 0));
+        // An empty shard would answer wholly that there is nothing, so its sensors are owed as in a restore.
+        boolean owed = seen.cluster().getRestoring() || gone.stream().anyMatch(GroupEntry::hasShard);
+        entries.add(Entries.of(raisedFloor(seen, 0).setRestoring(owed)));
         lost.forEach(name -> entries.add(Entries.of(seen.requireServer(name).withDown(true))));
         return entries;
     }
@@ -253,11 +259,11 @@ final class ForcedRecovery {
      * The wall clock is in the floor for one case: a backup that is restored twice. The second cluster knows nothing
      * of the first's floor, but starts later, and microseconds pass faster than readings are taken.
      */
-    private Entry raisedFloor(Topology seen, long highestSeq) {
+    private ClusterEntry.Builder raisedFloor(Topology seen, long highestSeq) {
         long floor = Math.max(
                 Math.max(seen.cluster().getSeqFloor(), highestSeq) + SEQ_LEAP,
                 Math.min(MAX_SEQ, host.clock().wallMillis() * 1_000));
-        return Entries.of(seen.cluster().toBuilder().setSeqFloor(floor));
+        return seen.cluster().toBuilder().setSeqFloor(floor);
     }
 
     private Command.Builder distrustForRestore(Topology restoring) {
