@@ -117,6 +117,16 @@ public final class Bugs {
         private NoRestartGate() {}
     }
 
+    /** A lease lasts for ever. */
+    public static final class EndlessLease {
+        @Replaces(call = "ReadLease.isInForce", in = "cluster.replica.ReadLease")
+        public static boolean isInForce(Object lease, Object held) {
+            return true;
+        }
+
+        private EndlessLease() {}
+    }
+
     /** A replica that cannot confirm that it is current relies on its last confirmation. */
     public static final class StaleRead {
         private static final IdentityHashMap<Group, ReadPoint> LAST = new IdentityHashMap<>();

@@ -23,6 +23,7 @@ class PlantedBugTest {
                 arguments(Bugs.BudgetNotShared.class, Drill.ARMED_AT_THE_LIMIT, "budget"),
                 arguments(Bugs.AcknowledgedBeforeTheSync.class, Drill.BLACKOUT, "durability"),
                 arguments(Bugs.NoRestartGate.class, Drill.OLD_DISK_BESIDE_A_LAGGARD, "durability"),
+                arguments(Bugs.EndlessLease.class, Drill.CUT_OFF, "monotonic"),
                 arguments(Bugs.StaleRead.class, Drill.CUT_OFF, "monotonic"));
     }
 

@@ -1,0 +1,59 @@
+package org.harbinger.index.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.harbinger.api.Area;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Charge;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Crossing;
+import org.harbinger.index.shard.wire.Place;
+import org.junit.jupiter.api.Test;
+
+class TouchedPlacesTest {
+    private final SensorTable table = new SensorTable(0);
+
+    @Test
+    void anOutcomeOrAReportTouchesEveryAreaThatHoldsItsSensorAndNoneFarAway() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int n = 0; n < 5_000; n++) {
+            double lat = n % 10 == 0 ? 90 : random.nextDouble(-90, 90);
+            double lon = n % 7 == 0 ? -180 : random.nextDouble(-180, 180);
+            table.add(Sensor.of("s" + n, "bike-dock", "g", lat, lon), 1);
+            Close.Builder outcome = Close.newBuilder().setId("s" + n);
+            Contacts.Builder entry = random.nextBoolean()
+                    ? Contacts.newBuilder().addCloses(outcome)
+                    : Contacts.newBuilder().addCrossings(Crossing.newBuilder().setReport(outcome));
+
+            assertThat(touches(entry, new Area.Circle(lat, lon, 0))).isTrue();
+            assertThat(touches(entry, new Area.Box(lon, lat, lon, lat))).isTrue();
+            assertThat(touches(entry, Area.EVERYWHERE)).isTrue();
+            assertThat(touches(entry, new Area.Circle(lat - Math.copySign(0.01, lat), lon, 1_000)))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aChargeTouchesNothing() {
+        assertThat(touches(Contacts.newBuilder().addCharges(Charge.newBuilder().setId("s")), Area.EVERYWHERE))
+                .isFalse();
+    }
+
+    @Test
+    void anyOtherCommandTouchesEverything() {
+        Command.Builder command = Command.newBuilder();
+        assertThat(TouchedPlaces.keys(table, command.setPlace(Place.newBuilder()).build())).isNull();
+        Contacts.Builder unknown = Contacts.newBuilder().addCloses(Close.newBuilder().setId("unknown"));
+        assertThat(TouchedPlaces.keys(table, command.setContacts(unknown).build())).isNull();
+    }
+
+    private boolean touches(Contacts.Builder entry, Area area) {
+        return LongStream.of(TouchedPlaces.keys(table, Command.newBuilder().setContacts(entry).build()))
+                .anyMatch(new TouchedPlaces(area));
+    }
+}
