@@ -13,10 +13,8 @@ public interface Loop extends Executor {
     /** Whether the caller runs on this loop. */
     boolean inLoop();
 
-    /** Runs {@code task} again and again until it is cancelled, waiting {@code periodNanos} before each run. */
+    /** Runs {@code task} again and again until it is cancelled, waiting about {@code periodNanos} before each run. */
     default Cancellable repeat(long periodNanos, Runnable task) {
-        Repetition repetition = new Repetition(this, periodNanos, task);
-        schedule(periodNanos, repetition);
-        return repetition;
+        return Repetition.start(this, () -> periodNanos, task);
     }
 }

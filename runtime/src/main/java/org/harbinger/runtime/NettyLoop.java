@@ -8,6 +8,8 @@ import java.util.function.BiConsumer;
 
 /** A {@link Loop} on a Netty event loop. Tasks added after that has shut down are dropped, as in a dead process. */
 public final class NettyLoop implements Loop {
+    private static final long GRID_NANOS = 100_000_000;
+
     private final EventLoop eventLoop;
     private final BiConsumer<String, Throwable> halt;
 
@@ -38,6 +40,18 @@ public final class NettyLoop implements Loop {
         } catch (RejectedExecutionException shutDown) {
             return () -> {};
         }
+    }
+
+    /** Slow repetitions run at multiples of 100 ms, so that a server's hundreds of them share a few wake-ups. */
+    @Override
+    public Cancellable repeat(long periodNanos, Runnable task) {
+        return periodNanos < 2 * GRID_NANOS
+                ? Loop.super.repeat(periodNanos, task)
+                : Repetition.start(this, () -> toNearestGridLine(periodNanos), task);
+    }
+
+    private static long toNearestGridLine(long delayNanos) {
+        return delayNanos + GRID_NANOS / 2 - Math.floorMod(System.nanoTime() + delayNanos + GRID_NANOS / 2, GRID_NANOS);
     }
 
     @Override

@@ -57,6 +57,9 @@ public final class RealHost implements Host, Network, Closeable {
     private static final int RESOLVER_THREADS = 4;
     private static final long SHUTDOWN_SECONDS = 2;
     private static final int CORES_PER_NETWORK_LOOP = 4;
+    /** Each of these loops has its own wake-ups, frames and fsyncs at every beat, which cost more than its entries. */
+    private static final int CORES_PER_STATE_LOOP = 2;
+
     private static final long QUERY_REST_NANOS = 1_000_000;
     /** A sensor takes over a hundred milliseconds to answer. */
     private static final long GATEWAY_REST_NANOS = 5_000_000;
@@ -83,7 +86,9 @@ public final class RealHost implements Host, Network, Closeable {
     private RealHost(int threads, Credentials credentials, @Nullable FileDisk disk) {
         this.credentials = credentials;
         this.disk = disk;
-        this.state = startLoops("loop", threads, disk == null ? Thread.NORM_PRIORITY : BEHIND_QUERIES, 0);
+        this.state = disk == null
+                ? startLoops("loop", threads, Thread.NORM_PRIORITY, 0)
+                : startLoops("loop", Math.ceilDiv(threads, CORES_PER_STATE_LOOP), BEHIND_QUERIES, 0);
         this.queries = disk == null ? state : startLoops("query", threads, Thread.NORM_PRIORITY, QUERY_REST_NANOS);
         int networkLoops = Math.ceilDiv(threads, CORES_PER_NETWORK_LOOP);
         this.network = disk == null ? state : startLoops("network", networkLoops, Thread.NORM_PRIORITY, 0);
