@@ -1,6 +1,7 @@
 package org.harbinger.cluster;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.replica.LocalReplicas;
 import org.harbinger.cluster.rpc.NetworkRpc;
@@ -22,13 +23,14 @@ public final class Cluster {
     /**
      * Checks the data folder, reads the log and starts listening. Blocks.
      *
+     * @param seeds the servers that the operator has named
      * @throws IOException with a message for the operator, if the folder belongs to another cluster or server, or
      *     cannot be read
      */
-    public static Cluster open(Host host, ClusterConfig config) throws IOException {
+    public static Cluster open(Host host, ClusterConfig config, Collection<String> seeds) throws IOException {
         ServerIdentity identity = ServerIdentity.open(host, config);
         SnapshotFiles snapshots = new SnapshotFiles(host);
-        LogRecovery recovery = LogRecovery.read(host.disk(), snapshots, identity.hasPeers());
+        LogRecovery recovery = LogRecovery.read(host.disk(), snapshots, identity.hasPeers(seeds));
         NetworkRpc rpc = new NetworkRpc(host, config, identity);
         LocalReplicas replicas = new LocalReplicas(host, config, rpc, snapshots, recovery);
         rpc.onUnreachable(replicas::suspect);

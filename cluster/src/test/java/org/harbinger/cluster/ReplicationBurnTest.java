@@ -42,9 +42,9 @@ class ReplicationBurnTest {
                 .isGreaterThan(seeds);
     }
 
-    /** Seeds that once failed: 7, 13 and 26 on a hole in MicroRaft's log, the others with no leader after healing. */
+    /** Seeds that once failed: 7, 13 and 26 on a hole in MicroRaft's log, 22 to 554 with no leader after healing, the last two on two bad files. */
     @ParameterizedTest
-    @ValueSource(longs = {7, 13, 22, 26, 32, 554})
+    @ValueSource(longs = {7, 13, 22, 26, 32, 554, 20_454, 21_754})
     void passesASeedThatOnceFailed(long seed) {
         assertThat(ReplicationBurn.run(seed, GROUPS, LENGTH).writes()).isPositive();
     }

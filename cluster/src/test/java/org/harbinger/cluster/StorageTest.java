@@ -227,6 +227,18 @@ class StorageTest {
     }
 
     @Test
+    void anUnreadableLogIsRepairedThoughTheListOfPeersIsUnreadableToo() {
+        cluster.create(GROUP, "a", "b", "c");
+        writeUntilSnapshot();
+        cluster.crash("b");
+        assertThat(cluster.machine("b").disk().makeUnreadable("server")).isPresent();
+        assertThat(cluster.machine("b").disk().makeUnreadable("log-")).isPresent();
+        cluster.boot("b");
+
+        assertThat(cluster.read("b", GROUP)).isEqualTo(50);
+    }
+
+    @Test
     void anOnlyCopyThatCannotBeReadIsNamedAndLeftAlone() {
         RegisterCluster lone = new RegisterCluster(1);
         lone.create(GROUP, "a");
@@ -266,9 +278,9 @@ class StorageTest {
         cluster.crash("a");
         Host host = cluster.machine("a").boot();
 
-        assertThatThrownBy(() -> Cluster.open(host, ClusterConfig.of("other", "a", "a:1")))
+        assertThatThrownBy(() -> Cluster.open(host, ClusterConfig.of("other", "a", "a:1"), cluster.names))
                 .hasMessageContaining("belongs to another cluster");
-        assertThatThrownBy(() -> Cluster.open(host, ClusterConfig.of("test", "z", "a:1")))
+        assertThatThrownBy(() -> Cluster.open(host, ClusterConfig.of("test", "z", "a:1"), cluster.names))
                 .hasMessageContaining("belongs to server a");
     }
 

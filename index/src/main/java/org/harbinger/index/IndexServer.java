@@ -66,7 +66,7 @@ final class IndexServer implements IndexNode {
 
     IndexServer(Host host, NodeConfig config, UnaryOperator<ClusterConfig> storage) throws IOException {
         Cluster cluster =
-                Cluster.open(host, storage.apply(ClusterConfig.of(CLUSTER_ID, config.name(), config.address())));
+                Cluster.open(host, storage.apply(ClusterConfig.of(CLUSTER_ID, config.name(), config.address())), config.seeds().keySet());
         Rpc rpc = cluster.rpc();
         this.uplink = rpc.uplink();
         this.name = config.name();

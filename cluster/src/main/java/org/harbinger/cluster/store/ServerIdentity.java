@@ -2,6 +2,7 @@ package org.harbinger.cluster.store;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
@@ -71,9 +72,9 @@ public final class ServerIdentity {
         return addresses;
     }
 
-    /** Whether any other server is known, which could have copies of what this one holds. */
-    public boolean hasPeers() {
-        return addresses.keySet().stream().anyMatch(server -> !server.equals(config.server()));
+    /** Whether another server could have copies of what this one holds. The seeds stand in for a file that is lost. */
+    public boolean hasPeers(Collection<String> seeds) {
+        return (addresses.isEmpty() ? seeds : addresses.keySet()).stream().anyMatch(server -> !server.equals(config.server()));
     }
 
     public synchronized void learn(Map<String, String> hostPortByServer) {
