@@ -60,7 +60,9 @@ final class RegisterCluster {
         try {
             hosts.put(name, machine(name).boot());
             Cluster cluster = Cluster.open(
-                    host(name), new ClusterConfig("test", name, name + ":1", tailBytes, 2 * tailBytes, 64 << 20), names);
+                    host(name),
+                    new ClusterConfig("test", name, name + ":1", tailBytes, 2 * tailBytes, 64 << 20),
+                    names);
             names.forEach(other -> cluster.rpc().learnAddresses(Map.of(other, other + ":1")));
             cluster.start(
                     group -> new Register(group.id(), this::checkSameHistory),

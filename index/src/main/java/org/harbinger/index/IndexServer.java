@@ -65,8 +65,10 @@ final class IndexServer implements IndexNode {
     private final CompletableFuture<Void> ready;
 
     IndexServer(Host host, NodeConfig config, UnaryOperator<ClusterConfig> storage) throws IOException {
-        Cluster cluster =
-                Cluster.open(host, storage.apply(ClusterConfig.of(CLUSTER_ID, config.name(), config.address())), config.seeds().keySet());
+        Cluster cluster = Cluster.open(
+                host,
+                storage.apply(ClusterConfig.of(CLUSTER_ID, config.name(), config.address())),
+                config.seeds().keySet());
         Rpc rpc = cluster.rpc();
         this.uplink = rpc.uplink();
         this.name = config.name();

@@ -74,7 +74,8 @@ public final class ServerIdentity {
 
     /** Whether another server could have copies of what this one holds. The seeds stand in for a file that is lost. */
     public boolean hasPeers(Collection<String> seeds) {
-        return (addresses.isEmpty() ? seeds : addresses.keySet()).stream().anyMatch(server -> !server.equals(config.server()));
+        return (addresses.isEmpty() ? seeds : addresses.keySet())
+                .stream().anyMatch(server -> !server.equals(config.server()));
     }
 
     public synchronized void learn(Map<String, String> hostPortByServer) {

@@ -47,13 +47,18 @@ class TouchedPlacesTest {
     @Test
     void anyOtherCommandTouchesEverything() {
         Command.Builder command = Command.newBuilder();
-        assertThat(TouchedPlaces.keys(table, command.setPlace(Place.newBuilder()).build())).isNull();
-        Contacts.Builder unknown = Contacts.newBuilder().addCloses(Close.newBuilder().setId("unknown"));
-        assertThat(TouchedPlaces.keys(table, command.setContacts(unknown).build())).isNull();
+        assertThat(TouchedPlaces.keys(
+                        table, command.setPlace(Place.newBuilder()).build()))
+                .isNull();
+        Contacts.Builder unknown =
+                Contacts.newBuilder().addCloses(Close.newBuilder().setId("unknown"));
+        assertThat(TouchedPlaces.keys(table, command.setContacts(unknown).build()))
+                .isNull();
     }
 
     private boolean touches(Contacts.Builder entry, Area area) {
-        return LongStream.of(TouchedPlaces.keys(table, Command.newBuilder().setContacts(entry).build()))
+        return LongStream.of(TouchedPlaces.keys(
+                        table, Command.newBuilder().setContacts(entry).build()))
                 .anyMatch(new TouchedPlaces(area));
     }
 }
