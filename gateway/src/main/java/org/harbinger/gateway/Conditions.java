@@ -23,7 +23,7 @@ final class Conditions {
 
     /**
      * Either limit is crossed in both directions. Notifications are confirmable, so a lost one is repeated, and a device
-     * whose gateway has gone drops its arm (RFC 7641, 4.5).
+     * whose gateway has gone drops its arm (RFC 7641, 4.5). No parameter hastens a leap, so that waits for the period too.
      */
     static List<String> of(Arm arm) {
         List<String> query = new ArrayList<>();
@@ -37,6 +37,12 @@ final class Conditions {
             }
         }
         query.add("c.pmin=" + Math.ceilDiv((long) arm.getGapMs() * GAP_PERCENT, 100_000));
+        if (arm.getPeriodMs() > 0) {
+            // The second must be greater, and without it the device may wait for as long as it likes.
+            long seconds = Math.ceilDiv(arm.getPeriodMs(), 1000);
+            query.add("c.epmin=" + seconds);
+            query.add("c.epmax=" + (seconds + 1));
+        }
         query.add("c.con=1");
         return query;
     }

@@ -156,6 +156,7 @@ class ObserveTest implements Radio.Listener {
                         arm.clone().addAllEdges(List.of(Math.nextUp(0.0), 0.1)).build()))
                 .startsWith("c.lt=0.00000000000001", "c.gt=0.09999999");
         assertThat(Conditions.of(arm.addEdges(0.5).setTwoState(true).build())).containsExactly("c.pmin=330", "c.con=1");
+        assertThat(Conditions.of(arm.setPeriodMs(32_000).build())).contains("c.epmin=32", "c.epmax=33");
     }
 
     private static final class Script implements AutoCloseable {

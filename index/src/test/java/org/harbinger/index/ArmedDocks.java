@@ -35,6 +35,11 @@ final class ArmedDocks implements Radio {
             report();
         }
 
+        /** It loses its arm, and tells no one. */
+        void restart() {
+            arm = Arm.getDefaultInstance();
+        }
+
         private void earn() {
             if (arm.getEdgesCount() > 0) {
                 saved = Math.min(arm.getBurst(), saved + (double) (nowMillis() - savedAtMillis) / arm.getGapMs());

@@ -58,14 +58,25 @@ class ArmsTest {
 
         cluster.runSeconds(10);
         assertThat(cluster.demand(sensor).rows().seq(0)).isGreaterThan(seq + 2);
-        Contact.History hour = cluster.await(cluster.node()
-                .audit()
-                .pastHour("d", cluster.await(cluster.registry().charges("d"))));
+        Contact.History hour = pastHour();
         assertThat(hour.contacts()).hasSameSizeAs(dock.contactMillis);
         assertThat(hour.contacts())
                 .filteredOn(contact -> contact.purpose() == Purpose.REPORT)
                 .hasSize(2);
-        assertThat(hour.complete()).isTrue();
+        assertThat(hour.allRecords()).isTrue();
+    }
+
+    @Test
+    void shouldNotCallItsContactsCompleteUntilAnHourAfterTheArmHasEnded() {
+        assertThat(pastHour().complete()).isFalse();
+
+        cluster.await(cluster.registry().put(sensor.withReports(false)));
+        cluster.demand(sensor);
+        assertThat(dock.arm.getEdgesList()).isEmpty();
+        assertThat(pastHour().complete()).isFalse();
+
+        cluster.runSeconds(3_700);
+        assertThat(pastHour().complete()).isTrue();
     }
 
     @Test
@@ -153,6 +164,31 @@ class ArmsTest {
     }
 
     @Test
+    void shouldStopTrustingAllOfAGatewaysArmsOnceAFewReadsShowThatTheyWereLostTogether() {
+        List<Sensor> others = IntStream.range(0, 20)
+                .mapToObj(n -> Sensor.of("o" + n, TestCluster.KIND, "north", 51.5 + (n + 1) * 1e-4, -0.12)
+                        .withReports(true))
+                .toList();
+        cluster.await(cluster.registry().putAll(others));
+        for (int round = 0; round < 2; round++) {
+            cluster.runSeconds(30);
+            others.forEach(cluster::demand);
+        }
+        cluster.await(cluster.registry().change("d", ArmsTest::paused));
+        cluster.runSeconds(4_000);
+        assertThat(look().label(0)).isEqualTo(Label.PREDICTED_MATCH);
+
+        for (Sensor other : others) {
+            radio.dock(other.id()).restart();
+            radio.dock(other.id()).set(0);
+            cluster.demand(other);
+        }
+        cluster.runSeconds(5);
+
+        assertThat(look().label(0)).isEqualTo(Label.UNCHECKED);
+    }
+
+    @Test
     void shouldKeepTheBudgetWhileReadsAndReportsAreBothDrivenThroughCancelsAndRemovals() {
         Random random = new Random(3);
         boolean reports = true;
@@ -216,6 +252,10 @@ class ArmsTest {
     private static Sensor paused(Sensor old) {
         return new SensorDraft(old.id(), old.kind(), old.gateway(), old.lat(), old.lon(), null, null, null, true)
                 .over(old);
+    }
+
+    private Contact.History pastHour() {
+        return cluster.await(cluster.node().audit().pastHour("d", cluster.await(cluster.registry().charges("d"))));
     }
 
     private void restartGateway() {

@@ -59,6 +59,7 @@ public final class Relay implements Receiver {
     private final Crossings<Asker> crossings = new Crossings<>();
     private long deafUntilMillis;
     private long offered;
+    private long reportsHeard;
     private boolean waitingForAirtime;
 
     private record Key(String sensor, long seq) {}
@@ -131,6 +132,7 @@ public final class Relay implements Receiver {
     private boolean hear(String sensor, long seq, Radio.Reply reply) {
         long nowMillis = nowMillis();
         offered++;
+        reportsHeard++;
         HeldArms.Verdict verdict = arms.heard(sensor, seq, reply, nowMillis);
         if (verdict == null) {
             return false;
@@ -280,6 +282,7 @@ public final class Relay implements Receiver {
                 .setClockMs(nowMillis)
                 .setSettledMs(settle(nowMillis))
                 .setOffered(offered)
+                .setReportsHeard(reportsHeard)
                 .setCanArm(true)
                 .setDeafUntilMs(deafUntilMillis);
         asker.peer().send(report.build().toByteArray());

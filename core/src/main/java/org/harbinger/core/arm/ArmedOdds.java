@@ -1,6 +1,5 @@
 package org.harbinger.core.arm;
 
-import java.util.stream.Stream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.EvidenceAge;
@@ -9,58 +8,43 @@ import org.harbinger.core.search.ShardSearch;
 /**
  * Forecasts that take an armed sensor's silence as evidence. Any thread may ask; the table's writer tests.
  *
- * <p>A sensor that has crossed an edge is silent only if its report is on its way or lost, or its arm or its battery is
- * gone. So the chance of a crossing is the plain forecast's, times the chance of that. Each read of an armed sensor shows
- * whether its silence was true, which is how a shard learns how reliable its fleet is. A range that the arm's edges do not
- * decide gets the plain forecast.
- *
- * <p>A sensor that has spent its savings is muted, and its silence says nothing. It is also one that flutters, which the
- * plain forecast does not know. Whether it reports as soon as it may shows by how much that forecast is off.
+ * <p>A sensor that has crossed an edge is silent only if it has not looked since, if its report is on its way or lost, or
+ * if its arm or its battery is gone. So the chance of a crossing is the plain forecast's, times the chance of that. One that
+ * is still waiting for its first look, or for its savings, is muted, and its silence says nothing. {@link Reliability}
+ * learns how far all this is off. A range that the arm's edges do not decide gets the plain forecast.
  */
 public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
     /** No last word lasts longer, unless the kind's own limit does. */
     static final long LONGEST_LIFE_MILLIS = 6 * 3_600_000;
 
-    /** The mean time from a crossing to its commit, with the odd repeat. */
+    /** The mean time from a report to its commit, with the odd repeat. */
     private static final float DELAY_MILLIS = 3_000;
-    /** Before any test: the part of w that is there at once, and the time in which an arm is lost. */
-    private static final float LOST_AT_ONCE = 0.003f;
-
-    private static final float LOST_IN_MILLIS = 200 * 3_600_000f;
     /** The part of reports that a crowded gateway misses: at the time, until each sensor has earned a repeat, and for good. */
     private static final float LOST_IN_A_CROWD = 0.6f;
 
     private static final float LOST_AFTER_A_CROWD = 0.08f;
     private static final float LOST_TO_A_CROWD = 0.01f;
-    /** A crowd means that many sensors are crossing, which their forecasts may not know yet. */
-    private static final float LEAST_RISK_IN_A_CROWD = 0.05f;
+    /** A crowd or a rush means that many sensors are crossing, which their forecasts may not know yet. */
+    private static final float LEAST_RISK_IN_A_CROWD = 0.12f;
     /** A sensor's last saved transmission may be lost, or may have gone on a repeat that nobody heard. */
-    private static final float LOST_WITH_NO_SPARE = 0.08f;
-    /** Whatever cost a sensor its arm or its gateway may have moved it too, however sure its forecast is. */
-    private static final float LEAST_RISK_IF_LOST = 0.02f;
-    /** When silence contradicts a forecast, it is mostly the forecast that is wrong. */
-    private static final float MOST_RISK_IF_LOST = 0.3f;
-    /** Muted forecasts are tested as the gap ends. Earlier they overstate, since a sensor samples only now and then. */
-    private static final float HOLDS_AT_FIRST = 0.1f;
+    private static final float LOST_WITH_NO_SPARE = 0.15f;
+    /** The part of the crossings in a rush that must wait for a period, where leaps need not. */
+    private static final float SMALLER_THAN_A_LEAP = 0.5f;
+    /** How far a forecast is believed which says that a silent sensor should have crossed already. */
+    private static final float FORECASTS_WEIGHT = 0.8f;
 
     private static final float LEAST_RISK = 1e-4f;
-    /** A report this soon after a sensor could make one was waiting to be made. */
-    private static final long PROMPT_MILLIS = 10_000;
-
-    private static final int MUTED_BINS = 10;
 
     private final Kind kind;
     private final Arms arms;
     private final ShardSearch.Odds plain;
-    private final Correction losses = new Correction();
-    /** By the square root of the plain forecast's risk. */
-    private final Correction[] whileMuted =
-            Stream.generate(Correction::new).limit(MUTED_BINS).toArray(Correction[]::new);
+    private final Reliability reliability;
 
     public ArmedOdds(Kind kind, Arms arms, ShardSearch.Odds plain) {
         this.kind = kind;
         this.arms = arms;
         this.plain = plain;
+        this.reliability = new Reliability(arms, plain);
     }
 
     /** How long a sensor's last word can last, for a kind with this limit. */
@@ -77,40 +61,63 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
         Band asked = Band.of(range, kind);
         for (int i = from; i < to; i++) {
             HeldArm arm = arms.get(slots[i]);
-            if (arm != null && arm.isInside(asked)) {
-                out[i] = 1 - risk(arm, 1 - out[i], nowMillis);
-            } else if (arm != null && arm.isOutside(asked)) {
-                out[i] = risk(arm, out[i], nowMillis);
+            if (arm == null || !(arm.wasWatched() || arm.state() == HeldArm.State.USED_UP) || Float.isNaN(out[i])) {
+                continue;
+            }
+            if (arm.isInside(asked)) {
+                out[i] = 1 - risk(slots[i], arm, asked, true, 1 - out[i], nowMillis);
+            } else if (arm.isOutside(asked)) {
+                out[i] = risk(slots[i], arm, asked, false, out[i], nowMillis);
             }
         }
     }
 
-    private float risk(HeldArm arm, float plainRisk, long nowMillis) {
-        boolean usedUp = arm.state() == HeldArm.State.USED_UP;
-        if (!(arm.wasWatched() || usedUp) || Float.isNaN(plainRisk)) {
-            return plainRisk;
+    /** The chance that a sensor whose last word was {@code inside} a band, or outside it, no longer is. */
+    private float risk(int slot, HeldArm arm, Band asked, boolean inside, float plainRisk, long nowMillis) {
+        Exit exit = inside ? Exit.from(asked, arm.terms()) : Exit.into(asked, arm);
+        float risk;
+        if (arm.isMuted(nowMillis)) {
+            risk = reliability.mutedRisk(arm, plainRisk, exit, nowMillis);
+        } else {
+            risk = watchedRisk(arm, plainRisk, exit, nowMillis);
+            if (plainRisk > LEAST_RISK_IN_A_CROWD && arm.isAfterRush(nowMillis)) {
+                float leftBefore = asked.chanceOfLeaving(plain, slot, nowMillis - arm.terms().periodMillis());
+                risk = Math.max(risk, movingRisk(arm, plainRisk, inside ? leftBefore : 1 - leftBefore, nowMillis));
+            }
         }
-        float ageMillis = Math.max(1, (float) (nowMillis - arm.wordMillis()));
-        float risk = usedUp || nowMillis < arm.mutedUntilMillis()
-                ? mutedRisk(arm, plainRisk, ageMillis)
-                : watchedRisk(arm, plainRisk, ageMillis, nowMillis);
-        return Math.max(Math.min(LEAST_RISK, plainRisk), risk);
+        return Math.max(Math.max(Math.min(LEAST_RISK, plainRisk), risk), LEAST_RISK_IN_A_CROWD * yetToLook(arm, nowMillis));
     }
 
-    private float mutedRisk(HeldArm arm, float plainRisk, float ageMillis) {
-        float early = Math.max(0, 1 - ageMillis / (float) arm.terms().gapMillis());
-        float factor = mutedBin(plainRisk).factor() * (1 - HOLDS_AT_FIRST * early);
-        return Math.min(factor * plainRisk, Math.max(0.5f, plainRisk));
+    private float watchedRisk(HeldArm arm, float plainRisk, Exit exit, long nowMillis) {
+        float unheard = unheard(arm, nowMillis);
+        float ifUnheard = nowMillis < arm.crowdedUntilMillis() ? LEAST_RISK_IN_A_CROWD : Reliability.LEAST_RISK_IF_LOST;
+        float lost = reliability.chanceOfLoss(arm, nowMillis);
+        float ifHeard = lost * Reliability.riskIfLost(plainRisk) + (1 - lost) * lateRisk(arm, plainRisk, exit, nowMillis);
+        return unheard * Math.max(plainRisk, ifUnheard) + (1 - unheard) * ifHeard;
     }
 
-    private float watchedRisk(HeldArm arm, float plainRisk, float ageMillis, long nowMillis) {
-        float crowd = lostToCrowds(arm, nowMillis);
-        float leastRisk = nowMillis < arm.crowdedUntilMillis() ? LEAST_RISK_IN_A_CROWD : LEAST_RISK_IF_LOST;
-        float unheard = Math.min(1, (float) arm.blindMillisAt(nowMillis) / ageMillis + crowd);
-        float late = Math.min(1, DELAY_MILLIS / ageMillis + (arm.hasNoSpare(nowMillis) ? LOST_WITH_NO_SPARE : 0));
-        float lost = Math.min(1, unreliability() * usuallyLost(ageMillis));
-        float ifHeard = lost * riskIfLost(plainRisk) + (1 - lost) * late * plainRisk;
-        return unheard * Math.max(plainRisk, leastRisk) + (1 - unheard) * ifHeard;
+    /** The chance of a crossing so recent that its report is yet to come. */
+    private float lateRisk(HeldArm arm, float plainRisk, Exit exit, long nowMillis) {
+        // The first look after a mute was at a known time. Later, a device's periods drift.
+        float sinceMillis = (float) (nowMillis - arm.mutedUntilMillis());
+        float unseen = sinceMillis < arm.terms().periodMillis() ? sinceMillis / arm.terms().periodMillis() : 0.5f;
+        float onItsWay = DELAY_MILLIS / arm.ageMillis(nowMillis) + (arm.hasNoSpare(nowMillis) ? LOST_WITH_NO_SPARE : 0);
+        return Math.min(
+                Math.max(0.5f, plainRisk),
+                unseen * reliability.riskInAPeriod(arm, plainRisk, exit, nowMillis) + Math.min(1, onItsWay) * plainRisk);
+    }
+
+    /** While values are on the move, the forecast's risk may all have come within the last period. */
+    private static float movingRisk(HeldArm arm, float plainRisk, float riskAPeriodAgo, long nowMillis) {
+        float crossed = Math.max(0, plainRisk - riskAPeriodAgo) / (1 - FORECASTS_WEIGHT * riskAPeriodAgo);
+        float yetToLook = yetToLook(arm, nowMillis);
+        float silentIfCrossed = yetToLook > 0 ? yetToLook : 0.5f;
+        return silentIfCrossed * crossed / (silentIfCrossed * crossed + 1 - crossed);
+    }
+
+    /** The chance that a report was made, and its gateway missed it. */
+    private static float unheard(HeldArm arm, long nowMillis) {
+        return Math.min(1, (float) arm.blindMillisAt(nowMillis) / arm.ageMillis(nowMillis) + lostToCrowds(arm, nowMillis));
     }
 
     private static float lostToCrowds(HeldArm arm, long nowMillis) {
@@ -123,54 +130,68 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
                 : sinceMillis <= arm.terms().gapMillis() ? LOST_AFTER_A_CROWD : LOST_TO_A_CROWD;
     }
 
-    private static float riskIfLost(float plainRisk) {
-        return Math.clamp(plainRisk, LEAST_RISK_IF_LOST, MOST_RISK_IF_LOST);
+    /** The chance that whatever began a rush would not yet have made this sensor report. */
+    private static float yetToLook(HeldArm arm, long nowMillis) {
+        float sinceMillis = (float) (nowMillis - arm.rushMillis());
+        if (arm.rushMillis() <= arm.wordMillis() || sinceMillis < 0) {
+            return 0;
+        }
+        float share = Math.max(0, 1 - sinceMillis / (float) Math.max(arm.terms().periodMillis(), Terms.LEAP_MILLIS));
+        return arm.terms().reserve() > 0 && sinceMillis > Terms.LEAP_MILLIS ? SMALLER_THAN_A_LEAP * share : share;
     }
 
-    private static float usuallyLost(float ageMillis) {
-        return LOST_AT_ONCE + ageMillis / LOST_IN_MILLIS;
-    }
-
-    private Correction mutedBin(float plainRisk) {
-        return whileMuted[Math.min(MUTED_BINS - 1, (int) (MUTED_BINS * Math.sqrt(plainRisk)))];
-    }
-
-    /** Tests what a sensor's silence was taken to mean against its next word, before the forecasts learn that. */
-    public void test(int slot, double value, long atMillis, boolean reported) {
+    /** The part of a sensor's risk that its next report will clear counts only until that is due. */
+    public long exposureMillis(int slot, long ageMillis, long nowMillis) {
         HeldArm arm = arms.get(slot);
-        if (arm == null || arm.state() != HeldArm.State.LIVE) {
-            return;
+        if (arm == null || !arm.isListenedTo()) {
+            return ageMillis;
+        }
+        if (arm.isMuted(nowMillis)) {
+            return Math.min(ageMillis, 2 * (arm.mutedUntilMillis() - nowMillis));
+        }
+        float lasting = reliability.chanceOfLoss(arm, nowMillis) + unheard(arm, nowMillis);
+        float late = (DELAY_MILLIS + (float) arm.terms().periodMillis() / 2) / arm.ageMillis(nowMillis);
+        float share = lasting / (lasting + late + yetToLook(arm, nowMillis));
+        return Math.min(ageMillis, (long) (share * (float) ageMillis) + arm.terms().periodMillis() / 2);
+    }
+
+    /**
+     * Tests what a sensor's silence was taken to mean against its next word, before the forecasts learn that. Returns the
+     * evidence for a {@link LossWatch}.
+     */
+    public double test(int slot, double value, long atMillis, boolean reported) {
+        reliability.testLooks(slot, value, atMillis, reported);
+        HeldArm arm = arms.get(slot);
+        if (reported
+                || arm == null
+                || !arm.isListenedTo()
+                || arm.isMuted(atMillis)
+                || arm.isAfterRush(atMillis)
+                || unheard(arm, atMillis) > 0) {
+            return 0;
         }
         Band band = new Band(arm.low(), arm.high());
         boolean crossed = !band.contains(value);
-        long unmutedMillis = arm.mutedUntilMillis();
-        if (unmutedMillis > arm.wordMillis() + PROMPT_MILLIS) {
-            float plainRisk = chanceOfLeaving(slot, band, Math.min(atMillis, unmutedMillis));
-            mutedBin(plainRisk).note(plainRisk, crossed && atMillis < unmutedMillis + PROMPT_MILLIS);
-        }
-        if (!reported
-                && !arm.hasNoSpare(atMillis)
-                && arm.blindMillisAt(atMillis) == 0
-                && arm.crowdedUntilMillis() == 0) {
-            float riskIfLost = riskIfLost(chanceOfLeaving(slot, band, atMillis));
-            losses.note(usuallyLost((float) (atMillis - arm.wordMillis())) * riskIfLost, crossed);
-        }
+        float plainRisk = band.chanceOfLeaving(plain, slot, atMillis);
+        float risk = watchedRisk(arm, plainRisk, Exit.EITHER, atMillis);
+        reliability.testLoss(arm, plainRisk, risk, crossed, atMillis);
+        double ifLost = Math.max(risk, Reliability.riskIfLost(plainRisk));
+        return StrictMath.log(crossed ? ifLost / risk : (1 - ifLost) / (1 - risk));
     }
 
-    private float chanceOfLeaving(int slot, Band band, long atMillis) {
-        float[] stays = new float[1];
-        plain.probabilities(new int[] {slot}, 0, 1, band.range(), atMillis, stays);
-        return Float.isNaN(stays[0]) ? 0 : 1 - stays[0];
+    /** Call it once a word has set the sensor's arm. */
+    public void follow(int slot) {
+        reliability.follow(slot);
     }
 
-    /** How much oftener than at first expected silence has proved false. Losses come in lumps, so luck earns no trust. */
+    /** How much oftener than at first expected arms have been lost. */
     public float unreliability() {
-        return Math.max(1, losses.factor());
+        return reliability.lossFactor();
     }
 
     /** Starts from what another replica had learnt. */
     public void setUnreliability(float learnt) {
-        losses.start(learnt);
+        reliability.setLossFactor(learnt);
     }
 
     @Override
@@ -181,7 +202,7 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
         }
         if (arm.state() == HeldArm.State.USED_UP) {
             // It flutters, and what is known of such forecasts reaches no further than a gap. So it is soon armed anew.
-            return Math.min(maxAgeMillis, arm.terms().gapMillis());
+            return Math.min(maxAgeMillis, Math.max(arm.terms().gapMillis(), arm.terms().periodMillis()));
         }
         Band asked = Band.of(range, kind);
         if (!arm.isInside(asked) && !arm.isOutside(asked)) {

@@ -3,6 +3,7 @@ package org.harbinger.core.arm;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.core.search.ShardSearch;
 
 /** The values from one edge up to, but not at, the next. */
 record Band(double low, double high) {
@@ -20,6 +21,13 @@ record Band(double low, double high) {
 
     Range range() {
         return new Range(low, Math.nextDown(high) == Double.MAX_VALUE ? high : Math.nextDown(high));
+    }
+
+    /** By a forecast; 0 if that knows nothing. */
+    float chanceOfLeaving(ShardSearch.Odds odds, int slot, long atMillis) {
+        float[] stays = new float[1];
+        odds.probabilities(new int[] {slot}, 0, 1, range(), atMillis, stays);
+        return Float.isNaN(stays[0]) ? 0 : 1 - stays[0];
     }
 
     boolean contains(double value) {

@@ -13,9 +13,10 @@ final class Correction {
         return factor;
     }
 
-    void note(float chance, boolean happened) {
+    /** {@code happened} is 1 or 0, or in between if another cause may be to blame. */
+    void note(float chance, float happened) {
         float kept = Math.min(1, REMEMBERED_CASES / Math.max(seen, stated));
-        seen = kept * seen + (happened ? 1 : 0);
+        seen = kept * seen + happened;
         stated = kept * stated + chance;
         factor = seen / stated;
     }

@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
  * @param seq its probe's number
  * @param low with {@code high}, the edges on either side of the sensor's last word
  * @param wordMillis when that reading or report was taken
+ * @param byReport whether it was a report
  * @param savedUpMillis when the sensor will have its whole burst saved again
  * @param blindMillis for how long since the last word a report would have gone unheard, before the present spell
  * @param blindSinceMillis when the present such spell began, or {@link #WATCHED}
  * @param crowdedUntilMillis when its gateway last had more reports than it could hear, if that was since the last word;
  *     otherwise 0
+ * @param rushMillis when many of its gateway's sensors last began to report, or 0
  */
 public record HeldArm(
         Terms terms,
@@ -20,14 +22,17 @@ public record HeldArm(
         double low,
         double high,
         long wordMillis,
+        boolean byReport,
         long savedUpMillis,
         long blindMillis,
         long blindSinceMillis,
         long crowdedUntilMillis,
+        long rushMillis,
         State state) {
     public static final long WATCHED = Long.MAX_VALUE;
 
     private static final long STILL = Long.MAX_VALUE;
+    private static final long AFTER_RUSH_MILLIS = 600_000;
 
     /** The order is stored. */
     public enum State {
@@ -45,7 +50,8 @@ public record HeldArm(
                 : (double) Math.max(0, before.savedUpMillis - atMillis) / before.terms.gapMillis();
         long savedUpMillis = atMillis + (long) (Math.min(lacking, terms.burst()) * terms.gapMillis());
         Band band = terms.bandOf(value);
-        return new HeldArm(terms, seq, band.low(), band.high(), atMillis, savedUpMillis, 0, WATCHED, 0, State.LIVE);
+        long rushMillis = before == null ? 0 : before.rushMillis;
+        return new HeldArm(terms, seq, band.low(), band.high(), atMillis, false, savedUpMillis, 0, WATCHED, 0, rushMillis, State.LIVE);
     }
 
     /** The sensor has reported a value. */
@@ -60,10 +66,12 @@ public record HeldArm(
                 band.low(),
                 band.high(),
                 atMillis,
+true,
                 savedUp,
                 0,
                 since,
                 crowdedUntilMillis == STILL ? STILL : 0,
+rushMillis,
                 state);
     }
 
@@ -88,11 +96,7 @@ public record HeldArm(
                 seq,
                 Double.NEGATIVE_INFINITY,
                 Double.POSITIVE_INFINITY,
-                atMillis,
-                savedUpMillis,
-                0,
-                atMillis,
-                0,
+atMillis, false, savedUpMillis, 0, atMillis, 0, 0,
                 State.ENDED);
     }
 
@@ -107,13 +111,21 @@ public record HeldArm(
             return this;
         }
         long until = crowded ? STILL : crowdedUntilMillis == STILL ? atMillis : crowdedUntilMillis;
-        return new HeldArm(
-                terms, seq, low, high, wordMillis, savedUpMillis, blindMillisAt(atMillis), WATCHED, until, state);
+        return with(blindMillisAt(atMillis), WATCHED, until, rushMillis, state);
+    }
+
+    /** Many of its gateway's sensors have begun to report. */
+    public HeldArm rushed(long atMillis) {
+        return with(blindMillis, blindSinceMillis, crowdedUntilMillis, atMillis, state);
     }
 
     private HeldArm with(long blind, long blindSince, State next) {
+        return with(blind, blindSince, crowdedUntilMillis, rushMillis, next);
+    }
+
+    private HeldArm with(long blind, long blindSince, long crowdedUntil, long rush, State next) {
         return new HeldArm(
-                terms, seq, low, high, wordMillis, savedUpMillis, blind, blindSince, crowdedUntilMillis, next);
+                terms, seq, low, high, wordMillis, byReport, savedUpMillis, blind, blindSince, crowdedUntil, rush, next);
     }
 
     /** Whether the sensor's silence since its last word has told anything. */
@@ -126,18 +138,41 @@ public record HeldArm(
         return seq < reportSeq && reportSeq <= seq + terms.mostReports();
     }
 
+    /** Whether a report would be made and heard, as far as anyone knows. */
+    boolean isListenedTo() {
+        return state == State.LIVE && blindSinceMillis == WATCHED;
+    }
+
+    boolean isMuted(long nowMillis) {
+        return state == State.USED_UP || nowMillis < mutedUntilMillis();
+    }
+
+    /** Whether values around it may still be on the move. */
+    boolean isAfterRush(long nowMillis) {
+        return rushMillis != 0 && nowMillis - rushMillis < AFTER_RUSH_MILLIS;
+    }
+
+    /** Of its last word; above 0. */
+    float ageMillis(long nowMillis) {
+        return Math.max(1, (float) (nowMillis - wordMillis));
+    }
+
     long blindMillisAt(long nowMillis) {
         return blindMillis + (nowMillis > blindSinceMillis ? nowMillis - blindSinceMillis : 0);
     }
 
-    /** Until then the sensor has nothing saved, and cannot report. */
+    /** Until then the sensor waits for its period or its savings, and its silence says nothing. */
     long mutedUntilMillis() {
-        return savedUpMillis - (long) (terms.burst() - 1) * terms.gapMillis();
+        return Math.max(wordMillis + terms.periodMillis(), savedMillis(1 + terms.reserve()));
     }
 
-    /** Whether it could report, but not repeat that. */
+    /** Whether it could not repeat a report. */
     boolean hasNoSpare(long nowMillis) {
-        return nowMillis < mutedUntilMillis() + terms.gapMillis();
+        return nowMillis < savedMillis(2);
+    }
+
+    private long savedMillis(int transmissions) {
+        return savedUpMillis - (long) (terms.burst() - transmissions) * terms.gapMillis();
     }
 
     boolean isInside(Band asked) {

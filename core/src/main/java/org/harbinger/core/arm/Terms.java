@@ -7,9 +7,11 @@ import java.util.List;
  *
  * @param edges the most useful first
  */
-public record Terms(List<Double> edges, int mostReports, int gapMillis, int burst) {
+public record Terms(List<Double> edges, int mostReports, int gapMillis, int burst, int periodMillis, double leap) {
     /** An arm's reports are numbered on from its probe, so the next probe leaves room for this many. */
     public static final int MOST_REPORTS = 63;
+    /** With the radio and the log, a leap shows in answers within ten seconds. */
+    public static final int LEAP_MILLIS = 8_500;
 
     public Terms {
         edges = List.copyOf(edges);
@@ -21,7 +23,14 @@ public record Terms(List<Double> edges, int mostReports, int gapMillis, int burs
                 mostEdges > 0 && mostEdges < edges.size() ? edges.subList(0, mostEdges) : edges,
                 mostReports,
                 gapMillis,
-                mostBurst > 0 ? Math.min(burst, mostBurst) : burst);
+                mostBurst > 0 ? Math.min(burst, mostBurst) : burst,
+                periodMillis,
+                leap);
+    }
+
+    /** How many of its savings the sensor keeps for leaps and repeats. */
+    int reserve() {
+        return leap > 0 && burst > 1 ? 1 : 0;
     }
 
     /** The values that lie between the same edges as this one. */

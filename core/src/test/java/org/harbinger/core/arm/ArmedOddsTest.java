@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.ShardSearch;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class ArmedOddsTest implements ShardSearch.Odds {
     private static final int GAP_MILLIS = 300_000;
     private static final long HOUR_MILLIS = 3_600_000;
-    private static final HeldArm ARM = HeldArm.confirmed(new Terms(List.of(4.5), 63, GAP_MILLIS, 3), 1, 7, 0, null);
+    private static final HeldArm ARM = HeldArm.confirmed(new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 0, 0), 1, 7, 0, null);
 
     private final Arms arms = new Arms();
     private final ArmedOdds odds = new ArmedOdds(Kind.BIKE_DOCK, arms, this);
@@ -53,6 +54,51 @@ class ArmedOddsTest implements ShardSearch.Odds {
         }
 
         assertThat(chance(Range.atLeast(5), HOUR_MILLIS)).isCloseTo(0.9f, within(0.03f));
+    }
+
+    @Test
+    void silenceIsBelievedLessAsTheArmAges() {
+        arms.set(0, ARM);
+
+        assertThat(1 - chance(Range.atLeast(5), 4 * HOUR_MILLIS))
+                .isGreaterThan(2 * (1 - chance(Range.atLeast(5), HOUR_MILLIS)));
+    }
+
+    @Test
+    void aRushCastsDoubtUntilTheSensorsPeriodHasComeRound() {
+        Terms slow = new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 64_000, 0);
+        arms.set(0, HeldArm.confirmed(slow, 1, 7, 0, null).rushed(HOUR_MILLIS));
+
+        assertThat(chance(Range.atLeast(5), HOUR_MILLIS)).isLessThan(0.9f);
+        assertThat(chance(Range.atLeast(5), HOUR_MILLIS + 32_000)).isBetween(0.9f, 0.95f);
+        assertThat(chance(Range.atLeast(5), HOUR_MILLIS + 75_000)).isGreaterThan(0.99f);
+    }
+
+    /** Seven in ten rises are undone by the time the sensor may speak again, and one in ten falls. */
+    @Test
+    void whatFollowsAReportIsLearntForEachDirection() {
+        Terms slow = new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 64_000, 0);
+        Random random = new Random(1);
+        HeldArm rose = null;
+        HeldArm fell = null;
+        for (int report = 1; report <= 4_000; report++) {
+            long atMillis = report * HOUR_MILLIS;
+            boolean rises = report % 2 == 0;
+            HeldArm arm = HeldArm.confirmed(slow, 1, 0, 0, null).reported(rises ? 7 : 2, atMillis);
+            arms.set(report, arm);
+            odds.follow(report);
+            if (random.nextDouble() < (rises ? 0.7 : 0.1)) {
+                odds.test(report, rises ? 2 : 7, atMillis + 64_500, true);
+                arms.set(report, null);
+            }
+            rose = rises ? arm : rose;
+            fell = rises ? fell : arm;
+        }
+
+        arms.set(0, rose);
+        assertThat(chance(Range.atLeast(5), rose.wordMillis() + 63_000)).isCloseTo(0.3f, within(0.05f));
+        arms.set(0, fell);
+        assertThat(chance(Range.atMost(4), fell.wordMillis() + 63_000)).isCloseTo(0.9f, within(0.05f));
     }
 
     @Test

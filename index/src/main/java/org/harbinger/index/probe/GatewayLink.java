@@ -39,6 +39,7 @@ final class GatewayLink {
     private final long sender;
     private final GatewayPort port;
     private final GatewayMeter meter;
+    private final RushWatch rushes = new RushWatch();
     private @Nullable Gateway gateway;
     private long unregisteredSinceMillis;
     private long lastNonce;
@@ -128,6 +129,15 @@ final class GatewayLink {
         }
     }
 
+    double capacityPerSecond() {
+        return gateway == null ? 1 : gateway.readsPerSecond();
+    }
+
+    /** Whether its sensors have begun to report far oftener than usual since this was last asked. */
+    boolean takeRush() {
+        return rushes.take();
+    }
+
     boolean canArm() {
         return status.getCanArm();
     }
@@ -197,6 +207,9 @@ final class GatewayLink {
         if (!sameBoot) {
             meter.forgetCount();
             heardBeforeBootMillis = heardMillis;
+        }
+        if (sameBoot) {
+            rushes.note(report.getReportsHeard() - status.getReportsHeard(), report.getClockMs() - status.getClockMs());
         }
         meter.report(report.getOffered(), nowMillis);
         status = report.toBuilder()

@@ -48,13 +48,15 @@ final class GatewayLinks {
             GatewayNews known = state.gateway(link.id());
             Condition condition = link.condition(nowMillis);
             long bootId = link.bootId() != 0 ? link.bootId() : known.getBootId();
-            if (condition != null && (condition != known.getCondition() || bootId != known.getBootId())) {
+            boolean rush = link.takeRush() && state.contents().table().mayHave(SensorTable.REPORTING);
+            long armsLostMillis = state.armLosses().lostByMillis(link.id());
+            if (condition != null && (rush || armsLostMillis != 0 || condition != known.getCondition() || bootId != known.getBootId())) {
                 news.add(GatewayNews.newBuilder()
                         .setId(link.id())
                         .setBootId(bootId)
                         .setCondition(condition)
                         .setSinceMs(wallMillis - link.unheardMillis(known.getBootId(), nowMillis))
-                        .setAtMs(wallMillis)
+                        .setAtMs(wallMillis).setRush(rush).setArmsLostMs(armsLostMillis)
                         .build());
             }
         }

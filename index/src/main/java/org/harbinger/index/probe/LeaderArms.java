@@ -25,24 +25,26 @@ final class LeaderArms {
     /** A gateway keeps an arm this much longer than its silence is believed, so that no renewal finds it gone. */
     private static final long SPARE_LIFE_MILLIS = 3_600_000;
 
-    private LeaderArms() {}
+    private final ShardState state;
+    private final ArmPolicy policy;
+
+    LeaderArms(ShardState state) {
+        Contents contents = state.contents();
+        this.state = state;
+        this.policy = new ArmPolicy(
+                contents.kind(), contents.table(), contents.planner().demand(), contents.planner()::weightedStakesPerSecond);
+    }
 
     /** An arm, a cancel, or null for a plain read. */
-    static @Nullable ArmTerms choose(ShardState state, int slot, GatewayLink link, long wallMillis) {
+    @Nullable ArmTerms choose(int slot, GatewayLink link, double pollSeconds, long wallMillis) {
         Contents contents = state.contents();
         SensorTable table = contents.table();
         if (!table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING) || !link.canArm()) {
             return null;
         }
-        Terms terms = Arming.isArmable(table, slot)
-                ? new ArmPolicy(contents.kind(), table, contents.planner().demand())
-                        .choose(
-                                slot,
-                                state.arm(slot),
-                                contents.planner().price(),
-                                contents.search().evidence().maxAgeMillis(),
-                                wallMillis)
-                : null;
+        ArmPolicy.Setting setting = new ArmPolicy.Setting(
+                contents.planner().price(), contents.search().evidence().maxAgeMillis(), pollSeconds, link.capacityPerSecond());
+        Terms terms = Arming.isArmable(table, slot) ? policy.choose(slot, state.arm(slot), setting, wallMillis) : null;
         if (terms != null) {
             return ArmRows.stored(terms);
         }
@@ -50,7 +52,7 @@ final class LeaderArms {
     }
 
     /** An arm as it is sent. */
-    static Arm toSend(ShardState state, String id, ArmTerms terms) {
+    Arm toSend(String id, ArmTerms terms) {
         Contents contents = state.contents();
         int slot = contents.table().slotOf(id);
         long lifeMillis = ArmedOdds.lifeMillis(contents.search().evidence().maxAgeMillis());
@@ -58,7 +60,7 @@ final class LeaderArms {
                 .addAllEdges(terms.getEdgesList())
                 .setMostReports(terms.getMostReports())
                 .setGapMs(terms.getGapMs())
-                .setBurst(terms.getBurst())
+                .setBurst(terms.getBurst()).setPeriodMs(terms.getPeriodMs()).setLeap(terms.getLeap()).setLeapMs(Math.min(terms.getPeriodMs(), Terms.LEAP_MILLIS))
                 .setLifeMs((int) (lifeMillis + SPARE_LIFE_MILLIS))
                 .setTwoState(contents.kind().family() == Family.TWO_STATE)
                 .setTopic(contents.kind().name())
@@ -69,7 +71,7 @@ final class LeaderArms {
                 .build();
     }
 
-    static Watch watch(ShardState state) {
+    Watch watch() {
         return Watch.newBuilder()
                 .setTopic(state.contents().kind().name())
                 .setFromKey(state.contents().fromCell())
@@ -88,7 +90,7 @@ final class LeaderArms {
     }
 
     /** Whether the arm under which a crossing was made is still of use. */
-    static boolean isWanted(ShardState state, Crossing crossing, Arming.Fate fate) {
+    boolean isWanted(Crossing crossing, Arming.Fate fate) {
         if (fate == Arming.Fate.ORPHANED) {
             return false;
         }

@@ -80,6 +80,7 @@ public final class Prober implements Reads {
     private Contacts.Builder nextEntry = Contacts.newBuilder();
     private ShardState state;
     private SensorTable table;
+    private LeaderArms arms;
     private long settledMillis;
     /** Read once for each task: the planner asks about thousands of sensors in one. */
     private long nowMillis;
@@ -102,6 +103,7 @@ public final class Prober implements Reads {
         this.beat = beat;
         this.state = state;
         this.table = state.contents().table();
+        this.arms = new LeaderArms(state);
         this.clock = clock;
         this.port = port;
         this.topology = topology;
@@ -120,6 +122,7 @@ public final class Prober implements Reads {
     public void adopt(ShardState rebuilt) {
         state = rebuilt;
         table = rebuilt.contents().table();
+        arms = new LeaderArms(rebuilt);
         links.forgetNumbers();
         rebuilt.contents().planner().lead(clock.wallMillis());
     }
@@ -158,7 +161,7 @@ public final class Prober implements Reads {
                     .saved(
                             crossing.getReport().getId(),
                             crossing.getReport().getSeq(),
-                            LeaderArms.isWanted(state, crossing, fate));
+                            arms.isWanted(crossing, fate));
         }
     }
 
@@ -262,7 +265,7 @@ public final class Prober implements Reads {
                 .setPurpose(purpose.ordinal())
                 .setApp(askingApp)
                 .setChargedAtMs(clock.wallMillis());
-        ArmTerms arm = LeaderArms.choose(state, slot, link, clock.wallMillis());
+        ArmTerms arm = arms.choose(slot, link, topology.get().settings().qualityPollSeconds(), clock.wallMillis());
         nextEntry.addCharges(Charge.newBuilder().setId(id).setCharge(arm == null ? charge : charge.setArm(arm)));
         queueFlush();
         return true;
@@ -302,7 +305,7 @@ public final class Prober implements Reads {
             settlement.closeOverdue(state, uncommitted, nowMillis);
             nextEntry.addAllGateways(links.survey(state, nowMillis, clock.wallMillis()));
             if (table.mayHave(SensorTable.REPORTING)) {
-                links.watch(LeaderArms.watch(state), nowMillis);
+                links.watch(arms.watch(), nowMillis);
             }
             warnOfRationing();
         }
@@ -391,7 +394,7 @@ public final class Prober implements Reads {
                     .setBootId(charge.getBootId())
                     .setDeadlineMs(charge.getDeadlineMs());
             if (charge.hasArm()) {
-                probe.setArm(LeaderArms.toSend(state, id, charge.getArm()));
+                probe.setArm(arms.toSend(id, charge.getArm()));
             }
             byGateway
                     .computeIfAbsent(charge.getGateway(), _ -> new ArrayList<>())

@@ -23,11 +23,12 @@ public final class ArmRows {
                 .setMostReports(terms.mostReports())
                 .setGapMs(terms.gapMillis())
                 .setBurst(terms.burst())
+.setPeriodMs(terms.periodMillis()).setLeap(terms.leap())
                 .build();
     }
 
     static Terms terms(ArmTerms stored) {
-        return new Terms(stored.getEdgesList(), stored.getMostReports(), stored.getGapMs(), stored.getBurst());
+        return new Terms(stored.getEdgesList(), stored.getMostReports(), stored.getGapMs(), stored.getBurst(), stored.getPeriodMs(), stored.getLeap());
     }
 
     static Reporting.Builder read(SensorTable table, Arms arms, int slot) {
@@ -44,7 +45,7 @@ public final class ArmRows {
                 .setSeq(arm.seq())
                 .setLow(arm.low())
                 .setHigh(arm.high())
-                .setWordMs(arm.wordMillis())
+                .setWordMs(arm.wordMillis()).setByReport(arm.byReport()).setRushMs(arm.rushMillis())
                 .setSavedUpMs(arm.savedUpMillis())
                 .setBlindMs(arm.blindMillis())
                 .setCrowdedUntilMs(arm.crowdedUntilMillis())
@@ -67,11 +68,11 @@ public final class ArmRows {
                             arm.getSeq(),
                             arm.getLow(),
                             arm.getHigh(),
-                            arm.getWordMs(),
+                            arm.getWordMs(), arm.getByReport(),
                             arm.getSavedUpMs(),
                             arm.getBlindMs(),
                             arm.hasBlindSinceMs() ? arm.getBlindSinceMs() : HeldArm.WATCHED,
-                            arm.getCrowdedUntilMs(),
+                            arm.getCrowdedUntilMs(), arm.getRushMs(),
                             STATES[arm.getState()]));
         }
     }

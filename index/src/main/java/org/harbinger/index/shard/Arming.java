@@ -95,6 +95,7 @@ public final class Arming {
         HeldArm arm = HeldArm.confirmed(
                 terms, close.getSeq(), state.table.value(slot), atMillis, charge.getSkipped() > 0 ? before : null);
         arms.set(slot, behind(gateway, arm));
+        state.armedOdds.follow(slot);
     }
 
     static Fate cross(ShardState state, Crossing crossing) {
@@ -129,6 +130,7 @@ public final class Arming {
             HeldArm next = learnt ? arm.reported(table.value(slot), table.takenAtMillis(slot)) : arm;
             boolean goesOn = learnt && report.getHeld() == Held.HELD_ARMED && arm.numbers(report.getSeq());
             state.arms.set(slot, goesOn ? next : next.endedBy(report.getSeq()));
+            state.armedOdds.follow(slot);
         }
         return Fate.TAKEN;
     }
@@ -147,6 +149,9 @@ public final class Arming {
         boolean restarted = old != null && old.getBootId() != news.getBootId();
         SensorTable table = state.table;
         int number = table.gatewayIds().indexOf(news.getId());
+        if (news.getArmsLostMs() != 0) {
+            state.armLosses.forget(news.getId());
+        }
         if (old == null && news.getCondition() == Condition.CONDITION_HEARD) {
             return;
         }
@@ -155,7 +160,11 @@ public final class Arming {
                 table.setFlag(slot, SensorTable.CUT_OFF, isCutOff(news));
                 HeldArm arm = state.arms.get(slot);
                 if (arm != null) {
-                    state.arms.set(slot, restarted ? arm.ended(news.getSinceMs()) : behind(news, arm));
+                    HeldArm next = restarted ? arm.ended(news.getSinceMs()) : behind(news, arm);
+                    state.arms.set(slot, news.getRush() ? next.rushed(news.getAtMs()) : next);
+                    if (arm.wordMillis() < news.getArmsLostMs()) {
+                        state.distrustArm(slot);
+                    }
                 }
             }
         }

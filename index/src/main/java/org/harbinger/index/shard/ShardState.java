@@ -11,6 +11,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.core.arm.ArmedOdds;
 import org.harbinger.core.arm.Arms;
 import org.harbinger.core.arm.HeldArm;
+import org.harbinger.core.arm.LossWatch;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.ledger.Ledger;
@@ -59,6 +60,8 @@ public final class ShardState {
 
     final Arms arms = new Arms();
     final ArmedOdds armedOdds;
+    /** Not stored, so replicas may differ. Only the leader acts on it, and through the log. */
+    final LossWatch armLosses = new LossWatch();
     /** The leader's latest word on each gateway. */
     final Map<String, GatewayNews> gateways = new LinkedHashMap<>();
 
@@ -80,6 +83,8 @@ public final class ShardState {
         }
         ShardSearch search = new ShardSearch(table, new ServiceOdds(table, armedOdds));
         search.evidence().setStretch(armedOdds);
+        Planner planner = new Planner(kind, table, forecaster, search, random);
+        planner.setExposure(armedOdds::exposureMillis);
         ShardInfo info = header.getInfo();
         contents = new Contents(
                 kind,
@@ -89,7 +94,7 @@ public final class ShardState {
                 header.getOldestChange(),
                 table,
                 forecaster,
-                new Planner(kind, table, forecaster, search, random),
+planner,
                 search,
                 new Movers());
         if (!header.getForecaster().isEmpty()) {
@@ -118,6 +123,10 @@ public final class ShardState {
 
     public @Nullable HeldArm arm(int slot) {
         return arms.get(slot);
+    }
+
+    public LossWatch armLosses() {
+        return armLosses;
     }
 
     public GatewayNews gateway(String id) {

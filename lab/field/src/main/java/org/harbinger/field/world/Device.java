@@ -1,5 +1,6 @@
 package org.harbinger.field.world;
 
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Contact.Outcome;
@@ -16,8 +17,10 @@ import org.harbinger.protocol.wire.Arming;
 public final class Device {
     private static final int MOST_TRIES = 5;
     private static final int LEAST_ACK_WAIT_MILLIS = 2_000;
+    private static final int TIMER_SLACK_MILLIS = 100;
     private static final int STOCK_EDGES = 2;
     private static final long NOT_EARNING = Long.MAX_VALUE;
+    private static final long NO_LEAP = Long.MAX_VALUE;
     private static final double[] UNARMED = {};
 
     /** The sensors' own clock, which no fault stops. */
@@ -50,6 +53,15 @@ public final class Device {
     /** Rises to void the timer. */
     private int timer;
 
+    private long periodMillis;
+    private double leap;
+    private long leapMillis;
+    private double sampledValue;
+    /** Its periods count from this time. */
+    private long sentMillis;
+    /** When it is to report a leap, or {@link #NO_LEAP}. */
+    private long leapDueMillis = NO_LEAP;
+
     private long gapMillis;
     private int burst;
     /** The savings are one transmission for each gap since this time. */
@@ -81,6 +93,12 @@ public final class Device {
         seq = probeSeq;
         lastSeq = probeSeq + arm.getMostReports();
         sentValue = probe.outcome().isAnswered() ? probe.value() : world.truth().value(sensor, nowMillis);
+        sampledValue = sentValue;
+        sentMillis = nowMillis;
+        periodMillis = arm.getPeriodMs();
+        leap = stock ? 0 : arm.getLeap();
+        leapMillis = arm.getLeapMs();
+        leapDueMillis = NO_LEAP;
         gapMillis = arm.getGapMs();
         burst = stock ? 1 : arm.getBurst();
         spentUntilMillis = stock ? nowMillis : Math.min(spentUntilMillis, nowMillis);
@@ -104,21 +122,44 @@ public final class Device {
         long nowMillis = timers.nowMillis();
         double value = world.truth().value(sensor, nowMillis);
         boolean crossed = seq < lastSeq && hasCrossed(value);
+        if (!crossed) {
+            leapDueMillis = NO_LEAP;
+        } else if (leapDueMillis == NO_LEAP && leap > 0 && Math.abs(value - sampledValue) >= leap) {
+            leapDueMillis = nowMillis + new SplittableRandom(31 * nowMillis + sensor).nextLong(leapMillis + 1);
+        }
+        sampledValue = value;
+        long changeMillis = world.truth().nextChangeMillis(sensor, nowMillis);
         if (Double.isNaN(value)) {
             restart();
         } else if (tries == MOST_TRIES || (tries == 0 && seq == lastSeq)) {
             disarm();
         } else if (tries == 0 && !crossed) {
-            lookAt(world.truth().nextChangeMillis(sensor, nowMillis));
-        } else if (nowMillis < spentUntilMillis + gapMillis) {
-            lookAt(Math.min(spentUntilMillis + gapMillis, world.truth().nextChangeMillis(sensor, nowMillis)));
+            lookAt(changeMillis);
+        } else if (nowMillis < dueMillis(nowMillis)) {
+            lookAt(Math.min(dueMillis(nowMillis), changeMillis));
         } else {
             if (crossed) {
                 seq++;
                 sentValue = value;
+                sentMillis = nowMillis;
+                leapDueMillis = NO_LEAP;
             }
             transmit(nowMillis);
         }
+    }
+
+    /** When it may repeat its last report, or else make a new one. */
+    private long dueMillis(long nowMillis) {
+        long affordedMillis = spentUntilMillis + gapMillis;
+        if (tries > 0) {
+            return affordedMillis;
+        }
+        long reserveMillis = leap > 0 && burst > 1 ? gapMillis : 0;
+        long firstMillis = Math.max(sentMillis + periodMillis, affordedMillis + reserveMillis);
+        // A timer may fire a little late.
+        long sinceMillis = nowMillis - firstMillis - TIMER_SLACK_MILLIS;
+        long periods = periodMillis == 0 || sinceMillis < 0 ? 0 : Math.ceilDiv(sinceMillis, periodMillis);
+        return Math.min(firstMillis + periods * periodMillis, Math.max(leapDueMillis, affordedMillis));
     }
 
     private void transmit(long nowMillis) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.PriorityQueue;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -57,17 +58,16 @@ class DeviceTest implements Device.Timers {
 
     /** Arms a bay at time zero. The gateway answers what it hears with {@code answer}, or never if that is null. */
     private void arm(int bay, int gapMillis, @Nullable Boolean answer) {
+        arm(bay, Arm.newBuilder().setGapMs(gapMillis), answer);
+    }
+
+    private void arm(int bay, Arm.Builder terms, @Nullable Boolean answer) {
         tasks.clear();
         sent.clear();
         nowMillis = 0;
         Device device = new Device(WORLD, this, bay);
         device.take(
-                Arm.newBuilder()
-                        .addEdges(1)
-                        .setMostReports(63)
-                        .setGapMs(gapMillis)
-                        .setBurst(3)
-                        .build(),
+terms.addEdges(1).setMostReports(63).setBurst(3).build(),
                 100,
                 new Contact(Contact.Outcome.READING, WORLD.truth().value(bay, 0), 1),
                 (_, seq, report, reply) -> {
@@ -115,6 +115,34 @@ class DeviceTest implements Device.Timers {
                 }
             }
         }
+    }
+
+    @Test
+    void waitsForItsPeriodUnlessItHasLeapt() {
+        Arm.Builder hourly = Arm.newBuilder().setGapMs(1).setPeriodMs((int) HOUR).setLeapMs(8_000);
+        LongSummaryStatistics leapDelays = new LongSummaryStatistics();
+        int looks = 0;
+        for (int bay : bays()) {
+            arm(bay, hourly.clone().setLeap(2), true);
+            runUntil(12 * HOUR);
+            if (!sent.isEmpty()) {
+                assertThat(sent.getFirst().atMillis() % HOUR).isLessThanOrEqualTo(100);
+                looks++;
+            }
+
+            arm(bay, hourly.clone().setLeap(1), true);
+            runUntil(12 * HOUR);
+            long changeMillis = 0;
+            while (!sent.isEmpty() && WORLD.truth().value(bay, changeMillis) == WORLD.truth().value(bay, 0)) {
+                changeMillis = WORLD.truth().nextChangeMillis(bay, changeMillis);
+            }
+            if (!sent.isEmpty() && WORLD.truth().nextChangeMillis(bay, changeMillis) > changeMillis + 8_000) {
+                leapDelays.accept(sent.getFirst().atMillis() - changeMillis);
+            }
+        }
+        assertThat(looks).isGreaterThan(100);
+        assertThat(leapDelays.getMax()).isLessThanOrEqualTo(8_000);
+        assertThat(leapDelays.getAverage()).isBetween(3_000.0, 5_000.0);
     }
 
     @Test
