@@ -666,10 +666,11 @@ components:
         next_cursor: {type: [string, "null"]}
     PastHour:
       type: object
-      required: [contacts, complete]
+      required: [contacts, complete, armed]
       properties:
         contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: "Oldest first. One stays listed for an hour after its outcome."}
-        complete: {type: boolean, description: "False if some may be missing: records may have been lost, restarts leave a record's age in doubt, or the sensor's shard did not answer"}
+        complete: {type: boolean, description: "False if some may be missing: records may have been lost, restarts leave a record's age in doubt, the sensor's shard did not answer, or it was armed"}
+        armed: {type: boolean, description: "It may have held an arm within the hour. A report is then listed once however often it was sent, and not at all if it was lost or overtaken."}
     Contact:
       type: object
       required: [seq, at, gateway, purpose, app, result, value]
@@ -677,7 +678,7 @@ components:
         seq: {type: integer}
         at: {type: string, format: date-time}
         gateway: {type: string}
-        purpose: {enum: [query, verify, ahead, audit, learn, sentinel, retry, renew]}
+        purpose: {enum: [query, verify, ahead, audit, learn, sentinel, retry, renew, report]}
         app: {type: [string, "null"], description: "The key whose query first asked for it, or (anonymous) or (operator). Null if no query waited."}
         result: {enum: [reading, stale-reading, no-reply, out-of-service, unknown], description: "unknown if the probe is still out, or its outcome was lost"}
         value: {type: [number, "null"]}

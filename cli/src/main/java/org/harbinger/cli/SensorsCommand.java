@@ -132,7 +132,11 @@ final class SensorsCommand {
         JsonNode pastHour = cluster.call("GET", pathOf(id) + "/contacts", null);
         Table.of(pastHour.path("contacts"), "at", "seq", "purpose", "app", "gateway", "result", "value")
                 .print();
-        if (!pastHour.path("complete").asBoolean()) {
+        if (pastHour.path("armed").asBoolean()) {
+            System.err.println(
+                    "Some contacts may be missing: the sensor was armed, and its repeats and lost reports leave"
+                            + " no record. Its arm keeps them within its budget.");
+        } else if (!pastHour.path("complete").asBoolean()) {
             System.err.println(
                     "Some contacts may be missing: servers are silent, or may have lost records within the hour.");
         }

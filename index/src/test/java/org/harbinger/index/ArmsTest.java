@@ -255,7 +255,9 @@ class ArmsTest {
     }
 
     private Contact.History pastHour() {
-        return cluster.await(cluster.node().audit().pastHour("d", cluster.await(cluster.registry().charges("d"))));
+        return cluster.await(cluster.node()
+                .audit()
+                .pastHour("d", cluster.await(cluster.registry().charges("d"))));
     }
 
     private void restartGateway() {

@@ -47,7 +47,7 @@ class AuditTest {
     void shouldNotCallItselfCompleteWithANumberUnaccountedFor() {
         long lastSeq = pastHour().contacts().getLast().seq();
 
-        assertThat(pastHour(new Charges(lastSeq + 1, null)).complete()).isFalse();
+        assertThat(pastHour(new Charges(lastSeq + 1, null, false)).complete()).isFalse();
         assertThat(pastHour(null).complete()).isFalse();
     }
 
@@ -75,7 +75,7 @@ class AuditTest {
         long lastSeq = pastHour().contacts().getLast().seq();
 
         assertThat(pastHour().complete()).isTrue();
-        assertThat(pastHour(new Charges(lastSeq + 1, null)).complete()).isFalse();
+        assertThat(pastHour(new Charges(lastSeq + 1, null, false)).complete()).isFalse();
         assertThat(pastHour(null).complete()).isFalse();
     }
 

@@ -39,7 +39,8 @@ class OutcomesTest {
 
             cluster.sim.runFor(cluster.replyDelay.plusMillis(230).plusNanos(probe.nanos() - cluster.sim.nowNanos()));
 
-            assertThat(cluster.await(cluster.registry().charges(dock.id()))).isEqualTo(new Charges(probe.seq(), null));
+            assertThat(cluster.await(cluster.registry().charges(dock.id())))
+                    .isEqualTo(new Charges(probe.seq(), null, false));
         }
     }
 }

@@ -79,7 +79,13 @@ public final class ArmPolicy {
             // A new shard has yet to learn its demand, and a cancel is dear to undo.
             return held == null || !held.wasWatched() || held.terms().mostReports() == 1
                     ? null
-                    : new Terms(held.terms().edges(), 1, leastGapMillis, burst, periodMillis, held.terms().leap());
+                    : new Terms(
+                            held.terms().edges(),
+                            1,
+                            leastGapMillis,
+                            burst,
+                            periodMillis,
+                            held.terms().leap());
         }
         List<Double> edges = nearestFirst(asked, table.value(slot));
         double leap = leapOver(edges);

@@ -81,18 +81,21 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
         } else {
             risk = watchedRisk(arm, plainRisk, exit, nowMillis);
             if (plainRisk > LEAST_RISK_IN_A_CROWD && arm.isAfterRush(nowMillis)) {
-                float leftBefore = asked.chanceOfLeaving(plain, slot, nowMillis - arm.terms().periodMillis());
+                float leftBefore = asked.chanceOfLeaving(
+                        plain, slot, nowMillis - arm.terms().periodMillis());
                 risk = Math.max(risk, movingRisk(arm, plainRisk, inside ? leftBefore : 1 - leftBefore, nowMillis));
             }
         }
-        return Math.max(Math.max(Math.min(LEAST_RISK, plainRisk), risk), LEAST_RISK_IN_A_CROWD * yetToLook(arm, nowMillis));
+        return Math.max(
+                Math.max(Math.min(LEAST_RISK, plainRisk), risk), LEAST_RISK_IN_A_CROWD * yetToLook(arm, nowMillis));
     }
 
     private float watchedRisk(HeldArm arm, float plainRisk, Exit exit, long nowMillis) {
         float unheard = unheard(arm, nowMillis);
         float ifUnheard = nowMillis < arm.crowdedUntilMillis() ? LEAST_RISK_IN_A_CROWD : Reliability.LEAST_RISK_IF_LOST;
         float lost = reliability.chanceOfLoss(arm, nowMillis);
-        float ifHeard = lost * Reliability.riskIfLost(plainRisk) + (1 - lost) * lateRisk(arm, plainRisk, exit, nowMillis);
+        float ifHeard =
+                lost * Reliability.riskIfLost(plainRisk) + (1 - lost) * lateRisk(arm, plainRisk, exit, nowMillis);
         return unheard * Math.max(plainRisk, ifUnheard) + (1 - unheard) * ifHeard;
     }
 
@@ -100,11 +103,14 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
     private float lateRisk(HeldArm arm, float plainRisk, Exit exit, long nowMillis) {
         // The first look after a mute was at a known time. Later, a device's periods drift.
         float sinceMillis = (float) (nowMillis - arm.mutedUntilMillis());
-        float unseen = sinceMillis < arm.terms().periodMillis() ? sinceMillis / arm.terms().periodMillis() : 0.5f;
+        float unseen = sinceMillis < arm.terms().periodMillis()
+                ? sinceMillis / arm.terms().periodMillis()
+                : 0.5f;
         float onItsWay = DELAY_MILLIS / arm.ageMillis(nowMillis) + (arm.hasNoSpare(nowMillis) ? LOST_WITH_NO_SPARE : 0);
         return Math.min(
                 Math.max(0.5f, plainRisk),
-                unseen * reliability.riskInAPeriod(arm, plainRisk, exit, nowMillis) + Math.min(1, onItsWay) * plainRisk);
+                unseen * reliability.riskInAPeriod(arm, plainRisk, exit, nowMillis)
+                        + Math.min(1, onItsWay) * plainRisk);
     }
 
     /** While values are on the move, the forecast's risk may all have come within the last period. */
@@ -117,7 +123,8 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
 
     /** The chance that a report was made, and its gateway missed it. */
     private static float unheard(HeldArm arm, long nowMillis) {
-        return Math.min(1, (float) arm.blindMillisAt(nowMillis) / arm.ageMillis(nowMillis) + lostToCrowds(arm, nowMillis));
+        return Math.min(
+                1, (float) arm.blindMillisAt(nowMillis) / arm.ageMillis(nowMillis) + lostToCrowds(arm, nowMillis));
     }
 
     private static float lostToCrowds(HeldArm arm, long nowMillis) {
@@ -152,7 +159,8 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
         float lasting = reliability.chanceOfLoss(arm, nowMillis) + unheard(arm, nowMillis);
         float late = (DELAY_MILLIS + (float) arm.terms().periodMillis() / 2) / arm.ageMillis(nowMillis);
         float share = lasting / (lasting + late + yetToLook(arm, nowMillis));
-        return Math.min(ageMillis, (long) (share * (float) ageMillis) + arm.terms().periodMillis() / 2);
+        return Math.min(
+                ageMillis, (long) (share * (float) ageMillis) + arm.terms().periodMillis() / 2);
     }
 
     /**
@@ -202,7 +210,8 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
         }
         if (arm.state() == HeldArm.State.USED_UP) {
             // It flutters, and what is known of such forecasts reaches no further than a gap. So it is soon armed anew.
-            return Math.min(maxAgeMillis, Math.max(arm.terms().gapMillis(), arm.terms().periodMillis()));
+            return Math.min(
+                    maxAgeMillis, Math.max(arm.terms().gapMillis(), arm.terms().periodMillis()));
         }
         Band asked = Band.of(range, kind);
         if (!arm.isInside(asked) && !arm.isOutside(asked)) {

@@ -51,7 +51,19 @@ public record HeldArm(
         long savedUpMillis = atMillis + (long) (Math.min(lacking, terms.burst()) * terms.gapMillis());
         Band band = terms.bandOf(value);
         long rushMillis = before == null ? 0 : before.rushMillis;
-        return new HeldArm(terms, seq, band.low(), band.high(), atMillis, false, savedUpMillis, 0, WATCHED, 0, rushMillis, State.LIVE);
+        return new HeldArm(
+                terms,
+                seq,
+                band.low(),
+                band.high(),
+                atMillis,
+                false,
+                savedUpMillis,
+                0,
+                WATCHED,
+                0,
+                rushMillis,
+                State.LIVE);
     }
 
     /** The sensor has reported a value. */
@@ -66,12 +78,12 @@ public record HeldArm(
                 band.low(),
                 band.high(),
                 atMillis,
-true,
+                true,
                 savedUp,
                 0,
                 since,
                 crowdedUntilMillis == STILL ? STILL : 0,
-rushMillis,
+                rushMillis,
                 state);
     }
 
@@ -96,7 +108,13 @@ rushMillis,
                 seq,
                 Double.NEGATIVE_INFINITY,
                 Double.POSITIVE_INFINITY,
-atMillis, false, savedUpMillis, 0, atMillis, 0, 0,
+                atMillis,
+                false,
+                savedUpMillis,
+                0,
+                atMillis,
+                0,
+                0,
                 State.ENDED);
     }
 
@@ -125,7 +143,18 @@ atMillis, false, savedUpMillis, 0, atMillis, 0, 0,
 
     private HeldArm with(long blind, long blindSince, long crowdedUntil, long rush, State next) {
         return new HeldArm(
-                terms, seq, low, high, wordMillis, byReport, savedUpMillis, blind, blindSince, crowdedUntil, rush, next);
+                terms,
+                seq,
+                low,
+                high,
+                wordMillis,
+                byReport,
+                savedUpMillis,
+                blind,
+                blindSince,
+                crowdedUntil,
+                rush,
+                next);
     }
 
     /** Whether the sensor's silence since its last word has told anything. */

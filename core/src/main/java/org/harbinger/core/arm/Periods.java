@@ -41,8 +41,9 @@ final class Periods {
             survey(nowMillis);
         }
         double evenSeconds = Math.min(pollSeconds / 2, sensors[gateway] / (CAPACITY_SHARE * gatewayPerSecond));
-        double overUsual =
-                roots[gateway] > 0 ? Math.sqrt(stakesPerSecond.applyAsDouble(slot)) * asked[gateway] / roots[gateway] : 1;
+        double overUsual = roots[gateway] > 0
+                ? Math.sqrt(stakesPerSecond.applyAsDouble(slot)) * asked[gateway] / roots[gateway]
+                : 1;
         double seconds = evenSeconds * Math.clamp(1 / overUsual, LEAST_FACTOR, MOST_FACTOR);
         return seconds < LEAST_SECONDS ? 0 : 1000 << Math.getExponent(seconds * Math.sqrt(2));
     }

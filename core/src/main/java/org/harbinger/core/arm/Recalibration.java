@@ -56,7 +56,7 @@ final class Recalibration {
         double logOdds = StrictMath.log(risk / (1 - risk));
         double logAge = StrictMath.log(Math.max(LEAST_AGE_MILLIS, ageMillis) / USUAL_AGE_MILLIS);
         int way = exit.way();
-return new double[] {logOdds, 1, way, logAge, way * logAge, exit.place(), way * exit.place()};
+        return new double[] {logOdds, 1, way, logAge, way * logAge, exit.place(), way * exit.place()};
     }
 
     private double chance(double[] features) {

@@ -53,12 +53,19 @@ class ArmPolicyTest {
     void sensorsThatShareAGatewayTakeTurnsAndTheMostAskedWaitLeast() {
         SensorTable table = new SensorTable(1);
         for (int n = 0; n <= 200; n++) {
-            table.add(Sensor.of("s" + n, "bike-dock", n < 200 ? "busy" : "lone", 1, 1).withReports(true), 1);
+            table.add(
+                    Sensor.of("s" + n, "bike-dock", n < 200 ? "busy" : "lone", 1, 1)
+                            .withReports(true),
+                    1);
         }
         Periods periods = new Periods(table, slot -> 1.0 + slot * slot);
-        int[] millis = IntStream.rangeClosed(0, 200).map(slot -> periods.millis(slot, 50, 121, 0)).toArray();
+        int[] millis = IntStream.rangeClosed(0, 200)
+                .map(slot -> periods.millis(slot, 50, 121, 0))
+                .toArray();
 
-        double ifAllCrossPerSecond = IntStream.range(0, 200).mapToDouble(slot -> 1000.0 / millis[slot]).sum();
+        double ifAllCrossPerSecond = IntStream.range(0, 200)
+                .mapToDouble(slot -> 1000.0 / millis[slot])
+                .sum();
         assertThat(ifAllCrossPerSecond).isBetween(4.0, 6.5);
         assertThat(millis[199]).isLessThan(millis[0]);
         assertThat(millis[200]).isZero();

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class ArmedOddsTest implements ShardSearch.Odds {
     private static final int GAP_MILLIS = 300_000;
     private static final long HOUR_MILLIS = 3_600_000;
-    private static final HeldArm ARM = HeldArm.confirmed(new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 0, 0), 1, 7, 0, null);
+    private static final HeldArm ARM =
+            HeldArm.confirmed(new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 0, 0), 1, 7, 0, null);
 
     private final Arms arms = new Arms();
     private final ArmedOdds odds = new ArmedOdds(Kind.BIKE_DOCK, arms, this);

@@ -22,6 +22,16 @@ public record Contact(
         UNKNOWN
     }
 
-    /** A sensor's contacts, oldest first. {@code complete} is false if some may be missing. */
-    public record History(List<Contact> contacts, boolean complete) {}
+    /**
+     * A sensor's contacts, oldest first.
+     *
+     * @param allRecords false if the servers may have lost the records of some
+     * @param armed whether it may have held an arm. Its repeats, and its reports that were lost or overtaken, leave no record.
+     */
+    public record History(List<Contact> contacts, boolean allRecords, boolean armed) {
+        /** Whether no contact can be missing. */
+        public boolean complete() {
+            return allRecords && !armed;
+        }
+    }
 }

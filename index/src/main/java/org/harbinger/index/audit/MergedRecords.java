@@ -64,7 +64,10 @@ final class MergedRecords {
                 .filter(record -> record.getClose().getEnding() != Ending.ENDING_NOT_SENT)
                 .map(MergedRecords::contactOf)
                 .toList();
-        return new Contact.History(contacts, charges != null && isWhole(charges.lastSeq()));
+        // An arm that has ended within the hour did so by a probe, which left room for its reports.
+        boolean armed = (charges != null && charges.mayHoldArm())
+                || listed.values().stream().anyMatch(record -> record.getSkipped() > 0);
+        return new Contact.History(contacts, charges != null && isWhole(charges.lastSeq()), armed);
     }
 
     /**

@@ -41,7 +41,10 @@ final class Registrations {
     }
 
     static Charges charges(Carried state) {
-        return new Charges(state.getLastSeq(), state.hasOpenCharge() ? state.getOpenCharge() : null);
+        return new Charges(
+                state.getLastSeq(),
+                state.hasOpenCharge() ? state.getOpenCharge() : null,
+                state.getReporting().getMayHoldArm());
     }
 
     static Registered registered(String kind, SensorDetail detail) {

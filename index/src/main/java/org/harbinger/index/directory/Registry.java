@@ -68,8 +68,9 @@ public interface Registry {
      *
      * @param lastSeq the number of the last one, or 0
      * @param open that charge, if its outcome is not in
+     * @param mayHoldArm whether the sensor may be reporting, which no charge shows
      */
-    record Charges(long lastSeq, @Nullable OpenCharge open) {}
+    record Charges(long lastSeq, @Nullable OpenCharge open, boolean mayHoldArm) {}
 
     /** One sensor's model, in the forecaster's format. */
     record ModelUpload(String id, ByteString model) {}

@@ -50,13 +50,19 @@ final class GatewayLinks {
             long bootId = link.bootId() != 0 ? link.bootId() : known.getBootId();
             boolean rush = link.takeRush() && state.contents().table().mayHave(SensorTable.REPORTING);
             long armsLostMillis = state.armLosses().lostByMillis(link.id());
-            if (condition != null && (rush || armsLostMillis != 0 || condition != known.getCondition() || bootId != known.getBootId())) {
+            if (condition != null
+                    && (rush
+                            || armsLostMillis != 0
+                            || condition != known.getCondition()
+                            || bootId != known.getBootId())) {
                 news.add(GatewayNews.newBuilder()
                         .setId(link.id())
                         .setBootId(bootId)
                         .setCondition(condition)
                         .setSinceMs(wallMillis - link.unheardMillis(known.getBootId(), nowMillis))
-                        .setAtMs(wallMillis).setRush(rush).setArmsLostMs(armsLostMillis)
+                        .setAtMs(wallMillis)
+                        .setRush(rush)
+                        .setArmsLostMs(armsLostMillis)
                         .build());
             }
         }

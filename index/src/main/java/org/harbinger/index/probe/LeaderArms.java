@@ -32,18 +32,25 @@ final class LeaderArms {
         Contents contents = state.contents();
         this.state = state;
         this.policy = new ArmPolicy(
-                contents.kind(), contents.table(), contents.planner().demand(), contents.planner()::weightedStakesPerSecond);
+                contents.kind(),
+                contents.table(),
+                contents.planner().demand(),
+                contents.planner()::weightedStakesPerSecond);
     }
 
     /** An arm, a cancel, or null for a plain read. */
-    @Nullable ArmTerms choose(int slot, GatewayLink link, double pollSeconds, long wallMillis) {
+    @Nullable
+    ArmTerms choose(int slot, GatewayLink link, double pollSeconds, long wallMillis) {
         Contents contents = state.contents();
         SensorTable table = contents.table();
         if (!table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING) || !link.canArm()) {
             return null;
         }
         ArmPolicy.Setting setting = new ArmPolicy.Setting(
-                contents.planner().price(), contents.search().evidence().maxAgeMillis(), pollSeconds, link.capacityPerSecond());
+                contents.planner().price(),
+                contents.search().evidence().maxAgeMillis(),
+                pollSeconds,
+                link.capacityPerSecond());
         Terms terms = Arming.isArmable(table, slot) ? policy.choose(slot, state.arm(slot), setting, wallMillis) : null;
         if (terms != null) {
             return ArmRows.stored(terms);
@@ -60,7 +67,10 @@ final class LeaderArms {
                 .addAllEdges(terms.getEdgesList())
                 .setMostReports(terms.getMostReports())
                 .setGapMs(terms.getGapMs())
-                .setBurst(terms.getBurst()).setPeriodMs(terms.getPeriodMs()).setLeap(terms.getLeap()).setLeapMs(Math.min(terms.getPeriodMs(), Terms.LEAP_MILLIS))
+                .setBurst(terms.getBurst())
+                .setPeriodMs(terms.getPeriodMs())
+                .setLeap(terms.getLeap())
+                .setLeapMs(Math.min(terms.getPeriodMs(), Terms.LEAP_MILLIS))
                 .setLifeMs((int) (lifeMillis + SPARE_LIFE_MILLIS))
                 .setTwoState(contents.kind().family() == Family.TWO_STATE)
                 .setTopic(contents.kind().name())

@@ -158,10 +158,7 @@ public final class Prober implements Reads {
     public void crossed(Crossing crossing, Arming.Fate fate) {
         if (fate != Arming.Fate.DEFERRED) {
             links.to(crossing.getGateway(), nowMillis)
-                    .saved(
-                            crossing.getReport().getId(),
-                            crossing.getReport().getSeq(),
-                            arms.isWanted(crossing, fate));
+                    .saved(crossing.getReport().getId(), crossing.getReport().getSeq(), arms.isWanted(crossing, fate));
         }
     }
 

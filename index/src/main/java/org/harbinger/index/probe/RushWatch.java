@@ -22,7 +22,8 @@ final class RushWatch {
     void note(long reports, long millis) {
         double seconds = (double) millis / 1000;
         // The first few reports are all that is known of the usual rate.
-        double usualPerSecond = recentSeconds > 0 ? recentReports / recentSeconds : (double) reports / Math.max(1, seconds);
+        double usualPerSecond =
+                recentSeconds > 0 ? recentReports / recentSeconds : (double) reports / Math.max(1, seconds);
         double allowed = (TIMES_USUAL * usualPerSecond + LEAST_PER_SECOND) * seconds;
         excess = Math.clamp(excess + (double) reports - allowed, 0, ALARM_REPORTS);
         untold |= !rushing && excess == ALARM_REPORTS;

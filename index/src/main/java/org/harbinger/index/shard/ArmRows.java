@@ -23,12 +23,19 @@ public final class ArmRows {
                 .setMostReports(terms.mostReports())
                 .setGapMs(terms.gapMillis())
                 .setBurst(terms.burst())
-.setPeriodMs(terms.periodMillis()).setLeap(terms.leap())
+                .setPeriodMs(terms.periodMillis())
+                .setLeap(terms.leap())
                 .build();
     }
 
     static Terms terms(ArmTerms stored) {
-        return new Terms(stored.getEdgesList(), stored.getMostReports(), stored.getGapMs(), stored.getBurst(), stored.getPeriodMs(), stored.getLeap());
+        return new Terms(
+                stored.getEdgesList(),
+                stored.getMostReports(),
+                stored.getGapMs(),
+                stored.getBurst(),
+                stored.getPeriodMs(),
+                stored.getLeap());
     }
 
     static Reporting.Builder read(SensorTable table, Arms arms, int slot) {
@@ -45,7 +52,9 @@ public final class ArmRows {
                 .setSeq(arm.seq())
                 .setLow(arm.low())
                 .setHigh(arm.high())
-                .setWordMs(arm.wordMillis()).setByReport(arm.byReport()).setRushMs(arm.rushMillis())
+                .setWordMs(arm.wordMillis())
+                .setByReport(arm.byReport())
+                .setRushMs(arm.rushMillis())
                 .setSavedUpMs(arm.savedUpMillis())
                 .setBlindMs(arm.blindMillis())
                 .setCrowdedUntilMs(arm.crowdedUntilMillis())
@@ -68,11 +77,13 @@ public final class ArmRows {
                             arm.getSeq(),
                             arm.getLow(),
                             arm.getHigh(),
-                            arm.getWordMs(), arm.getByReport(),
+                            arm.getWordMs(),
+                            arm.getByReport(),
                             arm.getSavedUpMs(),
                             arm.getBlindMs(),
                             arm.hasBlindSinceMs() ? arm.getBlindSinceMs() : HeldArm.WATCHED,
-                            arm.getCrowdedUntilMs(), arm.getRushMs(),
+                            arm.getCrowdedUntilMs(),
+                            arm.getRushMs(),
                             STATES[arm.getState()]));
         }
     }

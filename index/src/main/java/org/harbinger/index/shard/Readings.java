@@ -35,7 +35,8 @@ final class Readings {
         contents.planner().onOutcome(slot, value, takenMillis);
         HeldArm arm = state.arms.get(slot);
         if (arm != null && arm.wasWatched()) {
-            state.armLosses.note(charge.getGateway(), state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
+            state.armLosses.note(
+                    charge.getGateway(), state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
             contents.forecaster().observe(slot, value, takenMillis);
         } else {
             contents.forecaster().learn(slot, value, takenMillis);

@@ -94,7 +94,7 @@ public final class ShardState {
                 header.getOldestChange(),
                 table,
                 forecaster,
-planner,
+                planner,
                 search,
                 new Movers());
         if (!header.getForecaster().isEmpty()) {

@@ -50,7 +50,7 @@ public final class SensorRoutes {
             Contact.Result result,
             @Nullable Double value) {}
 
-    private record PastHour(List<ContactView> contacts, boolean complete) {}
+    private record PastHour(List<ContactView> contacts, boolean complete, boolean armed) {}
 
     private final Registry registry;
     private final ContactAudit audit;
@@ -165,7 +165,7 @@ public final class SensorRoutes {
                         contact.result(),
                         Double.isNaN(contact.value()) ? null : contact.value()))
                 .toList();
-        return new PastHour(contacts, history.complete());
+        return new PastHour(contacts, history.complete(), history.armed());
     }
 
     private SensorEstimate estimate(Request request) {

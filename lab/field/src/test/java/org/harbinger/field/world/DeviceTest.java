@@ -67,7 +67,7 @@ class DeviceTest implements Device.Timers {
         nowMillis = 0;
         Device device = new Device(WORLD, this, bay);
         device.take(
-terms.addEdges(1).setMostReports(63).setBurst(3).build(),
+                terms.addEdges(1).setMostReports(63).setBurst(3).build(),
                 100,
                 new Contact(Contact.Outcome.READING, WORLD.truth().value(bay, 0), 1),
                 (_, seq, report, reply) -> {
@@ -119,7 +119,8 @@ terms.addEdges(1).setMostReports(63).setBurst(3).build(),
 
     @Test
     void waitsForItsPeriodUnlessItHasLeapt() {
-        Arm.Builder hourly = Arm.newBuilder().setGapMs(1).setPeriodMs((int) HOUR).setLeapMs(8_000);
+        Arm.Builder hourly =
+                Arm.newBuilder().setGapMs(1).setPeriodMs((int) HOUR).setLeapMs(8_000);
         LongSummaryStatistics leapDelays = new LongSummaryStatistics();
         int looks = 0;
         for (int bay : bays()) {
@@ -133,7 +134,8 @@ terms.addEdges(1).setMostReports(63).setBurst(3).build(),
             arm(bay, hourly.clone().setLeap(1), true);
             runUntil(12 * HOUR);
             long changeMillis = 0;
-            while (!sent.isEmpty() && WORLD.truth().value(bay, changeMillis) == WORLD.truth().value(bay, 0)) {
+            while (!sent.isEmpty()
+                    && WORLD.truth().value(bay, changeMillis) == WORLD.truth().value(bay, 0)) {
                 changeMillis = WORLD.truth().nextChangeMillis(bay, changeMillis);
             }
             if (!sent.isEmpty() && WORLD.truth().nextChangeMillis(bay, changeMillis) > changeMillis + 8_000) {
