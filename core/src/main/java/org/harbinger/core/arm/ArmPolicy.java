@@ -95,7 +95,7 @@ public final class ArmPolicy {
         }
         // Whole gaps, so that arms can share their terms.
         double gaps = Math.min(paybackMillis, (double) setting.maxAgeMillis()) / leastGapMillis;
-        int waitMillis = gaps < LEAST_SAVING_GAPS ? periodMillis : (int) gaps * leastGapMillis;
+        int waitMillis = gaps < LEAST_SAVING_GAPS ? periodMillis : leastGapMillis * (int) gaps;
         return new Terms(edges, Terms.MOST_REPORTS, leastGapMillis, burst, waitMillis, leap);
     }
 
