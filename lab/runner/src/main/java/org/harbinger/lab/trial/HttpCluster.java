@@ -130,13 +130,15 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     }
 
     private Searcher newSearcher(@Nullable String apiKey, boolean judged) {
-        boolean plain = sending.client() == Sending.Client.PLAIN;
+        boolean plain = sending.client() != Sending.Client.JAVA;
+        int connections = Math.ceilDiv(MOST_CONNECTIONS, sending.threads());
+        int mostUnderWay = sending.client() == Sending.Client.PLAIN_UNQUEUED ? connections : Integer.MAX_VALUE;
         Supplier<Transport> newTransport = () -> {
-            Transport http = new HttpTransport(!plain, null, Math.ceilDiv(MOST_CONNECTIONS, sending.threads()));
+            Transport http = new HttpTransport(!plain, null, connections);
             return judged || sending.format() != Format.JSON ? http : new Skimming(http);
         };
         return plain
-                ? new PlainSearcher(urls, apiKey, sending, newTransport)
+                ? new PlainSearcher(urls, apiKey, sending, mostUnderWay, newTransport)
                 : new JavaSearcher(
                         HarbingerClient.to(urls)
                                 .format(sending.format())

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
 import org.harbinger.client.Arrival;
 import org.harbinger.client.transport.Line;
 import org.harbinger.client.transport.Transport;
@@ -25,15 +26,19 @@ import org.jspecify.annotations.Nullable;
 final class PlainSearcher implements Searcher {
     private static final long TIMEOUT_NANOS = (Query.MAX_WAIT_MILLIS + 2_000) * 1_000_000L;
     private static final long SWEEP_PERIOD_NANOS = 10_000_000;
+    private static final Refusal ALL_BUSY = new Refusal(Refusal.Code.UNAVAILABLE, "every connection is busy");
 
     private final List<URI> servers;
     private final Format format;
+    private final int mostUnderWay;
     private final Map<String, String> headers = new LinkedHashMap<>();
     private final List<Lane> lanes;
 
-    PlainSearcher(List<String> urls, @Nullable String apiKey, Sending sending, Supplier<Transport> newTransport) {
+    /** {@code mostUnderWay} is for each thread and server. */
+    PlainSearcher(List<String> urls, @Nullable String apiKey, Sending sending, int mostUnderWay, Supplier<Transport> newTransport) {
         servers = urls.stream().map(URI::create).toList();
         format = sending.format();
+        this.mostUnderWay = mostUnderWay;
         headers.put("accept", format.mediaType());
         if (apiKey != null) {
             headers.put("x-api-key", apiKey);
@@ -51,7 +56,7 @@ final class PlainSearcher implements Searcher {
     public CompletableFuture<Arrival> search(int user, Query page) {
         Lane lane = lanes.get(Math.floorMod(user, lanes.size()));
         CompletableFuture<Arrival> result = new CompletableFuture<>();
-        lane.transport.execute(() -> lane.underWay.add(new Search(lane, page, result)));
+        lane.transport.execute(() -> lane.send(page, result));
         return result;
     }
 
@@ -64,6 +69,7 @@ final class PlainSearcher implements Searcher {
         final Transport transport;
         final List<Line> lines;
         final Deque<Search> underWay = new ArrayDeque<>();
+        final int[] underWayTo = new int[servers.size()];
 
         Lane(Transport transport) {
             this.transport = transport;
@@ -71,6 +77,16 @@ final class PlainSearcher implements Searcher {
                     .map(server -> transport.lineTo(server, () -> {}))
                     .toList();
             transport.execute(this::sweep);
+        }
+
+        void send(Query page, CompletableFuture<Arrival> result) {
+            int server = transport.random().nextInt(servers.size());
+            if (underWayTo[server] < mostUnderWay) {
+                underWayTo[server]++;
+                underWay.add(new Search(this, server, page, result));
+            } else {
+                result.completeExceptionally(ALL_BUSY);
+            }
         }
 
         private void sweep() {
@@ -83,15 +99,17 @@ final class PlainSearcher implements Searcher {
     }
 
     private final class Search implements Line.Listener {
+        private final Lane lane;
         private final int server;
         private final long sentNanos;
         private final Line.Exchange exchange;
         /** Null once it is complete, so that the queue of searches holds no answers. */
         private @Nullable CompletableFuture<Arrival> result;
 
-        Search(Lane lane, Query page, CompletableFuture<Arrival> result) {
+        Search(Lane lane, int server, Query page, CompletableFuture<Arrival> result) {
             this.result = result;
-            server = lane.transport.random().nextInt(servers.size());
+            this.lane = lane;
+            this.server = server;
             sentNanos = lane.transport.monotonicNanos();
             exchange = lane.lines.get(server).send(Line.Message.get(SearchUrl.of(page), headers), this);
         }
@@ -126,6 +144,7 @@ final class PlainSearcher implements Searcher {
         private CompletableFuture<Arrival> take() {
             CompletableFuture<Arrival> taken = Objects.requireNonNull(result);
             result = null;
+            lane.underWayTo[server]--;
             return taken;
         }
     }
