@@ -75,6 +75,20 @@ test("settles for an incomplete answer after one other opinion", async (context)
   assert.deepEqual(asked, [0, 1]);
 });
 
+test("a repeat of a search that may wait never becomes one that may not", async (context) => {
+  /** @type {Behaviour} */
+  const late = (response, request) => void setTimeout(() => incomplete(response, request), 20);
+  let repeat = "";
+  /** @type {Behaviour} */
+  const noting = (response, request) => {
+    repeat = request.url ?? "";
+    good(response, request);
+  };
+  const { client } = await cluster(context, [late, noting]);
+  await client.search({ ...QUERY, wait_ms: 5 });
+  assert.match(repeat, /wait_ms=1$/);
+});
+
 test("adds little to servers that are all failing", async (context) => {
   const failing = replies({ detail: "no leader" }, 503);
   const { client, asked } = await cluster(context, [failing, failing, failing], { timeoutMs: 500 });

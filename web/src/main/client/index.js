@@ -27,9 +27,14 @@ export class HarbingerClient {
    */
   async search(query, { signal } = {}) {
     const waitMs = query.wait_ms ?? (query.mode === "count" ? 0 : 1000);
-    /** @param {number} spentMs */
+    /**
+     * A repeat waits for what is left, but never for 0: that is another search, which takes forecasts for readings.
+     * @param {number} spentMs
+     */
     const path = (spentMs) =>
-      searchPath(spentMs === 0 ? query : { ...query, wait_ms: Math.max(0, Math.floor(waitMs - spentMs)) });
+      searchPath(
+        spentMs === 0 || waitMs === 0 ? query : { ...query, wait_ms: Math.max(1, Math.floor(waitMs - spentMs)) },
+      );
     const ticket = this.#delivery.begin();
     try {
       const { body, sentMs } = await this.#servers.get({ path, waitMs, isComplete, signal });

@@ -85,7 +85,7 @@ public final class HarbingerClient implements AutoCloseable {
                 + (range == null ? "" : "?" + SearchUrl.bounds(range).substring(1));
         Request<SensorEstimate> request = new Request<>(
                 Request.Kind.READ,
-                spentNanos -> new Line.Message("GET", target, searchHeaders, new byte[0]),
+                waitMillis -> new Line.Message("GET", target, searchHeaders, new byte[0]),
                 0,
                 (reply, server, sentNanos) ->
                         Json.MAPPER.readValue(reply.body(), 0, reply.length(), SensorEstimate.class),

@@ -49,7 +49,7 @@ final class HttpCall<T> extends Call<T, ServerLink> {
 
     @Override
     protected Runnable transmit(Attempt attempt) {
-        Line.Message message = request.message().apply(attempt.spentNanos());
+        Line.Message message = request.message().apply(waitLeftMillis());
         return attempt.link().line().send(message, new Line.Listener() {
             @Override
             public void replied(Line.Response response) {

@@ -2,7 +2,7 @@ package org.harbinger.client;
 
 import java.io.IOException;
 import java.net.URI;
-import java.util.function.LongFunction;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.harbinger.client.transport.Line;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something to ask of any server, and how to read the reply.
  *
- * @param message what to send, given the nanoseconds already spent, so that a second attempt can wait less
+ * @param message what to send, given the milliseconds of its wait that are left
  * @param waitNanos how long a healthy server may take on purpose
  * @param isWhole whether a reply is as good as any server could give
  * @param place what it is about, if some servers can answer that more cheaply than others
  */
 record Request<T>(
         Kind kind,
-        LongFunction<Line.Message> message,
+        IntFunction<Line.Message> message,
         long waitNanos,
         Reader<T> reader,
         Predicate<T> isWhole,

@@ -72,7 +72,7 @@ public final class Session {
     private Request<Arrival> requestFor(Query query) {
         return new Request<>(
                 Request.Kind.SEARCH,
-                spentNanos -> Line.Message.get(SearchUrl.of(withLessWait(query, spentNanos)), headers),
+                waitMillis -> Line.Message.get(SearchUrl.of(query.withWaitMillis(waitMillis)), headers),
                 TimeUnit.MILLISECONDS.toNanos(query.waitMillis()),
                 (response, server, sentNanos) -> new Arrival(
                         AnswerDecoder.decode(format, response.body(), response.length(), sentNanos),
@@ -81,9 +81,5 @@ public final class Session {
                         response.sentBytes()),
                 arrival -> arrival.answer().complete(),
                 Holders.Place.of(query));
-    }
-
-    private static Query withLessWait(Query query, long spentNanos) {
-        return query.withWaitMillis((int) Math.max(0, query.waitMillis() - spentNanos / 1_000_000));
     }
 }

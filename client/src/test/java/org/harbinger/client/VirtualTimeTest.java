@@ -56,6 +56,19 @@ class VirtualTimeTest {
     }
 
     @Test
+    void aRepeatOfASearchThatMayWaitNeverBecomesOneThatMayNot() {
+        world.status = server -> world.searchesSent == 1 ? VirtualTransport.SILENCE : 200;
+
+        CompletableFuture<Answer> search = client.search(QUERY.withWaitMillis(30));
+        world.runMillis(500);
+
+        assertThat(search).isCompleted();
+        assertThat(world.targets.stream().filter(target -> target.startsWith("/v1/search")))
+                .map(target -> target.replaceFirst(".*wait_ms=", ""))
+                .containsExactly("30", "1");
+    }
+
+    @Test
     void tenTimesCapacityKeepsServersFullButNotFloodedAndEndsAtOnce() {
         long[] freeAtNanos = {0};
         world.status = _ -> {

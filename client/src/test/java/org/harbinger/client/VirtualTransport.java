@@ -2,7 +2,9 @@ package org.harbinger.client;
 
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.ToIntFunction;
@@ -24,6 +26,7 @@ final class VirtualTransport implements Transport {
     ToIntFunction<URI> status = _ -> 200;
     long wallErrorMillis;
     int searchesSent;
+    final List<String> targets = new ArrayList<>();
 
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::atNanos).thenComparingLong(Task::order));
@@ -44,6 +47,7 @@ final class VirtualTransport implements Transport {
     public Line lineTo(URI server, Runnable onHeard) {
         return (message, listener) -> {
             searchesSent += message.target().startsWith("/v1/search") ? 1 : 0;
+            targets.add(message.target());
             int code = status.applyAsInt(server);
             boolean[] wanted = {code != SILENCE};
             schedule(1_000_000, () -> {

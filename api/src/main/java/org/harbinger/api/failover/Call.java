@@ -270,6 +270,15 @@ public abstract class Call<T, L extends Link> {
         return incomplete != null;
     }
 
+    /**
+     * What is left of the request's wait, for a repeat to ask for. It never falls to 0, which would be another request:
+     * a search that may wait takes readings where one that may not takes forecasts.
+     */
+    protected final int waitLeftMillis() {
+        long leftMillis = terms.waitNanos / 1_000_000 - (caller.nowNanos() - startNanos) / 1_000_000;
+        return terms.waitNanos == 0 ? 0 : (int) Math.max(1, leftMillis);
+    }
+
     /** The servers of this round. */
     protected final List<L> tried() {
         return tried;
@@ -315,11 +324,6 @@ public abstract class Call<T, L extends Link> {
 
         public long sentNanos() {
             return sentNanos;
-        }
-
-        /** The time that the call had taken by then, so that this attempt can wait less. */
-        public long spentNanos() {
-            return sentNanos - startNanos;
         }
 
         public void answered(T reply) {

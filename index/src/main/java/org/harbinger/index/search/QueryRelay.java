@@ -105,7 +105,6 @@ public final class QueryRelay {
         private final Query query;
         private final String app;
         private final long number = lastNumber.incrementAndGet();
-        private final long startedNanos = clock.monotonicNanos();
         private final long sleptMillis = clock.sleptMillis();
         private final CompletableFuture<Answer> answer = new CompletableFuture<>();
 
@@ -155,8 +154,7 @@ public final class QueryRelay {
         }
 
         private Query withWaitLeft() {
-            long spentMillis = (clock.monotonicNanos() - startedNanos) / 1_000_000;
-            return query.withWaitMillis((int) Math.max(0, query.waitMillis() - spentMillis));
+            return query.withWaitMillis(waitLeftMillis());
         }
 
         @Override

@@ -18,6 +18,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
+import org.harbinger.api.Range;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
@@ -150,6 +151,31 @@ class QueryRelayTest {
             cluster.sim.runFor(Duration.ofMillis(10));
         }
         return millis;
+    }
+
+    @Test
+    void aQueryWhoseWaitIsSpentOnTheWayStillTakesOnlyReadings() {
+        Sensor sensor = settleWith(1).getFirst();
+        cluster.demand(sensor);
+        cluster.runSeconds(10);
+        Query unlikely = Query.of(KIND, verifying(sensor).area(), Range.atLeast(1_000), Mode.RELIABLE)
+                .withThresholds(1, 0.5);
+        String front = strangerTo(unlikely);
+        assertThat(cluster.search(front, unlikely.withWaitMillis(0)).counts().rejected())
+                .isOne();
+        Loop loop = cluster.queryLoop(front);
+
+        // It is paused between taking the query in and handing it on.
+        CompletableFuture<Answer> search = cluster.await(CompletableFuture.supplyAsync(
+                () -> {
+                    cluster.machine(front).pause();
+                    return cluster.node(front).search(unlikely, ApiKey.ANONYMOUS, loop);
+                },
+                loop));
+        cluster.runSeconds(2);
+        cluster.machine(front).resume();
+
+        assertThat(cluster.await(search).counts().unchecked()).isOne();
     }
 
     @Test

@@ -306,6 +306,22 @@ class HttpFrontTest {
     }
 
     @Test
+    void aWriteOnANewConnectionThatWasAbandonedDuringAPauseIsNeverStarted() throws Exception {
+        List<Route> routes = List.of(Route.of("PUT /write", OPERATOR, HttpFrontTest::write));
+        try (HttpFront own = new HttpFront(host, routes, (_, _) -> "", (_, _, _) -> {})) {
+            int itsPort = own.listen(HostPort.parse("127.0.0.1:0"), null);
+            Semaphore pause = new Semaphore(0);
+            own.reserve().loop().execute(pause::acquireUninterruptibly);
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), itsPort)) {
+                socket.getOutputStream().write("PUT /write HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+            }
+            pause.release();
+            WRITES_ENDED.acquire();
+            assertThat(WRITES).isEmpty();
+        }
+    }
+
+    @Test
     void hidesTheDetailsOfABug() throws IOException {
         assertThat(talk("GET /bug HTTP/1.1\r\n" + CLOSE))
                 .startsWith("HTTP/1.1 500")

@@ -32,7 +32,7 @@ final class LoadOptions {
     @Option(
             names = "--client",
             description = "java, or plain: HTTP/1.1 to a random server, with no routing or retries."
- + " With plain_unqueued, a request that finds every connection busy fails.")
+                    + " With plain_unqueued, a request that finds every connection busy fails.")
     Sending.Client client = Sending.Client.JAVA;
 
     @Option(names = "--gzip", description = "Ask for compressed answers.")

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class PlainSearcher implements Searcher {
     private static final long TIMEOUT_NANOS = (Query.MAX_WAIT_MILLIS + 2_000) * 1_000_000L;
     private static final long SWEEP_PERIOD_NANOS = 10_000_000;
-    private static final Refusal ALL_BUSY = new Refusal(Refusal.Code.UNAVAILABLE, "every connection is busy");
 
     private final List<URI> servers;
     private final Format format;
@@ -35,7 +34,12 @@ final class PlainSearcher implements Searcher {
     private final List<Lane> lanes;
 
     /** {@code mostUnderWay} is for each thread and server. */
-    PlainSearcher(List<String> urls, @Nullable String apiKey, Sending sending, int mostUnderWay, Supplier<Transport> newTransport) {
+    PlainSearcher(
+            List<String> urls,
+            @Nullable String apiKey,
+            Sending sending,
+            int mostUnderWay,
+            Supplier<Transport> newTransport) {
         servers = urls.stream().map(URI::create).toList();
         format = sending.format();
         this.mostUnderWay = mostUnderWay;
@@ -85,7 +89,7 @@ final class PlainSearcher implements Searcher {
                 underWayTo[server]++;
                 underWay.add(new Search(this, server, page, result));
             } else {
-                result.completeExceptionally(ALL_BUSY);
+                result.completeExceptionally(new Refusal(Refusal.Code.UNAVAILABLE, "every connection is busy"));
             }
         }
 
