@@ -38,7 +38,7 @@ final class Parking {
     /** By then every ask in it has ended. The receipt only tells at once of a server that is down. */
     private static final Duration RECEIPT_TIMEOUT = Duration.ofMillis(Query.MAX_WAIT_MILLIS);
 
-    private static final long SWEEP_NANOS = 20_000_000;
+    private static final long SWEEP_NANOS = 50_000_000;
 
     /** One query's wish. {@code wake} runs on its loop, with null if the leader could not be asked in time. */
     record Parked(
@@ -62,7 +62,7 @@ final class Parking {
     }
 
     /** Its first query sets its terms. */
-    private record Ask(long ticket, Wish wish, List<Parked> queries) {
+    private record Ask(long ticket, long deadlineNanos, Wish wish, List<Parked> queries) {
         /** Whether it will be answered in time for another, and offers about as much for each read. */
         boolean serves(Parked other) {
             Parked first = queries.getFirst();
@@ -72,7 +72,7 @@ final class Parking {
                     return false;
                 }
             }
-            return first.deadlineNanos - other.deadlineNanos <= 0 && first.leader.equals(other.leader);
+            return deadlineNanos - other.deadlineNanos <= 0 && first.leader.equals(other.leader);
         }
     }
 
@@ -111,7 +111,7 @@ final class Parking {
             Wish wish = Wish.of(query);
             Ask ask = newestByWish.get(wish);
             if (ask == null || !ask.serves(query)) {
-                ask = new Ask(++lastTicket, wish, new ArrayList<>(1));
+                ask = new Ask(++lastTicket, query.deadlineNanos, wish, new ArrayList<>(1));
                 newestByWish.put(wish, ask);
                 byTicket.put(ask.ticket, ask);
                 int leftMillis = (int) Math.max(0, (query.deadlineNanos - nowNanos) / 1_000_000 - REPLY_MILLIS);
@@ -151,7 +151,7 @@ final class Parking {
     private void sweep() {
         long nowNanos = clock.monotonicNanos();
         byTicket.values().stream()
-                .filter(ask -> ask.queries.getFirst().deadlineNanos - nowNanos <= 0)
+                .filter(ask -> ask.deadlineNanos - nowNanos <= 0)
                 .toList()
                 .forEach(ask -> end(ask.ticket, null));
         sweeping = !byTicket.isEmpty();
