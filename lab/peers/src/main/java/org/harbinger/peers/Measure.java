@@ -35,6 +35,7 @@ import org.harbinger.lab.traffic.Slot;
 import org.harbinger.lab.traffic.Traffic;
 import org.harbinger.lab.trial.HttpCluster;
 import org.harbinger.lab.trial.Sending;
+import org.harbinger.lab.trial.Spell;
 import org.harbinger.wire.Format;
 import org.harbinger.wire.Json;
 import picocli.CommandLine.Command;
@@ -53,7 +54,9 @@ final class Measure implements Callable<Integer> {
     private static final int CLIENT_THREADS = 14;
 
     /** A cold client that meets the full rate falls behind, and is then too slow ever to catch up. */
-    private static final long GENTLE_MILLIS = 15_000;
+    private static final long GENTLE_SECONDS = 15;
+
+    private static final long LEAD_IN_SECONDS = 4;
 
     private static final int CHECKED_QUERIES = 500;
     private static final double CLOCK_TICKS_PER_SECOND = 100;
@@ -76,6 +79,9 @@ final class Measure implements Callable<Integer> {
     @Option(names = "--duration-s", required = true)
     long durationSeconds;
 
+    @Option(names = "--then", split = ",", description = "Later spells, each RATE:SECONDS.")
+    List<String> spells = List.of();
+
     @Option(names = "--client")
     Sending.Client sender = Sending.Client.JAVA;
 
@@ -87,10 +93,16 @@ final class Measure implements Callable<Integer> {
         Readings readings = city.readings();
         Scenario scenario = Traffic.atRate(readings.world().scenario(), queriesPerSecond);
         City sensors = readings.world().city();
-        Scenario gentle = Traffic.atRate(scenario, queriesPerSecond / 4);
-        ObjectNode report = play(
-                new Traffic(gentle, sensors, 0, GENTLE_MILLIS, 0, Slot.ONLY),
-                new Traffic(scenario, sensors, -warmUpSeconds * 1000, durationSeconds * 1000, 0, Slot.ONLY));
+        ObjectNode report;
+        try (HttpCluster http =
+                new HttpCluster(List.of(url), "", new Sending(sender, Format.JSON, false, CLIENT_THREADS))) {
+            play(http, readings, queriesPerSecond / 4, 0, GENTLE_SECONDS);
+            report = play(http, readings, queriesPerSecond, warmUpSeconds, durationSeconds);
+            for (Spell spell : spells.stream().map(Spell::parse).toList()) {
+                report.withArrayProperty("spells")
+                        .add(play(http, readings, spell.perS(), LEAD_IN_SECONDS, spell.seconds()));
+            }
+        }
         Feed.Fed fed = stopFeed();
         report.putPOJO("feed", fed);
         report.put(
@@ -100,37 +112,35 @@ final class Measure implements Callable<Integer> {
         return 0;
     }
 
-    private ObjectNode play(Traffic gentle, Traffic traffic) {
-        try (HttpCluster http =
-                new HttpCluster(List.of(url), "", new Sending(sender, Format.JSON, false, CLIENT_THREADS))) {
-            Schedule atOnce = new Schedule(http, new Timeline(System.currentTimeMillis()));
-            http.await(QuerySender.send(atOnce, gentle, new Witness() {}));
-            Timeline timeline = new Timeline(System.currentTimeMillis() + (1 + warmUpSeconds) * 1000);
-            Schedule schedule = new Schedule(http, timeline);
-            Supplier<Use> meter =
-                    () -> new Use(pids.stream().map(Measure::cpuSeconds).toList(), http.answerBytes());
-            CompletableFuture<Use> atStart = schedule.at(0).thenApplyAsync(_ -> meter.get());
-            CompletableFuture<Use> atEnd = schedule.at(durationSeconds * 1000).thenApplyAsync(_ -> meter.get());
-            QueryBook book = new QueryBook(new FaultLog());
-            http.await(QuerySender.send(schedule, traffic, new Witness() {
-                @Override
-                public void outcome(Outcome outcome) {
-                    if (outcome.plannedMillis() >= timeline.originUnixMillis()) {
-                        book.add(outcome);
-                    }
+    private ObjectNode play(HttpCluster http, Readings readings, double rate, long warmSeconds, long seconds) {
+        Scenario scenario = Traffic.atRate(readings.world().scenario(), rate);
+        Traffic traffic =
+                new Traffic(scenario, readings.world().city(), -warmSeconds * 1000, seconds * 1000, 0, Slot.ONLY);
+        Timeline timeline = new Timeline(System.currentTimeMillis() + (1 + warmSeconds) * 1000);
+        Schedule schedule = new Schedule(http, timeline);
+        Supplier<Use> meter =
+                () -> new Use(pids.stream().map(Measure::cpuSeconds).toList(), http.answerBytes());
+        CompletableFuture<Use> atStart = schedule.at(0).thenApplyAsync(_ -> meter.get());
+        CompletableFuture<Use> atEnd = schedule.at(seconds * 1000).thenApplyAsync(_ -> meter.get());
+        QueryBook book = new QueryBook(new FaultLog());
+        http.await(QuerySender.send(schedule, traffic, new Witness() {
+            @Override
+            public void outcome(Outcome outcome) {
+                if (outcome.plannedMillis() >= timeline.originUnixMillis()) {
+                    book.add(outcome);
                 }
-            }));
-            return describe(book, http.await(atStart), http.await(atEnd));
-        }
+            }
+        }));
+        return describe(book, http.await(atStart), http.await(atEnd), seconds).put("per_s", rate);
     }
 
-    private ObjectNode describe(QueryBook book, Use first, Use last) {
+    private ObjectNode describe(QueryBook book, Use first, Use last, long seconds) {
         ObjectNode report = Json.MAPPER.createObjectNode();
         ObjectNode servers = report.putObject("servers").put("answer_bytes", last.answerBytes() - first.answerBytes());
         double cpuSeconds = 0;
         for (int i = 0; i < pids.size(); i++) {
             double used = last.cpuSeconds().get(i) - first.cpuSeconds().get(i);
-            servers.withArrayProperty("cores").add(used / durationSeconds);
+            servers.withArrayProperty("cores").add(used / seconds);
             cpuSeconds += used;
         }
         ObjectNode queries = Json.MAPPER.valueToTree(book.totals());

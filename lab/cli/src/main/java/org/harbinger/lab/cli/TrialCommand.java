@@ -9,6 +9,7 @@ import org.harbinger.field.world.World;
 import org.harbinger.lab.report.Report;
 import org.harbinger.lab.trial.Folders;
 import org.harbinger.lab.trial.Layout;
+import org.harbinger.lab.trial.Spell;
 import org.harbinger.lab.trial.Trial;
 import org.harbinger.server.ClusterFolder;
 import picocli.CommandLine.Command;
@@ -46,6 +47,13 @@ final class TrialCommand implements Callable<Integer> {
     boolean risingRate;
 
     @Option(
+            names = "--then",
+            split = ",",
+            paramLabel = "RATE:SECONDS[:FORM]",
+            description = "Afterwards, time each of these spells. FORM is json, gzip, packed or binary.")
+    List<String> spells = List.of();
+
+    @Option(
             names = "--pin",
             split = ",",
             paramLabel = "CORES",
@@ -70,13 +78,14 @@ final class TrialCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Trial.Options options = loadOptions.options(queriesWhileLoading, risingRate);
+        List<Spell> later = spells.stream().map(Spell::parse).toList();
         Layout layout = new Layout(
                 folder, LabMain.class.getName(), worldOptions.arguments(), servers, 0, pins, jvmOptions, indexOptions);
         World world = loadOptions.applyTo(worldOptions.world());
         try (var _ = Folders.lock(folder)) {
             Trial.prepare(folder);
             ClusterFolder.create(layout.credentials());
-            Report report = new Trial(world, layout, options, System.out::println)
+            Report report = new Trial(world, layout, options, later, System.out::println)
                     .run(ClusterFolder.token(layout.credentials()));
             return report.failures().isEmpty() ? 0 : 1;
         }

@@ -22,7 +22,7 @@ public final class Schedule {
         return cluster;
     }
 
-    Timeline timeline() {
+    public Timeline timeline() {
         return timeline;
     }
 

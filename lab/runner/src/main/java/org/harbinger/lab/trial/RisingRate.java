@@ -26,10 +26,17 @@ import org.harbinger.lab.traffic.Traffic;
 final class RisingRate {
     private static final long STEP_MILLIS = 15_000;
     private static final long REST_MILLIS = 2000;
+    private static final long LEAD_IN_MILLIS = 4000;
     private static final double RISE = 1.5;
     private static final int HALVINGS = 3;
 
-    record Step(double perS, boolean insideBounds, double perCoreS, long failed, Map<String, Latency> latencyMs) {}
+    record Step(
+            double perS,
+            boolean insideBounds,
+            double perCoreS,
+            double kilobytesEach,
+            long failed,
+            Map<String, Latency> latencyMs) {}
 
     /** {@code bestPerS} is 0 if no step was inside the bounds. */
     record Result(double bestPerS, double perCoreS, List<Step> steps) {}
@@ -63,7 +70,7 @@ final class RisingRate {
         double tooMuch = Double.POSITIVE_INFINITY;
         double rate = world.scenario().traffic().queriesPerSecond();
         for (int halvings = 0; halvings <= HALVINGS; halvings += Double.isFinite(tooMuch) ? 1 : 0) {
-            Step step = step(rate, sampledPerSecond);
+            Step step = step(rate, STEP_MILLIS, sampledPerSecond);
             steps.add(step);
             if (step.insideBounds()) {
                 best = rate;
@@ -76,17 +83,23 @@ final class RisingRate {
         return new Result(best, perCoreSecond, steps);
     }
 
-    private Step step(double rate, double sampledPerSecond) {
+    /** The first seconds, in which connections are opened, are not counted. */
+    Step step(double rate, long millis, double sampledPerSecond) {
         Scenario calm = Traffic.atRate(world.scenario(), rate).withEvents(List.of());
         long fromMillis = schedule.nowNanos() / 1_000_000 + REST_MILLIS;
+        long measuredMillis = fromMillis + LEAD_IN_MILLIS;
         Traffic traffic = new Traffic(
-                calm, world.city(), fromMillis, fromMillis + STEP_MILLIS, sampledPerSecond / rate, Slot.ONLY);
+                calm, world.city(), fromMillis, measuredMillis + millis, sampledPerSecond / rate, Slot.ONLY);
         QueryBook book = new QueryBook(new FaultLog());
-        CompletableFuture<Meter.Reading> first = schedule.at(fromMillis).thenApplyAsync(_ -> meter.read());
+        CompletableFuture<Meter.Reading> first = schedule.at(measuredMillis).thenApplyAsync(_ -> meter.read());
+        CompletableFuture<Meter.Reading> last =
+                schedule.at(measuredMillis + millis).thenApplyAsync(_ -> meter.read());
         http.await(QuerySender.send(schedule, traffic, new Witness() {
             @Override
             public void outcome(Outcome outcome) {
-                book.add(outcome);
+                if (schedule.timeline().scenarioMillis(outcome.plannedMillis()) >= measuredMillis) {
+                    book.add(outcome);
+                }
             }
 
             @Override
@@ -94,19 +107,26 @@ final class RisingRate {
                 recorder.exchange(exchange);
             }
         }));
-        double perCoreSecond = book.totals().sent()
-                / Meter.Use.between(http.await(first), meter.read()).cpuSeconds();
+        Meter.Use use = Meter.Use.between(http.await(first), http.await(last));
+        long answered = book.totals().sent() - book.totals().failed();
+        double perCoreSecond = answered / use.cpuSeconds();
         Step step = new Step(
-                rate, book.isInsideBounds(), perCoreSecond, book.totals().failed(), book.latencies());
+                rate,
+                book.isInsideBounds(),
+                perCoreSecond,
+                use.answerBytes() / 1e3 / Math.max(1, answered),
+                book.totals().failed(),
+                book.latencies());
         List<String> p99s = step.latencyMs().entrySet().stream()
                 .map(entry -> entry.getKey() + " " + entry.getValue().p99())
                 .toList();
         progress.accept(String.format(
                 Locale.ROOT,
-                "%,.0f a second is %s the bounds: %,.0f a core-second, %d failed, p99 in ms %s",
+                "%,.0f a second is %s the bounds: %,.0f a core-second, %.0f kB each, %d failed, p99 in ms %s",
                 rate,
                 step.insideBounds() ? "inside" : "outside",
                 perCoreSecond,
+                step.kilobytesEach(),
                 step.failed(),
                 p99s));
         return step;

@@ -60,13 +60,15 @@ public final class Trial {
     private final World world;
     private final Layout layout;
     private final Options options;
+    private final List<Spell> spells;
     private final Consumer<String> progress;
     private final Map<String, Double> stepSeconds = new LinkedHashMap<>();
     private final List<Consumer<ReportFiles>> findings = new ArrayList<>();
     private long stepBeganNanos = System.nanoTime();
     private double cpuSeconds;
 
-    public Trial(World world, Layout layout, Options options, Consumer<String> progress) {
+    public Trial(World world, Layout layout, Options options, List<Spell> spells, Consumer<String> progress) {
+        this.spells = spells;
         this.world = world;
         this.layout = layout;
         this.options = options;
@@ -192,6 +194,13 @@ public final class Trial {
                         .run(options.sampledPerSecond()));
                 ended("rising_rate");
             }
+            if (!spells.isEmpty()) {
+                List<RisingRate.Step> steps = spells.stream()
+                        .map(spell -> hold(spell, cluster, http, timeline, recorder))
+                        .toList();
+                findings.add(files -> files.put("spells", steps));
+                ended("spells");
+            }
             cluster.field().command("radio-off");
             new Audit(world, writes).run(http, recorder);
             ended("read_back");
@@ -202,6 +211,22 @@ public final class Trial {
         findings.add(files -> files.put("restart_s", restartSeconds));
         noteMemory(meter.weigh(world.city().initialSensors()));
         ended("weigh");
+    }
+
+    private RisingRate.Step hold(
+            Spell spell, LocalCluster cluster, HttpCluster usual, Timeline timeline, Recorder recorder) {
+        try (HttpCluster other =
+                spell.form() == null ? null : new HttpCluster(cluster.urls(), "", spell.sentLike(options.sending()))) {
+            HttpCluster http = other == null ? usual : other;
+            return new RisingRate(
+                            world,
+                            http,
+                            new Schedule(http, timeline),
+                            new Meter(layout, cluster, http),
+                            recorder,
+                            progress)
+                    .step(spell.perS(), spell.seconds() * 1000, options.sampledPerSecond());
+        }
     }
 
     private void noteUse(Meter.Use use) {
