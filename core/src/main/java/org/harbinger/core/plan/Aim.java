@@ -18,5 +18,8 @@ final class Aim {
     /** At the legal poll. An operator who accepts a slower one accepts as many times more. */
     static final double UNCHECKED = 0.03;
 
+    /** Stated chances come true to within this, on average over ten bins. */
+    static final double CALIBRATION = 0.03;
+
     private Aim() {}
 }

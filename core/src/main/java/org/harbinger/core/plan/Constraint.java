@@ -8,29 +8,32 @@ import static org.harbinger.core.plan.Aim.HOUR_SECONDS;
  * window of time, and has one {@link Multiplier}. The order is stored, so add at the end.
  */
 enum Constraint {
-    MISSED(Part.ALL, Measure.MISSED, DAY_SECONDS, Span.PAYMENT),
-    FALSE(Part.ALL, Measure.FALSE, DAY_SECONDS, Span.PAYMENT),
-    UNCHECKED(Part.ALL, Measure.UNCHECKED, DAY_SECONDS, Span.FRACTION),
-    COUNTS(Part.ALL, Measure.COUNT_ERROR, DAY_SECONDS, Span.WEIGHT),
-    HOURLY_MISSED(Part.ALL, Measure.MISSED, HOUR_SECONDS, Span.BOOST),
-    HOURLY_FALSE(Part.ALL, Measure.FALSE, HOUR_SECONDS, Span.BOOST),
-    QUIET_MISSED(Part.QUIET, Measure.MISSED, DAY_SECONDS / 6, Span.BOOST),
-    QUIET_FALSE(Part.QUIET, Measure.FALSE, DAY_SECONDS / 6, Span.BOOST),
-    CROWDED_MISSED(Part.CROWDED, Measure.MISSED, Aim.EVENT_SECONDS, Span.BOOST),
-    CROWDED_FALSE(Part.CROWDED, Measure.FALSE, Aim.EVENT_SECONDS, Span.BOOST),
-    DISTURBED_MISSED(Part.DISTURBED, Measure.MISSED, Aim.EVENT_SECONDS, Span.BOOST),
-    DISTURBED_FALSE(Part.DISTURBED, Measure.FALSE, Aim.EVENT_SECONDS, Span.BOOST);
+    MISSED(Part.ALL, Measure.MISSED, DAY_SECONDS, 0.02, Span.PAYMENT),
+    FALSE(Part.ALL, Measure.FALSE, DAY_SECONDS, 0.02, Span.PAYMENT),
+    UNCHECKED(Part.ALL, Measure.UNCHECKED, DAY_SECONDS, 0.02, Span.FRACTION),
+    COUNTS(Part.ALL, Measure.COUNT_ERROR, DAY_SECONDS, 0.14, Span.WEIGHT),
+    HOURLY_MISSED(Part.ALL, Measure.MISSED, HOUR_SECONDS, 0.08, Span.BOOST),
+    HOURLY_FALSE(Part.ALL, Measure.FALSE, HOUR_SECONDS, 0.08, Span.BOOST),
+    QUIET_MISSED(Part.QUIET, Measure.MISSED, DAY_SECONDS, 0.1, Span.BOOST),
+    QUIET_FALSE(Part.QUIET, Measure.FALSE, DAY_SECONDS, 0.1, Span.BOOST),
+    CROWDED_MISSED(Part.CROWDED, Measure.MISSED, Aim.EVENT_SECONDS, 0.16, Span.BOOST),
+    CROWDED_FALSE(Part.CROWDED, Measure.FALSE, Aim.EVENT_SECONDS, 0.16, Span.BOOST),
+    DISTURBED_MISSED(Part.DISTURBED, Measure.MISSED, Aim.EVENT_SECONDS, 0.16, Span.BOOST),
+    DISTURBED_FALSE(Part.DISTURBED, Measure.FALSE, Aim.EVENT_SECONDS, 0.16, Span.BOOST);
 
     /** Where a multiplier starts, and its bounds. An aim may be out of reach, so each has a ceiling. */
     enum Span {
-        /** The contacts paid to prevent one wrong answer. */
-        PAYMENT(60, 1, 500),
+        /**
+         * The contacts a sensor-hour that are paid to lower a share of errors by 1. Kinds and cities settle near the first. The
+         * least buys few reads in a calm, and keeps a sudden change from meeting a price that has drifted far up.
+         */
+        PAYMENT(200, 100, 2000),
         /** How many times over some errors count. Below 1 it has no effect, and is credit for a bad spell. */
-        BOOST(1, 0.8, 5),
+        BOOST(1, 0.85, 10),
         /** The part of a wrong answer that an unchecked one costs. */
-        FRACTION(0.01, 0.005, 2),
+        FRACTION(0.02, 0.02, 5),
         /** How many times over a count's usual weight counts. */
-        WEIGHT(1, 0.1, 20);
+        WEIGHT(1, 0.25, 50);
 
         final double first;
         final double least;
@@ -46,9 +49,13 @@ enum Constraint {
     final Part part;
     final Measure measure;
     final double windowSeconds;
+    /** How far the estimate over a window strays from the truth, as a share of the allowance. The lab measures it. */
+    final double estimateError;
+
     final Span span;
 
-    Constraint(Part part, Measure measure, double windowSeconds, Span span) {
+    Constraint(Part part, Measure measure, double windowSeconds, double estimateError, Span span) {
+        this.estimateError = estimateError;
         this.part = part;
         this.measure = measure;
         this.windowSeconds = windowSeconds;

@@ -38,6 +38,7 @@ final class Demand implements SensorDemand {
     private final long[] lastNamed = new long[NAMED_RANGES];
     private long namings;
     private volatile Columns columns = new Columns(new short[0], new byte[0]);
+    private double answers;
     private float watchedSeconds = PRIOR_SECONDS;
 
     Demand() {
@@ -109,6 +110,16 @@ final class Demand implements SensorDemand {
         return Float.float16ToFloat(columns.stakes[slot * STRIDE + part]);
     }
 
+    /** Counts whole queries, whose stakes are added one by one. */
+    void addAnswers(float weight) {
+        answers += weight;
+    }
+
+    /** Writer thread only. */
+    double answersPerSecond() {
+        return answers / watchedSeconds;
+    }
+
     void watch(float seconds) {
         watchedSeconds += seconds;
     }
@@ -123,6 +134,7 @@ final class Demand implements SensorDemand {
         for (int i = 0; i < stakes.length; i++) {
             stakes[i] = Float.floatToFloat16(Float.float16ToFloat(stakes[i]) * kept);
         }
+        answers *= kept;
         watchedSeconds = Math.max(PRIOR_SECONDS, watchedSeconds * kept);
     }
 

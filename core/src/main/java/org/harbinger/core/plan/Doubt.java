@@ -6,7 +6,7 @@ package org.harbinger.core.plan;
  */
 final class Doubt {
     /** Less sure forecasts are read soon enough anyway, and their luck would drown the measure. */
-    private static final double SURE_RISK = 0.05;
+    static final double SURE_RISK = 0.05;
 
     private static final double MEMORY_SECONDS = 900;
     /** Of luck, which casts no doubt. */

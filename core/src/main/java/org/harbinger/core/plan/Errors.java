@@ -7,6 +7,7 @@ import org.harbinger.api.Range;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.plan.Tally.Figure;
 import org.harbinger.core.plan.wire.Sample;
+import org.harbinger.core.plan.wire.SampleOrBuilder;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.table.SensorTable;
 
@@ -25,7 +26,8 @@ import org.harbinger.core.table.SensorTable;
  */
 final class Errors {
     private static final double MOST_LOSS = 0.2;
-    /** The poller's risk is dear to work out, so this many sensors of an answer stand for all. */
+
+    /** The poller's risk is dear to work out, so this many sensors of a listing stand for all. */
     private static final int POLLER_DRAWS = 8;
 
     private static final double RECENT_SAMPLES = 1000;
@@ -88,14 +90,15 @@ final class Errors {
 
     /**
      * Books an answer with the errors that its forecasts stated when it was sent. The scope is what the query finds now, and
-     * {@code random} picks the few sensors that stand for all in the poller's errors.
+     * its forecasts are overwritten. {@code random} picks the few sensors that stand for all of a listing.
      */
     void book(Sample sample, Query query, Scope scope, boolean rationed, RandomGenerator random, long nowMillis) {
         rationedShare += ((rationed ? 1 : 0) - rationedShare) / RECENT_SAMPLES;
+        boolean top = sample.getTop() > 0;
         int spacing = 1 + scope.size() / POLLER_DRAWS;
         int drawn = random.nextInt(spacing);
-        double entered = 0;
-        double left = 0;
+        double pollerMissed = 0;
+        double pollerFalse = 0;
         double disturbance = 0;
         Stakes inQuery = new Stakes(query, scope, table);
         for (int i = 0; i < scope.size(); i++) {
@@ -105,16 +108,19 @@ final class Errors {
                 long ageMillis = valuation.ageMillis(slot, nowMillis);
                 rest(slot, stake * sample.getWeight(), ageMillis);
                 if (i % spacing == drawn) {
-                    double risk = pollersRisk(slot, query.range()) * stake * spacing;
-                    entered += Math.max(0, risk);
-                    left += Math.max(0, -risk);
+                    double risk = top ? 0 : pollersRisk(slot, query.range()) * stake * spacing;
+                    pollerMissed += Math.max(0, risk);
+                    pollerFalse += Math.max(0, -risk);
                     disturbance += forecaster.disturbance(slot) * stake * spacing;
                     all().addAge(ageMillis, stake * spacing * sample.getWeight());
                 }
             }
         }
-        // In a nearest-k answer a false claim also pushes out a true match, unless a missed one has taken that place.
-        double pushedOut = sample.getTop() > 0 ? left * StrictMath.exp(-sample.getTop() * entered) : 0;
+        if (top) {
+            SampleOrBuilder polled = pollersTop(query, scope);
+            pollerMissed = polled.getMissed();
+            pollerFalse = polled.getWrong();
+        }
         for (Part part : Part.values()) {
             double within = switch (part) {
                 case ALL, RATIONED -> 1;
@@ -129,9 +135,23 @@ final class Errors {
             tally.add(Figure.MISSED, weight * sample.getMissed());
             tally.add(Figure.FALSE, weight * sample.getWrong());
             tally.add(Figure.UNCHECKED, weight * sample.getUnchecked());
-            tally.add(Figure.POLLER_MISSED, weight * (entered + pushedOut));
-            tally.add(Figure.POLLER_FALSE, weight * left);
+            tally.add(Figure.POLLER_MISSED, weight * pollerMissed);
+            tally.add(Figure.POLLER_FALSE, weight * pollerFalse);
         }
+    }
+
+    /** In a nearest-k answer one sensor's error moves the others, so the poller's whole answer is judged, as ours is. */
+    private SampleOrBuilder pollersTop(Query query, Scope scope) {
+        float[] chances = scope.probabilities();
+        for (int i = 0; i < scope.size(); i++) {
+            int slot = scope.slots()[i];
+            if (table.has(slot, SensorTable.REPORTING)) {
+                chances[i] = Math.round(chances[i]);
+            } else if (!Silences.isLasting(table, slot)) {
+                chances[i] = forecaster.probabilityAfterReading(slot, query.range(), pollerAgeMillis());
+            }
+        }
+        return Samples.of(query, scope, table, _ -> false);
     }
 
     /** Notes one sensor's part in a booked answer, for its next reading to correct. */
@@ -160,7 +180,7 @@ final class Errors {
             if (share > 0 && !Float.isNaN(chances[entry])) {
                 boolean claimed = chances[entry] > 0.5f;
                 boolean failed = claimed != demand.range(slot, entry).contains(value);
-                double surprise = share * ((failed ? 1 : 0) - Stakes.risk(chances[entry]));
+                double surprise = share * ((failed ? 1 : 0) - Stakes.risk(Stakes.booked(chances[entry])));
                 all().addTest(chances[entry], claimed != failed);
                 addError(slot, claimed, spoilt * surprise, Figure.MISSED, Figure.FALSE);
                 correctPoller(slot, demand.range(slot, entry), value, ageMillis, pollersSpoilt * share);
@@ -206,8 +226,9 @@ final class Errors {
     private void correctPoller(int slot, Range range, double value, long ageMillis, double spoilt) {
         if (!table.has(slot, SensorTable.REPORTING)) {
             boolean claimed = forecaster.probabilityAfterReading(slot, range, 0) > 0.5f;
-            double surplus =
-                    (range.contains(value) ? 1 : 0) - forecaster.probabilityAfterReading(slot, range, ageMillis);
+            float chance = forecaster.probabilityAfterReading(slot, range, ageMillis);
+            double surplus = (range.contains(value) ? 1 : 0) - chance;
+            all().addTestOfCurve(chance, range.contains(value));
             addError(slot, claimed, spoilt * (claimed ? -surplus : surplus), Figure.POLLER_MISSED, Figure.POLLER_FALSE);
         }
     }

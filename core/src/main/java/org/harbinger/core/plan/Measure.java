@@ -10,7 +10,7 @@ enum Measure {
     UNCHECKED(Figure.UNCHECKED, Figure.UNCHECKED, Figure.QUERIES, Figure.QUERIES);
 
     /** When fewer sensors than this match, errors as a share of the matches would be chased without end. */
-    private static final double FEWEST_SHARE = 0.015;
+    static final double FEWEST_SHARE = 0.015;
 
     private final Figure ours;
     private final Figure pollers;

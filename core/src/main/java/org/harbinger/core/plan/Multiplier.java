@@ -5,8 +5,8 @@ import org.harbinger.core.plan.wire.MultiplierState;
 /**
  * The Lagrange multiplier of one {@link Constraint}, found by dual ascent. Not thread-safe.
  *
- * <p>The rule is {@code log m += dt / T x (errors - aim) / allowance}, where T is a twelfth of the constraint's window and
- * the allowance is a mean over about that window, so a quiet night moves a day's multiplier little. The errors of any
+ * <p>The rule is {@code log m += dt / T x (errors - aim) / allowance}, where T is a twelfth of the constraint's window, or an hour
+ * at most, and the allowance is a mean over about that window, so a quiet night moves a day's multiplier little. The errors of any
  * stretch of time therefore exceed its aim by at most T allowances for each factor of e that the multiplier rose.
  *
  * <p>The aim is the allowance less one margin: a few standard deviations of a window's errors, as measured.
@@ -14,12 +14,8 @@ import org.harbinger.core.plan.wire.MultiplierState;
 final class Multiplier {
     private static final double STEPS_PER_WINDOW = 12;
     private static final double DEVIATIONS = 2;
-    /** What the estimate of errors may be off by however long it runs, as a share of the allowance. */
-    private static final double ESTIMATE_ERROR = 0.08;
-
-    /** Of the tolerance. No price buys answers much better than the poller's. */
-    private static final double MOST_MARGIN = 0.7;
-
+    /** Of the whole day's tolerance, and twice this of a part's. No price buys answers much better than the poller's. */
+    private static final double MOST_MARGIN = 0.45;
     /** Errors that share a cause mostly fall within one block, so blocks vary as if independent. */
     private static final double BLOCK_SECONDS = 300;
 
@@ -27,9 +23,7 @@ final class Multiplier {
     /** Under thin demand T stretches to hold this many cases, so that no single one swings the price. */
     private static final double FEWEST_CASES = 100;
 
-    /** A new multiplier is only a guess, so T starts at no more than this and grows with experience. */
-    private static final double FIRST_SETTLING_SECONDS = 1800;
-    /** What was overspent while the multiplier rose is repaid over this part of a window, by a lower aim. */
+    /** What was overspent while the multiplier rose is repaid over this part of a window, and what was left over is spent. */
     private static final double REPAYMENT_WINDOWS = 0.25;
 
     private final Constraint constraint;
@@ -38,6 +32,7 @@ final class Multiplier {
     // Sums that fade over half a window.
     private double seconds;
     private double cases;
+    private double bases;
     private double allowances;
     private double tolerances;
 
@@ -59,6 +54,16 @@ final class Multiplier {
         return StrictMath.exp(log);
     }
 
+    /** What the errors are a share of, for each case: the matches in an answer, say. */
+    double baseShare() {
+        return cases < 1 ? 1 : Math.max(Measure.FEWEST_SHARE, bases / cases);
+    }
+
+    /** The errors that a window allows beyond the poller's. */
+    double tolerance() {
+        return seconds == 0 ? 0 : tolerances * constraint.windowSeconds / seconds;
+    }
+
     /** Takes in the answers of the last few seconds. */
     void step(Tally tally, double stepSeconds, double pollSeconds) {
         Measure measure = constraint.measure;
@@ -68,24 +73,26 @@ final class Multiplier {
         double kept = StrictMath.exp(-2 * stepSeconds / constraint.windowSeconds);
         seconds = seconds * kept + stepSeconds;
         cases = cases * kept + measure.cases(tally);
+        bases = bases * kept + measure.base(tally);
         allowances = allowances * kept + allowance;
         tolerances = tolerances * kept + tolerance;
         measureVariance(overspend, allowance, stepSeconds);
-        double settlingSeconds =
-                Math.min(constraint.windowSeconds / STEPS_PER_WINDOW, FIRST_SETTLING_SECONDS + seconds / 2);
+        double settlingSeconds = Math.min(constraint.windowSeconds / STEPS_PER_WINDOW, Aim.HOUR_SECONDS);
+        if (measure == Measure.UNCHECKED) {
+            // It is counted, not estimated, so a young shard need not wait for luck to average out.
+            settlingSeconds = Math.min(settlingSeconds, (BLOCK_SECONDS + seconds) / 4);
+        }
         if (cases < 1 || allowances <= 0 || tolerances <= 0) {
             // Herds leave and storms end, and their boosts with them.
             log -= constraint.part == Part.ALL ? 0 : stepSeconds / settlingSeconds;
         } else {
             double inertia = allowances * Math.max(settlingSeconds / seconds, FEWEST_CASES / cases);
-            double overAim = overspend + margin() * tolerance;
-            debt = debt * Math.sqrt(kept) + overAim;
-            double repaid = tolerance
-                    * Math.clamp(
-                            debt / (REPAYMENT_WINDOWS * constraint.windowSeconds * tolerances / seconds),
-                            0,
-                            1 - MOST_MARGIN);
-            log += (overAim + repaid) / inertia;
+            double margin = margin();
+            debt = debt * Math.sqrt(kept) + overspend + margin * tolerance;
+            double owed = debt / (REPAYMENT_WINDOWS * tolerance());
+            // A short window may begin at any moment, so a good spell before it earns nothing.
+            double least = constraint.windowSeconds == Aim.DAY_SECONDS ? 0 : margin;
+            log += (overspend + Math.clamp(margin + owed, least, mostMargin()) * tolerance) / inertia;
         }
         log = Math.clamp(log, StrictMath.log(constraint.span.least), StrictMath.log(constraint.span.most));
     }
@@ -111,9 +118,13 @@ final class Multiplier {
         double windows = seconds / constraint.windowSeconds;
         double allowance = allowances / windows;
         double luck = squaresAllowances > 0 ? allowance * squares / squaresAllowances : 0;
-        double misjudged = ESTIMATE_ERROR * constraint.tolerances() * allowance;
-        double wanted = DEVIATIONS * Math.sqrt(luck + misjudged * misjudged) / (tolerances / windows);
-        return MOST_MARGIN * StrictMath.tanh(wanted / MOST_MARGIN);
+        double misjudged = constraint.estimateError * allowance;
+        double wanted = DEVIATIONS * Math.sqrt(luck + misjudged * misjudged) / tolerance();
+        return mostMargin() * StrictMath.tanh(wanted / mostMargin());
+    }
+
+    private double mostMargin() {
+        return MOST_MARGIN * constraint.tolerances();
     }
 
     MultiplierState state() {
@@ -121,7 +132,8 @@ final class Multiplier {
                 .setLog(log)
                 .setDebt((float) debt)
                 .setSeconds((float) seconds)
-                .setCases((float) cases)
+                .setCases(cases)
+                .setBases(bases)
                 .setAllowances((float) allowances)
                 .setTolerances((float) tolerances)
                 .setSquares((float) squares)
@@ -134,13 +146,10 @@ final class Multiplier {
         debt = state.getDebt();
         seconds = state.getSeconds();
         cases = state.getCases();
+        bases = state.getBases();
         allowances = state.getAllowances();
         tolerances = state.getTolerances();
         squares = state.getSquares();
         squaresAllowances = state.getSquaresAllowances();
-    }
-
-    void set(double value) {
-        log = StrictMath.log(Math.clamp(value, constraint.span.least, constraint.span.most));
     }
 }

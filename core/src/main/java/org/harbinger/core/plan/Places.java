@@ -12,7 +12,7 @@ import org.harbinger.core.geo.Cells;
 final class Places {
     private static final int BUCKETS = 1 << 13;
     private static final int HERD_BUCKETS = 1 << 10;
-    /** Cells about 280 m across. */
+    /** A herd's cells are about 280 m across, and those that count queries half that. */
     private static final int PLACE_SHIFT = 2 * (30 - 15);
 
     /** Like queries that come together get one answer, so a replica counts only this many, and then one a gap. */
@@ -26,7 +26,7 @@ final class Places {
     private static final long RUSH_MILLIS = 2500;
     private static final long CROWDED_MILLIS = 600_000;
     /** A place spills into the cells around it, so the quieter half of places is rather more than half of cells. */
-    private static final double QUIET_SHARE = 0.7;
+    private static final double QUIET_SHARE = 0.75;
 
     private final float[] queries = new float[BUCKETS];
     private final long[] herdClearsAtMillis = new long[HERD_BUCKETS];
@@ -97,7 +97,7 @@ final class Places {
     }
 
     private static int bucket(Area area) {
-        return (int) HashCommon.murmurHash3(cell(area) >>> PLACE_SHIFT) & (BUCKETS - 1);
+        return (int) HashCommon.murmurHash3(cell(area) >>> (PLACE_SHIFT - 2)) & (BUCKETS - 1);
     }
 
     private static long cell(Area area) {

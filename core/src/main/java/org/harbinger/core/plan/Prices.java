@@ -10,9 +10,15 @@ import org.harbinger.core.plan.wire.PriceList;
 final class Prices {
     private static final Constraint[] CONSTRAINTS = Constraint.values();
 
+    /** Thinner demand than this is paid for as if it were this, so that a lone query cannot buy hours of reads. */
+    private static final double MOST_SENSOR_HOURS_PER_ANSWER = 10;
+
     private final Multiplier[] multipliers =
             Arrays.stream(CONSTRAINTS).map(Multiplier::new).toArray(Multiplier[]::new);
     private volatile double pollSeconds = Aim.LEGAL_POLL_SECONDS;
+    /** Turns a payment for a share of the errors into one for a wrong answer, so the price follows the demand at once. */
+    private double sensorHoursPerAnswer = 0.25;
+
     private volatile float price;
     /** The part of the two payments that is for false claims. */
     private volatile float tilt;
@@ -60,8 +66,17 @@ final class Prices {
         this.pollSeconds = pollSeconds;
     }
 
-    /** On the leader, with the answers of the last few seconds. */
-    void steer(Tally[] tallies, double seconds) {
+    /** On the leader: the wrong answers that an hour allows beyond the poller's. */
+    double hourlyTolerance() {
+        return multipliers[Constraint.HOURLY_FALSE.ordinal()].tolerance();
+    }
+
+    /** On the leader, with the answers of the last few seconds, and the usual demand. */
+    void steer(Tally[] tallies, double seconds, int listedSensors, double answersPerSecond) {
+        if (listedSensors > 0) {
+            sensorHoursPerAnswer =
+                    Math.min(MOST_SENSOR_HOURS_PER_ANSWER, listedSensors / (Aim.HOUR_SECONDS * answersPerSecond));
+        }
         for (Constraint constraint : CONSTRAINTS) {
             multipliers[constraint.ordinal()].step(tallies[constraint.part.ordinal()], seconds, pollSeconds);
         }
@@ -69,8 +84,8 @@ final class Prices {
     }
 
     private void publish() {
-        double forMissed = of(Constraint.MISSED) * Math.max(1, of(Constraint.HOURLY_MISSED));
-        double forFalse = of(Constraint.FALSE) * Math.max(1, of(Constraint.HOURLY_FALSE));
+        double forMissed = payment(Constraint.MISSED, Constraint.HOURLY_MISSED);
+        double forFalse = payment(Constraint.FALSE, Constraint.HOURLY_FALSE);
         // What a read prevents grows with the square of the age, so a changed setting acts at once.
         double slower = pollSeconds / Aim.LEGAL_POLL_SECONDS;
         price = (float) (2 * slower * slower / (forMissed + forFalse));
@@ -87,6 +102,11 @@ final class Prices {
         boosts = next;
     }
 
+    /** The contacts paid to prevent one wrong answer. When few sensors match, each is a larger share. */
+    private double payment(Constraint daily, Constraint hourly) {
+        return of(daily) * Math.max(1, of(hourly)) * sensorHoursPerAnswer / multipliers[hourly.ordinal()].baseShare();
+    }
+
     private double of(Constraint constraint) {
         return multipliers[constraint.ordinal()].value();
     }
@@ -94,21 +114,22 @@ final class Prices {
     PriceList list() {
         return PriceList.newBuilder()
                 .setPollS(pollSeconds)
+                .setSensorHoursPerAnswer(sensorHoursPerAnswer)
                 .addAllMultipliers(
                         Arrays.stream(multipliers).map(Multiplier::state).toList())
                 .build();
     }
 
+    /** The first release's list has none of these fields, and its prices are found again. */
     void adopt(PriceList list) {
+        if (list.getSensorHoursPerAnswer() == 0) {
+            return;
+        }
         for (int i = 0; i < Math.min(CONSTRAINTS.length, list.getMultipliersCount()); i++) {
             multipliers[i].adopt(list.getMultipliers(i));
         }
-        if (list.getPollS() > 0) {
-            pollSeconds = list.getPollS();
-        } else if (list.getForMissed() > 0) {
-            multipliers[Constraint.MISSED.ordinal()].set(list.getForMissed());
-            multipliers[Constraint.FALSE.ordinal()].set(list.getForWrong());
-        }
+        pollSeconds = list.getPollS();
+        sensorHoursPerAnswer = list.getSensorHoursPerAnswer();
         publish();
     }
 }

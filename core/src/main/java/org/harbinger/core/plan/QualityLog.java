@@ -48,6 +48,9 @@ final class QualityLog {
                 .setPollS(pollSeconds)
                 .setDay(day.toMessage())
                 .setDayS(seconds)
+                .addAllHours(hours.reversed().stream()
+                        .map(each -> each.toFigures().build())
+                        .toList())
                 .setRecent(recent.toMessage())
                 .setRecentS(Math.min(RECENT_SECONDS, seconds))
                 .build();

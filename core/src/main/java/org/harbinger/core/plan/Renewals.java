@@ -24,6 +24,7 @@ final class Renewals {
     private final EvidenceAge evidence;
     private final Demand demand;
     private byte[] quartersLeft = new byte[0];
+    private int listed;
     private long uncountedMillis;
 
     Renewals(EvidenceAge evidence, Demand demand) {
@@ -39,7 +40,12 @@ final class Renewals {
 
     /** An answer listed the sensor, or would have if it matched. */
     void noteListed(int slot) {
+        listed += isListed(slot) ? 0 : 1;
         quartersLeft[slot] = QUARTERS_KEPT;
+    }
+
+    int listed() {
+        return listed;
     }
 
     boolean isListed(int slot) {
@@ -51,6 +57,7 @@ final class Renewals {
         if (uncountedMillis >= evidence.maxAgeMillis() / 4) {
             uncountedMillis = 0;
             for (int slot = 0; slot < quartersLeft.length; slot++) {
+                listed -= quartersLeft[slot] == 1 ? 1 : 0;
                 quartersLeft[slot] = (byte) Math.max(0, quartersLeft[slot] - 1);
             }
         }

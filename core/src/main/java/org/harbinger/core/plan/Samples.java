@@ -3,6 +3,7 @@ package org.harbinger.core.plan;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Kind;
@@ -11,6 +12,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.core.plan.wire.Sample;
 import org.harbinger.core.search.Scope;
+import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.table.SensorTable;
 
 /** Turns an answered query into a {@link Sample}, and back. */
@@ -23,6 +25,14 @@ final class Samples {
         int room = top > 0 ? top : scope.size();
         float whole = Stakes.whole(query, scope);
         Stakes stakes = new Stakes(query, scope, table);
+        // A query for verified matches passes over those whose reply is late, if it has enough others.
+        IntPredicate late = i -> table.has(scope.slots()[i], SensorTable.CHARGED) || table.misses(scope.slots()[i]) > 0;
+        boolean lateGiveWay = top > 0
+                && ShardSearch.takesOnlyReadings(query)
+                && IntStream.range(0, scope.size())
+                                .filter(i -> scope.probabilities()[i] > 0.5f && !late.test(i))
+                                .count()
+                        >= top;
         float matches = 0;
         float claims = 0;
         float missed = 0;
@@ -30,8 +40,8 @@ final class Samples {
         float unchecked = 0;
         for (int i = 0; i < scope.size(); i++) {
             float stake = stakes.next();
-            float p = Stakes.known(scope.probabilities()[i]);
-            boolean claimed = p > 0.5f && room > 0;
+            float p = Stakes.booked(scope.probabilities()[i]);
+            boolean claimed = p > 0.5f && room > 0 && !(lateGiveWay && late.test(i));
             room -= claimed ? 1 : 0;
             if (Silences.isLasting(table, scope.slots()[i])) {
                 continue;

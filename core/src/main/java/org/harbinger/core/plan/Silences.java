@@ -26,7 +26,6 @@ final class Silences {
     /** Outages that share a cause end within minutes of each other. */
     private static final double RETURN_MEMORY_SECONDS = 300;
 
-    private static final double TRIES_PER_RENEWAL = 2;
     private static final long TICK_MILLIS = 250;
     private static final double LOSS_MEMORY_CONTACTS = 1000;
 
@@ -135,12 +134,12 @@ final class Silences {
 
     /** Whether it is time to try a silent sensor again, whose evidence would be renewed at this age. */
     boolean isOverdue(int slot, long dueMillis, long nowMillis) {
-        return secondsSinceContact(slot, nowMillis) > patience(slot) * (double) dueMillis / 1000 / TRIES_PER_RENEWAL;
+        return secondsSinceContact(slot, nowMillis) > patience(slot) * (double) dueMillis / 1000;
     }
 
-    /** Sensors that fell silent together must not be tried together, or nothing would be heard in between. */
+    /** Up to 1. Of sensors that fell silent together a few are tried early, or their return would go unheard. */
     private double patience(int slot) {
-        double spread = 0.5 + (HashCommon.mix(slot + table.misses(slot)) & 0xFF) / 256.0;
+        double spread = Math.cbrt((1 + (HashCommon.mix(slot + table.misses(slot)) & 0xFF)) / 256.0);
         return spread / Math.max(1, hope * hope);
     }
 

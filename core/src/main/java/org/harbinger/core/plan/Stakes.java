@@ -3,6 +3,7 @@ package org.harbinger.core.plan;
 import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.table.SensorTable;
 
@@ -62,6 +63,11 @@ final class Stakes {
     /** A sensor with no evidence is a coin toss. */
     static float known(float probability) {
         return Float.isNaN(probability) ? 0.5f : probability;
+    }
+
+    /** As {@link #known}, less the doubt that every forecast shows. That does not grow with age, so no reading would correct it. */
+    static float booked(float probability) {
+        return risk(probability) < 1.5f * Forecaster.LEAST_DOUBT ? Math.round(probability) : known(probability);
     }
 
     /** The chance that the likelier answer about a sensor is wrong. */

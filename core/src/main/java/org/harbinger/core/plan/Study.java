@@ -28,7 +28,7 @@ final class Study {
     private static final int FOLLOWER_SENSORS = 100;
 
     private static final int MOST_THINNING = 8;
-    private static final float COUNT_WEIGHT = 14;
+    private static final float COUNT_WEIGHT = 4;
     /** One for each shard would grow to that shard's size, at 16 bytes a sensor. */
     private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
 
@@ -148,12 +148,12 @@ final class Study {
         String app = sample.getApp().intern();
         boolean rationed = rations.isRationed(app);
         float least = Stakes.MAY_MATTER * Stakes.whole(query, scope);
-        boolean cutBack = false;
+        float leastRation = 1;
         for (int i = 0; i < scope.size(); i++) {
             int slot = scope.slots()[i];
             float stake = stakes.next();
             float ration = rationed ? rations.weight(app, slot) : 1;
-            cutBack |= ration < 1;
+            leastRation = Math.min(leastRation, ration);
             demand.add(slot, range, stake * weight * ration, part, patient, mode, luck);
             if (stake >= least && luck < ration) {
                 renewals.noteListed(slot);
@@ -162,12 +162,15 @@ final class Study {
                 rations.noteStake(app, slot, stake * weight * ration, demand.perSecond(slot), luck);
             }
         }
+        boolean cutBack = leastRation < 1;
+        demand.addAnswers(weight * leastRation);
+        boolean leavesOutUnseen = Stakes.leavesOutUnseen(query, scope);
         if (leading && mode != Mode.COUNT) {
             errors.book(sample, query, scope, cutBack, random, nowMillis);
         } else if (leading && !cutBack) {
             counts.offer(query.range(), scope);
         }
-        if (Stakes.leavesOutUnseen(query, scope)) {
+        if (leavesOutUnseen) {
             search.findUnmeasured(query.area(), scope);
             search.filter(query, 0, scope);
             for (int i = 0; i < scope.size(); i++) {

@@ -23,7 +23,10 @@ final class Tally {
         POLLER_COUNT_ERROR,
         /** Readings that contradicted the likelier side of a forecast, and how many the forecasts expected to. */
         SURPRISES,
-        EXPECTED_SURPRISES
+        EXPECTED_SURPRISES,
+        /** The same two, where a sensor's own curve was sure. */
+        SURE_SURPRISES,
+        EXPECTED_SURE_SURPRISES
     }
 
     static final int CHANCE_BINS = 10;
@@ -55,6 +58,14 @@ final class Tally {
         add(Figure.EXPECTED_SURPRISES, Stakes.risk(chance));
     }
 
+    /** A reading has tested what the sensor's own curve said, before any correction that could hide a wrong model. */
+    void addTestOfCurve(float chance, boolean matched) {
+        if (Stakes.risk(chance) < Doubt.SURE_RISK) {
+            add(Figure.SURE_SURPRISES, matched == chance > 0.5f ? 0 : 1);
+            add(Figure.EXPECTED_SURE_SURPRISES, Stakes.risk(chance));
+        }
+    }
+
     void addAge(long ageMillis, double stake) {
         double seconds = ageMillis / 1000.0;
         ages[Math.clamp(Math.getExponent(seconds * seconds), 0, AGE_BINS - 1)] += stake;
@@ -82,9 +93,15 @@ final class Tally {
         add(this, kept - 1);
     }
 
-    Sums toMessage() {
+    /** Without the bins. */
+    Sums.Builder toFigures() {
         Sums.Builder sums = Sums.newBuilder();
         Arrays.stream(figures).forEach(sum -> sums.addFigures((float) sum));
+        return sums;
+    }
+
+    Sums toMessage() {
+        Sums.Builder sums = toFigures();
         Arrays.stream(tests).forEach(sum -> sums.addTests((float) sum));
         Arrays.stream(surplus).forEach(sum -> sums.addSurplus((float) sum));
         Arrays.stream(ages).forEach(sum -> sums.addAges((float) sum));

@@ -31,9 +31,10 @@ final class Valuation {
     /** Once this many answers have rested on a reading, no one query gains enough to wait for the next. */
     private static final float PATIENT_STAKES = 8;
 
-    /** Whole answers that may rest on one reading at the legal poll, however sure its forecast is. */
+    /** Whole answers that may rest on one reading at the legal poll, however sure its forecast is; or more, up to the next. */
     private static final float MOST_STAKES = 15;
-
+    /** The part of an hour's tolerance that one sensor's unseen change may use. */
+    private static final float LARGEST_LUMP = 0.2f;
     /** What a neighbour's read is worth, as a part of the price, if a read here saves it. */
     private static final float NEIGHBOURS_WORTH = 0.3f;
 
@@ -113,7 +114,7 @@ final class Valuation {
 
     /**
      * What it is worth to replace a listed sensor's evidence because it is old, or to settle whether a sensor has
-     * fallen silent. One that has is tried twice as often as it would be renewed, armed if it can be.
+     * fallen silent. One that has is tried a little sooner than it would be renewed, armed if it can be.
      */
     float renewal(int slot, long dueMillis, long nowMillis) {
         int misses = table.misses(slot);
@@ -121,7 +122,7 @@ final class Valuation {
             boolean armable = table.has(slot, SensorTable.REPORTS)
                     && !table.has(slot, SensorTable.UNARMABLE | SensorTable.OFFENDER);
             long renewedMillis =
-                    armable ? Math.max(dueMillis, EvidenceAge.ARMED_AGES * evidence.maxAgeMillis()) : dueMillis;
+                    armable ? Math.max(dueMillis, EvidenceAge.ARMED_AGES * evidence.maxAgeMillis()) / 3 * 2 : dueMillis;
             return silences.isOverdue(slot, renewedMillis, nowMillis) ? prices.price() : 0;
         }
         return prices.price()
@@ -210,7 +211,9 @@ final class Valuation {
         float hasty = all - patience * demand.patientPerSecond(slot, prices);
         float value = hasty <= 0 ? 0 : hasty * (float) Math.sqrt(hasty / all) * riskSeconds(slot, ageMillis, nowMillis);
         boolean watched = Silences.isLasting(table, slot) || table.has(slot, SensorTable.REPORTING);
-        float exposure = watched ? 0 : stakes / MOST_STAKES * (float) (Aim.LEGAL_POLL_SECONDS / prices.pollSeconds());
+        double mostStakes = Math.max(
+                MOST_STAKES * prices.pollSeconds() / Aim.LEGAL_POLL_SECONDS, LARGEST_LUMP * prices.hourlyTolerance());
+        float exposure = watched ? 0 : (float) (stakes / mostStakes);
         return news * Math.max(boosted(slot, value), prices.price() * square(exposure));
     }
 

@@ -18,7 +18,7 @@ class MultiplierTest {
 
     @Property(tries = 20, seed = "1")
     void theSecondDayEndsInsideItsAllowanceAndNearItWhateverPaymentThatTakes(
-            @ForAll @DoubleRange(min = 10, max = 300) double needed) {
+            @ForAll @DoubleRange(min = 100, max = 1200) double needed) {
         Multiplier multiplier = new Multiplier(Constraint.MISSED);
         run(multiplier, 36, needed, 0);
 
@@ -49,7 +49,7 @@ class MultiplierTest {
     void anIdleShardKeepsItsPaymentAndLosesAHerdsBoost() {
         Multiplier payment = new Multiplier(Constraint.MISSED);
         Multiplier boost = new Multiplier(Constraint.CROWDED_MISSED);
-        run(payment, 1, 100, 0);
+        run(payment, 1, 400, 0);
         run(boost, 1, 100, 0);
         double before = payment.value();
         assertThat(boost.value()).isGreaterThan(2);
@@ -81,7 +81,7 @@ class MultiplierTest {
         double raised = weight.value();
         assertThat(raised).isGreaterThan(2);
 
-        count(weight, 10, 0.001);
+        count(weight, 5, 0.001);
         assertThat(weight.value()).isLessThan(raised / 1.5);
     }
 

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Quality;
 import org.harbinger.api.Query;
+import org.harbinger.core.plan.Tally.Figure;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The estimate of errors against the town's truth. About half of the bays are free, so missed and false are alike. */
@@ -46,6 +49,44 @@ class QualityTest {
         Quality ruined = quality(town.leader);
         assertThat(ruined.warning()).as("%s", ruined).contains("contradicted");
         assertThat(ruined.recent().missed()).isGreaterThan(2 * before);
+    }
+
+    @Test
+    void habitsThatNoLongerHoldAreNoticedWithinTenMinutesAndReadsCorrectTheEstimate() {
+        town.changeSeconds = 6 * HOUR;
+        ask(3 * HOUR);
+        assertThat(quality(town.leader).warning()).isNull();
+
+        town.changeSeconds = 900;
+        double wrong = ask(600);
+
+        Quality ruined = quality(town.leader);
+        assertThat(ruined.warning()).as("%s", ruined).contains("contradicted");
+        assertThat((ruined.recent().missed() + ruined.recent().wrong()) / 2).isBetween(wrong / 3, wrong * 1.5);
+    }
+
+    @Test
+    void anHourOverItsAllowanceIsReportedForADayThoughTheDayIsWithinItsOwn() {
+        QualityLog log = new QualityLog();
+        IntFunction<@Nullable String> warningAfter = missed -> {
+            Tally hour = new Tally();
+            hour.add(Figure.QUERIES, 10_000);
+            hour.add(Figure.MATCHES, 10_000);
+            hour.add(Figure.MISSED, missed);
+            hour.add(Figure.POLLER_MISSED, 200);
+            log.add(hour, HOUR);
+            return QualityReport.of("parking-bay", List.of(log.summary("parking-bay", 400, 121)))
+                    .warning();
+        };
+        assertThat(IntStream.range(0, 30).mapToObj(_ -> warningAfter.apply(210)))
+                .containsOnlyNulls();
+
+        assertThat(warningAfter.apply(300)).as("the hour is not over").isNull();
+
+        assertThat(IntStream.range(0, 24).mapToObj(_ -> warningAfter.apply(210)))
+                .allMatch(
+                        warning -> warning.endsWith("about 3.00% of matches were missed, where the aim allows 2.80%."));
+        assertThat(warningAfter.apply(210)).isNull();
     }
 
     @Test

@@ -40,10 +40,10 @@ class RationingTest {
 
         assertThat(onSavings.readsPerHour).isGreaterThan(20);
         assertThat(town.leader.rationedApps()).containsExactly("greedy");
-        // The ration is 8. The debt swings with the price that the modest app sets, so a spell takes more or less.
-        assertThat(rationed.readsPerHour - calmReads).isBetween(6.5, 9.5);
+        // The ration is 12. The debt swings with the price that the modest app sets, so a spell takes more or less.
+        assertThat(rationed.readsPerHour - calmReads).isBetween(10.5, 13.5);
         assertThat((double) (town.contacts.size() - calm.contacts.size()) / BAYS)
-                .isBetween(12 * 8.0, 12 * 8.0 + 45);
+                .isBetween(12 * 12.0, 12 * 12.0 + 45);
         assertThat(rationed.wrongAmong).isLessThan(ALLOWED_WRONG);
         assertThat(rationed.wrongBeyond).isLessThan(ALLOWED_WRONG);
     }
@@ -52,6 +52,8 @@ class RationingTest {
     void anHourNearTheLegalLimitIsServedExactlyAsWithoutRations() {
         Town unrationed = new Town(BAYS);
         unrationed.leader.setAppReadsPerHour(30);
+        town.changeSeconds = 900;
+        unrationed.changeSeconds = 900;
 
         assertThat(play(town, 1, Mode.TOP).readsPerHour).isGreaterThan(20);
         play(unrationed, 1, Mode.TOP);
@@ -87,7 +89,7 @@ class RationingTest {
         town.follower = town.newPlanner();
         town.leader.lead(town.nowMillis);
 
-        assertThat(play(town, 1, Mode.RELIABLE).readsPerHour).isLessThan(13);
+        assertThat(play(town, 1, Mode.RELIABLE).readsPerHour).isLessThan(17);
     }
 
     @Test

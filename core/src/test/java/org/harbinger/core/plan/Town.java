@@ -90,9 +90,7 @@ final class Town implements Reads {
     }
 
     Planner newPlanner() {
-        Planner planner = new Planner(KIND, table, forecaster, search, random.split());
-        planner.setAppReadsPerHour(8);
-        return planner;
+        return new Planner(KIND, table, forecaster, search, random.split());
     }
 
     /** The free bays within 200 m of one. */
