@@ -275,7 +275,7 @@ public final class Planner {
         errors.all().add(Figure.SENSOR_SECONDS, (double) STEER_SECONDS * table.size());
         Tally[] tallies = errors.take();
         Tally all = tallies[Part.ALL.ordinal()];
-        prices.steer(tallies, STEER_SECONDS, renewals.listed(), demand.answersPerSecond());
+        prices.steer(tallies, STEER_SECONDS, renewals.listed() * rounds.unarmedShare(), demand.answersPerSecond());
         all.add(tallies[Part.RATIONED.ordinal()], 1);
         log.add(all, STEER_SECONDS);
         untold = all.toMessage();

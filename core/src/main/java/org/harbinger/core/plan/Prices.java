@@ -71,8 +71,8 @@ final class Prices {
         return multipliers[Constraint.HOURLY_FALSE.ordinal()].tolerance();
     }
 
-    /** On the leader, with the answers of the last few seconds, and the usual demand. */
-    void steer(Tally[] tallies, double seconds, int listedSensors, double answersPerSecond) {
+    /** On the leader, with the answers of the last few seconds, and the usual demand on sensors that only reads keep current. */
+    void steer(Tally[] tallies, double seconds, double listedSensors, double answersPerSecond) {
         if (listedSensors > 0) {
             sensorHoursPerAnswer =
                     Math.min(MOST_SENSOR_HOURS_PER_ANSWER, listedSensors / (Aim.HOUR_SECONDS * answersPerSecond));

@@ -79,6 +79,11 @@ final class Rounds {
         return disturbedShare;
     }
 
+    /** Of the listed sensors. Armed ones still need a few reads, so it is never 0. */
+    double unarmedShare() {
+        return 1 - 0.93 * armedShare;
+    }
+
     /** Has the next round look at a sensor. */
     void hasten(int slot) {
         if (slot < skips.length) {
