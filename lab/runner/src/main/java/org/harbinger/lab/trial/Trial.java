@@ -8,6 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.harbinger.core.forecast.Fitter;
@@ -150,20 +153,32 @@ public final class Trial {
 
     private void registerUnderTraffic(CityLoader loader, HttpCluster http) {
         QueryBook book = new QueryBook(new FaultLog());
-        Schedule schedule = new Schedule(http, new Timeline(System.currentTimeMillis()));
+        SortedMap<Long, QueryBook> byPeriod = new TreeMap<>();
+        Timeline timeline = new Timeline(System.currentTimeMillis());
+        Schedule schedule = new Schedule(http, timeline);
         Scenario calm = world.scenario().withEvents(List.of());
         Traffic traffic = new Traffic(calm, world.city(), 0, RecentContacts.HOUR_MILLIS, 0, Slot.ONLY);
         CompletableFuture<Void> sending = QuerySender.send(schedule, traffic, new Witness() {
             @Override
             public void outcome(Outcome outcome) {
                 book.add(outcome);
+                byPeriod.computeIfAbsent(
+                                timeline.scenarioMillis(outcome.plannedMillis()) / 3_000,
+                                _ -> new QueryBook(new FaultLog()))
+                        .add(outcome);
             }
         });
         loader.registerSensors();
         sending.cancel(false);
         http.await(CompletableFuture.runAsync(
                 () -> {
-                    var seen = Map.of("queries", book.totals(), "latency_ms", book.latencies());
+                    List<Long> p99s = byPeriod.values().stream()
+                            .map(period -> Math.round(
+                                    Objects.requireNonNull(period.latencies().get("no_wait"))
+                                            .p99()))
+                            .toList();
+                    var seen = Map.of(
+                            "queries", book.totals(), "latency_ms", book.latencies(), "no_wait_p99_each_3_s", p99s);
                     findings.add(files -> files.put("while_loading", seen));
                     progress.accept("While loading: " + seen);
                 },
