@@ -15,7 +15,6 @@ import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
-import org.harbinger.core.geo.Cells;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.admin.MapAdmin;
 import org.harbinger.index.audit.ContactAudit;
@@ -37,6 +36,7 @@ import org.harbinger.index.placement.ClusterMembership;
 import org.harbinger.index.placement.Controller;
 import org.harbinger.index.placement.GroupRole;
 import org.harbinger.index.placement.Reporter;
+import org.harbinger.index.search.QueryRelay;
 import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.index.shard.Shards;
 import org.harbinger.index.time.ServerClock;
@@ -178,9 +178,7 @@ final class IndexServer implements IndexNode {
         if (query.area() instanceof Area.Box) {
             return List.of();
         }
-        // Queries with no area all go to the same three, so that not every server needs a connection to every shard.
-        long cell = query.area() instanceof Area.Circle circle ? Cells.of(circle.lat(), circle.lon()) : 0;
-        List<String> members = known.shardAt(query.kind(), cell).members();
+        List<String> members = QueryRelay.holdersOf(query, known);
         return members.contains(name)
                 ? List.of()
                 : members.stream()

@@ -50,6 +50,7 @@ public final class FairQueue {
     private static final long CALM_NANOS = 4_000_000_000L;
     private static final long PACE_PERIOD_NANOS = 100_000_000;
     private static final int FEWEST_ALLOWED_STEPS = 24;
+    private static final int BEGUN_LINE_TIMES = 2;
 
     /** The answers that may be queued in a congested network: a tenth of a second of 100 Mbit/s. */
     private static final long WINDOW_BYTES = 1_000_000;
@@ -101,8 +102,13 @@ public final class FairQueue {
 
     /** Opens a job, or gives null if its line is overloaded. */
     public @Nullable Job admit(String app, boolean large) {
+        return admit(app, large, false);
+    }
+
+    /** A job that another server has {@code begun} goes before new ones, since refusing it wastes that work too. */
+    public @Nullable Job admit(String app, boolean large, boolean begun) {
         Line line = lineOf(app, large);
-        return line.admits(clock.monotonicNanos()) ? new Job(line) : null;
+        return line.admits(begun ? BEGUN_LINE_TIMES : 1, clock.monotonicNanos()) ? new Job(line) : null;
     }
 
     /** Whether the caller runs inside a step, and so has had its turn. */
@@ -182,7 +188,7 @@ public final class FairQueue {
 
         private long comingFromNanos = overloadedUntilNanos;
 
-        boolean admits(long nowNanos) {
+        boolean admits(int times, long nowNanos) {
             long waitNanos = isNetworkBound(nowNanos) ? NETWORK_OVERLOAD_WAIT_NANOS : OVERLOAD_WAIT_NANOS;
             long allowed = Math.max(stepsInLastPeriod, stepsInPeriod) * waitNanos / PACE_PERIOD_NANOS;
             if (nowNanos - comingFromNanos >= OVERLOAD_PATIENCE_NANOS) {
@@ -190,7 +196,8 @@ public final class FairQueue {
                 coming = 0;
             }
             if (jobs < MOST_JOBS
-                    && (!isOverloaded(nowNanos) || steps.size() + coming < Math.max(FEWEST_ALLOWED_STEPS, allowed))) {
+                    && (!isOverloaded(nowNanos)
+                            || steps.size() + coming < times * Math.max(FEWEST_ALLOWED_STEPS, allowed))) {
                 coming++;
                 return true;
             }

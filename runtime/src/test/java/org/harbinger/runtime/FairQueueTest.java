@@ -22,6 +22,7 @@ class FairQueueTest implements Loop, Clock {
         final String name;
         final boolean large;
         final long costNanos;
+        boolean begunElsewhere;
         long gapNanos;
         long nextNanos = nowNanos;
         int served;
@@ -37,7 +38,7 @@ class FairQueueTest implements Loop, Clock {
         }
 
         void send(long sentNanos) {
-            FairQueue.Job job = queue.admit(name, large);
+            FairQueue.Job job = queue.admit(name, large, begunElsewhere);
             if (job == null) {
                 refused++;
                 return;
@@ -104,6 +105,17 @@ class FairQueueTest implements Loop, Clock {
         job.close();
         run(1);
         assertThat(log).containsExactly("dropped");
+    }
+
+    @Test
+    void workThatAnotherServerHasBegunGoesBeforeTheSameAppsNewWork() {
+        App fresh = new App("app", false, MILLI / 10, 100_000);
+        App relayed = new App("app", false, MILLI / 10, 5_000);
+        relayed.begunElsewhere = true;
+        run(2);
+        run(2);
+        assertThat(relayed.refused).isZero();
+        assertThat(fresh.served).isBetween(9_500, 10_500);
     }
 
     @Test

@@ -88,7 +88,7 @@ final class BinarySyntax extends FramedSyntax {
             int rowCount = readCount(in, MIN_ROW_BYTES);
             Rows rows = new Rows(rowCount);
             for (int i = 0; i < rowCount; i++) {
-                readRow(in, rows, sentNanos);
+                readRow(bytes, in, rows, sentNanos);
             }
             Answer answer = readSummary(in, rows);
             for (int row = 0; row < rowCount && in.hasRemaining(); row++) {
@@ -100,12 +100,13 @@ final class BinarySyntax extends FramedSyntax {
         });
     }
 
-    private static void readRow(ByteBuffer in, Rows rows, long sentNanos) {
+    private static void readRow(byte[] bytes, ByteBuffer in, Rows rows, long sentNanos) {
         int flags = in.get();
-        byte[] id = new byte[Byte.toUnsignedInt(in.get())];
-        in.get(id);
+        int idStart = in.position() + 1;
+        int idEnd = idStart + Byte.toUnsignedInt(in.get());
+        in.position(idEnd);
         Label label = LABELS[flags & LABEL_MASK];
-        int row = rows.add(id, label, in.getFloat());
+        int row = rows.add(bytes, idStart, idEnd, label, in.getFloat());
         if (label == Label.REJECTED) {
             return;
         }

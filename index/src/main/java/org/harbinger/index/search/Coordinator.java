@@ -76,8 +76,12 @@ public final class Coordinator {
      * caller that has left fails the future itself, on the loop, and so calls off the work.
      */
     public CompletableFuture<Answer> search(Query query, String app, Loop loop) {
+        return search(query, app, loop, false);
+    }
+
+    CompletableFuture<Answer> search(Query query, String app, Loop loop, boolean relayed) {
         if (!loop.inLoop()) {
-            return Futures.done().thenComposeAsync(_ -> search(query, app, loop), loop);
+            return Futures.done().thenComposeAsync(_ -> search(query, app, loop, relayed), loop);
         }
         try {
             Topology map = topology.get();
@@ -87,8 +91,8 @@ public final class Coordinator {
             }
             // Shared work goes on when a caller leaves, since others may be waiting for it.
             CompletableFuture<Answer> answer = isSharedCount(query)
-                    ? counts.get(query, loop, () -> start(query, app, map, queueOf(loop)))
-                    : start(query, app, map, queueOf(loop));
+                    ? counts.get(query, loop, () -> start(query, app, map, queueOf(loop), relayed))
+                    : start(query, app, map, queueOf(loop), relayed);
             return map.cluster().getRestoring() ? answer.thenApply(found -> duringRestore(found, query)) : answer;
         } catch (RuntimeException refused) {
             return CompletableFuture.failedFuture(refused);
@@ -104,8 +108,8 @@ public final class Coordinator {
         throw new IllegalArgumentException("not a loop for queries");
     }
 
-    private CompletableFuture<Answer> start(Query query, String app, Topology map, FairQueue queue) {
-        FairQueue.Job job = queue.admit(app, isLarge(query));
+    private CompletableFuture<Answer> start(Query query, String app, Topology map, FairQueue queue, boolean relayed) {
+        FairQueue.Job job = queue.admit(app, isLarge(query), relayed);
         if (job == null) {
             return CompletableFuture.failedFuture(Refusal.overloaded());
         }
@@ -206,7 +210,7 @@ public final class Coordinator {
     }
 
     private CompletableFuture<ByteString> serve(PartRequest request, FairQueue queue) {
-        FairQueue.Job job = queue.admit(request.app(), isLarge(request.query()));
+        FairQueue.Job job = queue.admit(request.app(), isLarge(request.query()), true);
         if (job == null) {
             return CompletableFuture.failedFuture(LocalParts.busy());
         }
