@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Forecaster}'s answers, for any thread: a sensor's own curve, tilted by the weather, moved with its district,
- * corrected in its tails, and cached.
+ * hedged, calibrated, and cached.
  */
 final class Chances {
     /** A cached forecast is kept this long at most: as its district turns, once that has moved, and for the weather's sake. */
@@ -19,6 +19,10 @@ final class Chances {
 
     private static final int MOVED_SECONDS = 60;
     private static final int CALM_SECONDS = 240;
+    /** An unsure forecast is the one that other sensors' readings change most, and few forecasts are unsure. */
+    private static final int UNSURE_SECONDS = 20;
+
+    private static final float UNSURE_VARIANCE = 0.05f;
 
     final EdgeCache cache = new EdgeCache();
 
@@ -27,34 +31,33 @@ final class Chances {
     private final ModelRows rows;
     private final Learner learner;
     private final Neighbours neighbours;
-    private final Tails tails = new Tails();
+    private final Calibrator calibrator;
 
-    // What was stated about the sensor that is being read. For the writer thread.
-    private final double[] statedEdges = new double[EdgeCache.MOST_EDGES];
-    private final float[] statedChances = new float[EdgeCache.MOST_EDGES];
-    private int stated;
+    /** For the writer thread. */
+    private final double[] askedEdges = new double[EdgeCache.MOST_EDGES];
 
     Chances(Kind kind, SensorTable table, ModelRows rows, Learner learner, Neighbours neighbours) {
         this.kind = kind;
+        calibrator = new Calibrator(kind.family());
         this.table = table;
         this.rows = rows;
         this.learner = learner;
         this.neighbours = neighbours;
     }
 
-    /** Before a reading is learnt, notes what this replica would say of its sensor, at the edges that were asked about. */
-    void noteStated(Desk desk, int slot, long timeMillis) {
-        stated = cache.edgesAsked(slot, statedEdges);
-        Outlook outlook = stated == 0 ? Outlook.CALM : load(desk, slot, timeMillis);
-        for (int i = 0; i < stated; i++) {
-            statedChances[i] = uncorrected(desk, outlook, statedEdges[i], timeMillis);
+    /** Before a reading is learnt, tests what this replica would say of its sensor, at the edges that were asked about. */
+    void test(Desk desk, int slot, double value, long timeMillis) {
+        int edges = cache.edgesAsked(slot, askedEdges);
+        if (edges == 0) {
+            return;
         }
-    }
-
-    /** Tests that against the reading. */
-    void testStated(double value, long timeMillis) {
-        for (int i = 0; i < stated; i++) {
-            tails.learn(statedChances[i], value >= statedEdges[i], timeMillis);
+        Outlook outlook = load(desk, slot, timeMillis);
+        float moved = neighbours.districts.of(slot).outlook.moved();
+        for (int i = 0; i < edges; i++) {
+            if (isInside(askedEdges[i])) {
+                float chance = uncorrected(desk, slot, outlook, askedEdges[i], timeMillis);
+                calibrator.learn(chance, desk.track.ageMillis(timeMillis), moved, value >= askedEdges[i], timeMillis);
+            }
         }
     }
 
@@ -107,6 +110,7 @@ final class Chances {
         long straightMillis = desk.curve.ageMillisAt(desk.curve.knotBefore(ageMillis) + 1) - ageMillis;
         int seconds = nowMillis < desk.track.lastMillis ? 1 : (int) Math.ceilDiv(straightMillis, 1000);
         seconds = Math.min(seconds, outlook.courses().isEmpty() ? CALM_SECONDS : MOVED_SECONDS);
+        seconds = first * (1 - first) > UNSURE_VARIANCE ? Math.min(seconds, UNSURE_SECONDS) : seconds;
         return EdgeCache.line(
                 nowMillis, seconds, first, atLeast(desk, slot, outlook, edge, nowMillis + seconds * 1000L));
     }
@@ -129,16 +133,34 @@ final class Chances {
         if (capacity > 0 && edge > capacity && desk.track.value <= capacity) {
             return 0;
         }
-        return tails.correct(uncorrected(desk, outlook, edge, atMillis));
+        if (!isInside(edge)) {
+            return edge > kind.max() ? 0 : 1;
+        }
+        float chance = uncorrected(desk, slot, outlook, edge, atMillis);
+        long ageMillis = desk.track.ageMillis(atMillis);
+        return ageMillis == 0 ? chance : calibrator.correct(chance, ageMillis, neighbours.districts.of(slot).outlook.moved());
     }
 
-    private float uncorrected(Desk desk, Outlook outlook, double edge, long atMillis) {
-        float chance = desk.curve.atLeast(desk.track.value, edge, desk.track.ageMillis(atMillis));
-        if (!outlook.courses().isEmpty() && edge > kind.min() && edge <= kind.max()) {
+    /** Whether a value of the kind can lie on either side of an edge. */
+    private boolean isInside(double edge) {
+        return edge > kind.min() && edge <= kind.max();
+    }
+
+    private float uncorrected(Desk desk, int slot, Outlook outlook, double edge, long atMillis) {
+        double last = desk.track.value;
+        long ageMillis = desk.track.ageMillis(atMillis);
+        float chance = desk.curve.atLeast(last, edge, ageMillis);
+        if (!outlook.courses().isEmpty()) {
             desk.follower.lookAt(atMillis);
             chance = desk.follower.atLeast(outlook.courses(), edge, chance);
         }
-        return chance;
+        Hedge hedge = neighbours.districts.of(slot).hedge;
+        if (hedge.nearness() == 0) {
+            return chance;
+        }
+        boolean flips = kind.family() == Family.TWO_STATE;
+        float needed = flips ? 0 : neighbours.scale.between(last, last + desk.curve.changeTo(last, edge));
+        return hedge.blend(chance, needed, ageMillis);
     }
 
     /** The least value in the range. */

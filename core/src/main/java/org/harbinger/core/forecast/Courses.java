@@ -20,6 +20,8 @@ final class Courses {
 
     private static final float UNDO_SECONDS = 1200;
     private static final float BEND_SECONDS = 300;
+    /** A step that has held for this long is as likely as not to be over. */
+    private static final float PROVING_SECONDS = 30;
     /** A neighbour's move comes about this much later here, if it comes. */
     private static final float NEWS_SECONDS = 60;
 
@@ -98,7 +100,7 @@ final class Courses {
         }
         // Where one reading says little, a turn may have slipped past the last several.
         unwatchedSeconds = unwatchedSeconds * (1 - sensor.clarity()) + seconds;
-        float chance = before.weight * unwatchedSeconds * surprisesPerSecond(before, nowMillis);
+        float chance = before.weight * unwatchedSeconds * surprisesPerSecond(before, nowMillis, sensor.clarity());
         long hiddenMillis = nowMillis - (long) (500 * unwatchedSeconds);
         sensor.suggest(before, value, hiddenMillis, new Follower.Suggestions() {
             @Override
@@ -120,19 +122,25 @@ final class Courses {
         return UNDO_SECONDS / course.share() + Math.abs(nowMillis - course.turnMillis()) / 1000f;
     }
 
-    private float surprisesPerSecond(Course course, long nowMillis) {
+    private float surprisesPerSecond(Course course, long nowMillis, float clarity) {
         float rate = 1 / CALM_SECONDS + newsChanceAt(nowMillis) / (10 * NEWS_SECONDS);
         if (course.isSloping()) {
             return rate + course.share() / BEND_SECONDS;
         }
-        return course.isCalm() ? rate : rate + 0.1f / undoSeconds(course, nowMillis);
+        if (course.isCalm()) {
+            return rate;
+        }
+        // Clear readings settle a step in seconds, but it may be the start of a slope until it has held for a while.
+        float held = Math.abs(nowMillis - course.turnMillis()) / (1000 * PROVING_SECONDS);
+        float goesOn = clarity < 1 ? 0 : Maths.square(course.share() / (1 + held)) / PROVING_SECONDS;
+        return rate + goesOn + 0.1f / undoSeconds(course, nowMillis);
     }
 
     /** The chance each second of a turn that no reading has shown yet. */
-    float turnsPerSecond(long nowMillis) {
+    float turnsPerSecond(long nowMillis, float clarity) {
         Course best = best();
         float undo = best.level(nowMillis) == 0 ? 0 : 1 / undoSeconds(best, nowMillis);
-        return surprisesPerSecond(best, nowMillis) + undo + newsChanceAt(nowMillis) / NEWS_SECONDS;
+        return surprisesPerSecond(best, nowMillis, clarity) + undo + newsChanceAt(nowMillis) / NEWS_SECONDS;
     }
 
     private float newsChanceAt(long nowMillis) {

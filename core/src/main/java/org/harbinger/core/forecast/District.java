@@ -25,6 +25,7 @@ final class District implements Districts.Area {
     final Weather spread = new Weather();
     final Courses courses = new Courses();
     volatile Outlook outlook = Outlook.CALM;
+    volatile Hedge hedge = Hedge.NONE;
 
     /** A district of some of this one's sensors, which starts from what this one knows. */
     District part(List<float[]> points) {

@@ -84,7 +84,7 @@ public final class Forecaster implements ShardSearch.Odds {
     private void learnWithNeighbours(Desk desk, int slot, double value, long timeMillis) {
         Track track = desk.track;
         long ageMillis = track.ageMillis(timeMillis);
-        chances.noteStated(desk, slot, timeMillis);
+        chances.test(desk, slot, value, timeMillis);
         desk.predictor.predict(learner.model(), Curve.strideAt(ageMillis));
         neighbours.tilt(slot, desk.curve, track.value, timeMillis);
         neighbours.learnScale(track.value, desk.curve.unit);
@@ -99,7 +99,6 @@ public final class Forecaster implements ShardSearch.Odds {
         } else if (keepsAnchor && course.share() > 0.5f) {
             desk.model.observe(value, timeMillis);
         } else {
-            chances.testStated(value, timeMillis);
             if (learner.learn(desk.predictor, value, ageMillis)) {
                 neighbours.learnWeather(slot, desk.curve, track.value, learner.slopes, timeMillis);
             }

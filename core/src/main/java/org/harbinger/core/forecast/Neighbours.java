@@ -33,6 +33,10 @@ final class Neighbours {
     /** News is half as likely to come this many districts away. */
     private static final float NEWS_REACH = 3;
 
+    private static final long HEDGE_MILLIS = 2000;
+    /** A hedge that is further than this from a move is too small to show in an answer. */
+    private static final float LEAST_NEARNESS = 0.02f;
+
     final Scale scale = new Scale();
     final Districts districts;
 
@@ -45,6 +49,7 @@ final class Neighbours {
     private float driftVariance = 0.05f;
 
     private float spreadVariance = 0.02f;
+    private long hedgedMillis;
 
     /** {@code forget} is given each slot whose forecast has changed at once, though it was not read. */
     Neighbours(Kind kind, SensorTable table, IntConsumer forget) {
@@ -72,9 +77,7 @@ final class Neighbours {
         if (news != null) {
             float chance = NEWS_CHANCE * share * share;
             for (District other : districts.all()) {
-                float apart =
-                        other.metersTo(district.centre) / (NEWS_REACH * (other.radiusMeters + district.radiusMeters));
-                float reaches = chance / (1 + apart * apart);
+                float reaches = chance * closeness(district, other);
                 if (other != district
                         && reaches > LEAST_NEWS_CHANCE
                         && other.courses.hear(news, reaches, sensor.atMillis)) {
@@ -82,7 +85,38 @@ final class Neighbours {
                 }
             }
         }
+        if (Math.abs(sensor.atMillis - hedgedMillis) >= HEDGE_MILLIS) {
+            hedge(sensor.atMillis);
+        }
         return district.courses.best();
+    }
+
+    /** Gives each district the hedge of the move that bears on it most. */
+    private void hedge(long nowMillis) {
+        hedgedMillis = nowMillis;
+        List<District> moved = districts.all().stream()
+                .filter(district -> Maths.square(district.outlook.disturbance()) > LEAST_NEARNESS)
+                .toList();
+        for (District district : districts.all()) {
+            Hedge strongest = Hedge.NONE;
+            for (District other : moved) {
+                float nearness = Maths.square(other.outlook.disturbance()) * closeness(district, other);
+                if (nearness > Math.max(LEAST_NEARNESS, strongest.nearness())) {
+                    float distance = other.outlook.reach(nowMillis);
+                    strongest = distance > 0 ? new Hedge(nearness, distance) : strongest;
+                }
+            }
+            if (strongest.nearness() > 2 * district.hedge.nearness() + LEAST_NEARNESS) {
+                changed.add(district);
+            }
+            district.hedge = strongest;
+        }
+    }
+
+    /** From 1 for a district and itself, down to 0. */
+    private static float closeness(District one, District other) {
+        float apart = one.metersTo(other.centre) / (NEWS_REACH * (one.radiusMeters + other.radiusMeters));
+        return one == other ? 1 : 1 / (1 + apart * apart);
     }
 
     private void publish(District district, Follower sensor) {

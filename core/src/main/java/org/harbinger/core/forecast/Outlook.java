@@ -81,7 +81,7 @@ record Outlook(
         return new Outlook(
                 courses,
                 doubt > 0 ? Math.min(1, doubt) : 0,
-                clarity * belief.turnsPerSecond(nowMillis),
+                clarity * belief.turnsPerSecond(nowMillis, clarity),
                 PATROL_SECONDS / Maths.sqrt(clarity) - (1 - clarity) * belief.unwatchedSeconds(),
                 belief.readMillis(),
                 disturbance);
@@ -106,6 +106,24 @@ record Outlook(
             }
         }
         return true;
+    }
+
+    /** The chance that the district has moved at all. */
+    float moved() {
+        float sum = 0;
+        for (Course course : courses) {
+            sum += course.isCalm() ? 0 : course.weight;
+        }
+        return sum;
+    }
+
+    /** How far its courses have gone, or soon will. */
+    float reach(long nowMillis) {
+        float sum = 0;
+        for (Course course : courses) {
+            sum += course.weight * course.largestReach(nowMillis + Courses.YOUNG_MILLIS);
+        }
+        return sum;
     }
 
     /** Whether any course could change the forecast of a sensor last read at that time. */

@@ -184,7 +184,9 @@ final class Predictor {
     private void describeLevels(long startMillis) {
         boolean counts = kind.family() == Family.COUNT;
         float level = Maths.narrow(track.value);
-        float range = Math.max(1e-12f, Maths.narrow(kind.max() - kind.min()));
+        // A range may be declared far wider than anything that is read, and then says nothing of a sensor's precision.
+        float size = Math.max(Math.abs(level), Math.max(profile.highest(), profile.speed()));
+        float range = Math.clamp(Maths.narrow(kind.max() - kind.min()), 1e-12f, 1e4f * (size > 1e-12f ? size : 1));
         float least = counts ? 0.2f : 1e-4f * Math.abs(level) + 1e-7f * range;
         float guess = counts ? 1 : 0.05f * Math.abs(level) + 1e-5f * range;
         float evidence = profile.evidence(UP);

@@ -95,6 +95,18 @@ class LearningTest {
         assertThat((double) wrong).isGreaterThan(50).isLessThan(1.5 * stated);
     }
 
+    @Test
+    void aRangeFarWiderThanAnyReadingBlursNoForecast() {
+        Town town = new Town(new Kind("tank", "m", Family.CONTINUOUS, 0, 1e12), 300);
+        town.loadHistory(1);
+        town.run(HOUR, 4);
+        for (int slot = 0; slot < town.size; slot++) {
+            Estimate estimate = town.forecaster.estimate(slot, town.now);
+            // An hour's walk has a standard deviation of 0.23.
+            assertThat(estimate.high() - estimate.low()).isLessThan(1.5);
+        }
+    }
+
     /** Marks the next two hours. The stated error must be near the real one, and the real one useful. */
     private static void assertKnowsItsError(Town town) {
         double wrong = 0;

@@ -1,0 +1,183 @@
+package org.harbinger.core.forecast;
+
+import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
+import java.util.Arrays;
+import org.harbinger.api.Family;
+
+/**
+ * Makes stated chances come true as often as they say. Each reading tests what this replica had stated about its sensor,
+ * and a chance is then replaced by how often such chances have lately held. What a replica was asked is its own affair,
+ * so this is not stored: a new one learns it again.
+ *
+ * <p>It shifts the log odds, along a line through a few knots. There is a line for a fresh reading and for an old one, each
+ * in a calm district and in one that has moved, and a forecast blends the four. Those are what the planner picks its reads
+ * by, so within one of them the sensors that are read stand for those that are not. A shift has a slow part for a network's
+ * lasting faults, and a quick one for the spells in which many sensors err alike.
+ *
+ * <p>It never reverses the order of a sensor's chances, so ranges still agree. Any thread may apply it.
+ */
+final class Calibrator {
+    /** Log odds, closest where an error in them matters most. */
+    private static final float[] KNOTS = {-9.2f, -6, -4, -2.6f, -1.6f, -0.8f, 0, 0.8f, 1.6f, 2.6f, 4, 6, 9.2f};
+
+    private static final float SUREST = KNOTS[KNOTS.length - 1];
+    /** Risks beyond these log odds come true in bursts. A lull says little, so it never lowers them. */
+    private static final float RARE = 4;
+    /** Nearly all tests are of rare risks that held, and say little each. One in so many stands for the rest. */
+    private static final int THINNING = 8;
+
+    // The bits of a line's number.
+    private static final int OLD = 1;
+    private static final int MOVED = 2;
+    private static final int LINES = 4;
+    private static final int CELLS = LINES * KNOTS.length;
+
+    /** Few readings test a younger forecast, so its shift shrinks with its age. */
+    private static final float FRESH_MILLIS = 1000f * Curve.KNOT_SECONDS[1];
+
+    private static final long PUBLISH_MILLIS = 2000;
+
+    private static final float LAG_MILLIS = Profile.HOUR_MILLIS / 4f;
+
+    /** A network knows least about its tails, which are an extrapolation. */
+    private static final float[][] FAULTS = covariance(logOdds -> 0.3f * (1 + Maths.square(logOdds / RARE)));
+
+    private static final float[][] SPELLS = covariance(logOdds -> 0.55f * (1 + Math.abs(logOdds) / SUREST));
+    /** A move of two states takes many readings to recognise. They must not pass for a spell of the whole shard. */
+    private static final float[][] SPELLS_OF_STATES = covariance(_ -> 0.1f);
+
+    private final LogOddsFilter slow = new LogOddsFilter(FAULTS, 2 * Profile.DAY_MILLIS);
+    private final LogOddsFilter quick;
+    /** The slow shifts, followed with a lag, so that one burst of failures is not taken for a lasting fault. */
+    private final float[] lasting = new float[CELLS];
+    /** The share of each cell in the test in hand. */
+    private final float[] shares = new float[CELLS];
+
+    private int thinned;
+    private long publishedMillis;
+    private volatile float[] shifts = new float[CELLS];
+
+    Calibrator(Family family) {
+        quick = new LogOddsFilter(family == Family.TWO_STATE ? SPELLS_OF_STATES : SPELLS, Profile.HOUR_MILLIS / 10);
+    }
+
+    /** Corrects a chance of being at least at some edge, given the chance that the sensor's district has moved. */
+    float correct(float chance, long ageMillis, float moved) {
+        float[] cells = shifts;
+        float logOdds = logOddsOf(chance);
+        int knot = knotBefore(logOdds);
+        float along = shareOfSpan(knot, logOdds);
+        float old = oldness(ageMillis);
+        for (int line = 0; line < LINES; line++) {
+            int at = line * KNOTS.length + knot;
+            logOdds += share(line, old, moved) * (cells[at] + along * (cells[at + 1] - cells[at]));
+        }
+        return Maths.sigmoid(logOdds);
+    }
+
+    /** Takes an uncorrected chance of being at least at an edge, and whether the next reading was. */
+    void learn(float chance, long ageMillis, float moved, boolean reached, long nowMillis) {
+        if (Math.abs(nowMillis - publishedMillis) >= PUBLISH_MILLIS) {
+            publish(nowMillis);
+        }
+        float logOdds = logOddsOf(chance);
+        boolean expected = (reached ? logOdds : -logOdds) > RARE;
+        if (Float.isNaN(logOdds) || (expected && ++thinned % THINNING != 0)) {
+            return;
+        }
+        int knot = knotBefore(logOdds);
+        float along = shareOfSpan(knot, logOdds);
+        float old = oldness(ageMillis);
+        Arrays.fill(shares, 0);
+        for (int line = 0; line < LINES; line++) {
+            shares[line * KNOTS.length + knot] = share(line, old, moved) * (1 - along);
+            shares[line * KNOTS.length + knot + 1] = share(line, old, moved) * along;
+        }
+        float weight = expected ? THINNING : 1;
+        slow.learn(shares, logOdds, reached, weight);
+        for (int cell = 0; cell < CELLS; cell++) {
+            logOdds += shares[cell] * lasting[cell];
+        }
+        quick.learn(shares, logOdds, reached, weight);
+    }
+
+    private static float logOddsOf(float chance) {
+        return Maths.limit(Maths.log(chance) - Maths.log(1 - chance), SUREST);
+    }
+
+    private static int knotBefore(float logOdds) {
+        int knot = 0;
+        while (knot < KNOTS.length - 2 && KNOTS[knot + 1] <= logOdds) {
+            knot++;
+        }
+        return knot;
+    }
+
+    private static float shareOfSpan(int knot, float logOdds) {
+        return Math.clamp((logOdds - KNOTS[knot]) / (KNOTS[knot + 1] - KNOTS[knot]), 0, 1);
+    }
+
+    /** From -1 for a reading just taken, through 0 for a fresh one, to 1 from the curve's second stride on. */
+    private static float oldness(long ageMillis) {
+        float ages = ageMillis / FRESH_MILLIS;
+        return ages < 1 ? ages - 1 : Math.min(1, Maths.log(ages) / Maths.log(Curve.STRIDE_MILLIS / FRESH_MILLIS));
+    }
+
+    private static float share(int line, float old, float moved) {
+        return ((line & OLD) == 0 ? 1 - Math.abs(old) : Math.max(0, old)) * ((line & MOVED) == 0 ? 1 - moved : moved);
+    }
+
+    private void publish(long nowMillis) {
+        long millis = Math.abs(nowMillis - publishedMillis);
+        slow.fade(millis);
+        quick.fade(millis);
+        float caughtUp = 1 - Maths.exp(-millis / LAG_MILLIS);
+        publishedMillis = nowMillis;
+        float[] corrected = new float[CELLS];
+        for (int cell = 0; cell < CELLS; cell++) {
+            lasting[cell] += caughtUp * (slow.shifts[cell] - lasting[cell]);
+            float stated = KNOTS[cell % KNOTS.length];
+            float riskier = -Math.signum(stated);
+            float spell = quick.shifts[cell];
+            float raised = Math.max(0, riskier * lasting[cell] + Math.max(0, riskier * spell));
+            corrected[cell] =
+                    stated + (Math.abs(stated) >= RARE ? riskier * raised : lasting[cell] + spell);
+        }
+        shifts = orderedShifts(corrected);
+    }
+
+    /** Each cell goes halfway between the most of its line up to it and the least from it on, which never falls. */
+    private static float[] orderedShifts(float[] corrected) {
+        float[] ordered = new float[CELLS];
+        for (int first = 0; first < CELLS; first += KNOTS.length) {
+            float most = -Float.MAX_VALUE;
+            float least = Float.MAX_VALUE;
+            for (int up = first, down = first + KNOTS.length - 1; down >= first; up++, down--) {
+                most = Math.max(most, corrected[up]);
+                least = Math.min(least, corrected[down]);
+                ordered[up] += most / 2 - KNOTS[up - first];
+                ordered[down] += least / 2;
+            }
+        }
+        return ordered;
+    }
+
+    /** Cells shift together: most if their knots are near, and somewhat across lines. They shift further after a move. */
+    private static float[][] covariance(FloatUnaryOperator deviationAt) {
+        float[] deviations = new float[CELLS];
+        for (int cell = 0; cell < CELLS; cell++) {
+            boolean moved = ((cell / KNOTS.length) & MOVED) != 0;
+            deviations[cell] = deviationAt.apply(KNOTS[cell % KNOTS.length]) * (moved ? 1.5f : 1);
+        }
+        float[][] covariance = new float[CELLS][CELLS];
+        for (int a = 0; a < CELLS; a++) {
+            for (int b = 0; b < CELLS; b++) {
+                int knotsApart = Math.abs(a % KNOTS.length - b % KNOTS.length);
+                int bitsApart = Integer.bitCount((a / KNOTS.length) ^ (b / KNOTS.length));
+                float alike = Maths.exp(-knotsApart / 3f - bitsApart);
+                covariance[a][b] = deviations[a] * deviations[b] * alike;
+            }
+        }
+        return covariance;
+    }
+}
