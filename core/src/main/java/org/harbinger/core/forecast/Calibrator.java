@@ -32,7 +32,7 @@ final class Calibrator {
     private static final int LINES = 4;
     private static final int CELLS = LINES * KNOTS.length;
 
-    /** Few readings test a younger forecast, so its shift shrinks with its age. */
+    /** Few readings test a younger forecast, so its correction shrinks with its age. */
     private static final float FRESH_MILLIS = 1000f * Curve.KNOT_SECONDS[1];
 
     private static final long PUBLISH_MILLIS = 2000;
@@ -72,7 +72,7 @@ final class Calibrator {
             int at = line * KNOTS.length + knot;
             logOdds += share(line, old, moved) * (cells[at] + along * (cells[at + 1] - cells[at]));
         }
-        return Maths.sigmoid(logOdds);
+        return chance + tested(ageMillis) * (Maths.sigmoid(logOdds) - chance);
     }
 
     /** Takes an uncorrected chance of being at least at an edge, and whether the next reading was. */
@@ -93,7 +93,7 @@ final class Calibrator {
             shares[line * KNOTS.length + knot] = share(line, old, moved) * (1 - along);
             shares[line * KNOTS.length + knot + 1] = share(line, old, moved) * along;
         }
-        float weight = expected ? THINNING : 1;
+        float weight = (expected ? THINNING : 1) * Maths.square(tested(ageMillis));
         slow.learn(shares, logOdds, reached, weight);
         for (int cell = 0; cell < CELLS; cell++) {
             logOdds += shares[cell] * lasting[cell];
@@ -117,14 +117,17 @@ final class Calibrator {
         return Math.clamp((logOdds - KNOTS[knot]) / (KNOTS[knot + 1] - KNOTS[knot]), 0, 1);
     }
 
-    /** From -1 for a reading just taken, through 0 for a fresh one, to 1 from the curve's second stride on. */
+    private static float tested(long ageMillis) {
+        return Math.min(1, ageMillis / FRESH_MILLIS);
+    }
+
+    /** From 0 for a fresh reading to 1 at the curve's second stride. */
     private static float oldness(long ageMillis) {
-        float ages = ageMillis / FRESH_MILLIS;
-        return ages < 1 ? ages - 1 : Math.min(1, Maths.log(ages) / Maths.log(Curve.STRIDE_MILLIS / FRESH_MILLIS));
+        return Math.clamp(Maths.log(ageMillis / FRESH_MILLIS) / Maths.log(Curve.STRIDE_MILLIS / FRESH_MILLIS), 0, 1);
     }
 
     private static float share(int line, float old, float moved) {
-        return ((line & OLD) == 0 ? 1 - Math.abs(old) : Math.max(0, old)) * ((line & MOVED) == 0 ? 1 - moved : moved);
+        return ((line & OLD) == 0 ? 1 - old : old) * ((line & MOVED) == 0 ? 1 - moved : moved);
     }
 
     private void publish(long nowMillis) {

@@ -49,6 +49,8 @@ final class Courses {
     /** The latest turn that the neighbours were told of. */
     private long toldMillis;
 
+    private boolean toldSlope;
+
     Course best() {
         return beam.getFirst();
     }
@@ -219,12 +221,15 @@ final class Courses {
     Move takeNews(long nowMillis) {
         Course best = best();
         long turnMillis = best.turnMillis();
-        boolean fresh = turnMillis > nowMillis - YOUNG_MILLIS && Math.abs(turnMillis - toldMillis) > YOUNG_MILLIS / 2;
-        if (!fresh || turnedSince(turnMillis - YOUNG_MILLIS / 2) < 0.97f) {
+        // A slope's first readings look like a step, so one that was told as that is told again.
+        boolean sloping = best.isSloping() && best.weight > 0.5f && !toldSlope;
+        boolean fresh = sloping || Math.abs(turnMillis - toldMillis) > YOUNG_MILLIS / 2;
+        if (!fresh || turnMillis <= nowMillis - YOUNG_MILLIS || turnedSince(turnMillis - YOUNG_MILLIS / 2) < 0.97f) {
             return null;
         }
         Move last = best.lastMade();
         toldMillis = turnMillis;
+        toldSlope = best.isSloping();
         news = null;
         return last.isStep() || best.isSloping()
                 ? last.believed(last.size(), last.variance() + Maths.square(0.15f * last.size()))
@@ -233,9 +238,18 @@ final class Courses {
 
     /** Hears of a neighbour's turn, which has this chance of coming here too. Returns whether that changed anything. */
     boolean hear(Move move, float chance, long nowMillis) {
-        float known = newsChanceAt(nowMillis);
         Course best = best();
-        boolean repeated = news != null
+        if (goesOnFrom(best, move)) {
+            boolean unheard = beam.stream().noneMatch(course -> course.isSloping() && course.weight > chance / 2);
+            if (unheard) {
+                add(best, move.startingAt(Math.max(readMillis, best.turnMillis() + 1)), chance);
+                settle(nowMillis);
+            }
+            return unheard;
+        }
+        boolean revised = news != null && news.isStep() && news.size() != 0 && !move.isStep();
+        float known = revised ? 0 : newsChanceAt(nowMillis);
+        boolean repeated = news != null && !revised
                 && news.size() * move.size() >= 0
                 && Math.abs(nowMillis - newsMillis) < Profile.STEP_MILLIS
                 && chance < 0.8f * newsChance;
@@ -257,6 +271,14 @@ final class Courses {
         return true;
     }
 
+    /** Whether the course's last move is a step that may be the start of a neighbour's slope. */
+    private static boolean goesOnFrom(Course course, Move move) {
+        return !move.isStep()
+                && hasMade(course, move)
+                && course.lastMade().isStep()
+                && course.turnMillis() > move.startMillis() - YOUNG_MILLIS;
+    }
+
     /** A slow front is news again from each district that it reaches, also to those that it has passed. */
     private static boolean hasMade(Course course, Move move) {
         return !course.isCalm()
@@ -274,7 +296,7 @@ final class Courses {
     int bytes() {
         return 3 * Long.BYTES
                 + 2 * Float.BYTES
-                + 2
+                + 3
                 + Move.BYTES
                 + beam.stream().mapToInt(Course::bytes).sum();
     }
@@ -285,7 +307,7 @@ final class Courses {
                 .putLong(toldMillis)
                 .putFloat(newsChance)
                 .putFloat(unwatchedSeconds);
-        out.put((byte) (news == null ? 0 : 1));
+        out.put((byte) (toldSlope ? 1 : 0)).put((byte) (news == null ? 0 : 1));
         if (news != null) {
             news.write(out);
         }
@@ -299,6 +321,7 @@ final class Courses {
         toldMillis = in.getLong();
         newsChance = in.getFloat();
         unwatchedSeconds = in.getFloat();
+        toldSlope = in.get() != 0;
         news = in.get() == 0 ? null : Move.read(in);
         beam.clear();
         for (int left = in.get(); left > 0; left--) {
