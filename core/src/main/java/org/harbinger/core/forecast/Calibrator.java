@@ -37,17 +37,20 @@ final class Calibrator {
 
     private static final long PUBLISH_MILLIS = 2000;
 
+    /** More than this is a broken model. Mending that at once would hide it from the estimate of errors, and its warning. */
+    private static final float LARGEST_SPELL = 2.5f;
+
     private static final float LAG_MILLIS = Profile.HOUR_MILLIS / 4f;
 
     /** A network knows least about its tails, which are an extrapolation. */
     private static final float[][] FAULTS = covariance(logOdds -> 0.3f * (1 + Maths.square(logOdds / RARE)));
 
     private static final float[][] SPELLS = covariance(logOdds -> 0.55f * (1 + Math.abs(logOdds) / SUREST));
-    /** A move of two states takes many readings to recognise. They must not pass for a spell of the whole shard. */
-    private static final float[][] SPELLS_OF_STATES = covariance(_ -> 0.1f);
 
     private final LogOddsFilter slow = new LogOddsFilter(FAULTS, 2 * Profile.DAY_MILLIS);
-    private final LogOddsFilter quick;
+    private final LogOddsFilter quick = new LogOddsFilter(SPELLS, Profile.HOUR_MILLIS / 10);
+    /** A move of two states takes many readings to recognise, and they would pass for a spell of the whole shard. */
+    private final boolean hasSpells;
     /** The slow shifts, followed with a lag, so that one burst of failures is not taken for a lasting fault. */
     private final float[] lasting = new float[CELLS];
     /** The share of each cell in the test in hand. */
@@ -58,7 +61,7 @@ final class Calibrator {
     private volatile float[] shifts = new float[CELLS];
 
     Calibrator(Family family) {
-        quick = new LogOddsFilter(family == Family.TWO_STATE ? SPELLS_OF_STATES : SPELLS, Profile.HOUR_MILLIS / 10);
+        hasSpells = family != Family.TWO_STATE;
     }
 
     /** Corrects a chance of being at least at some edge, given the chance that the sensor's district has moved. */
@@ -95,10 +98,12 @@ final class Calibrator {
         }
         float weight = (expected ? THINNING : 1) * Maths.square(tested(ageMillis));
         slow.learn(shares, logOdds, reached, weight);
-        for (int cell = 0; cell < CELLS; cell++) {
-            logOdds += shares[cell] * lasting[cell];
+        if (hasSpells) {
+            for (int cell = 0; cell < CELLS; cell++) {
+                logOdds += shares[cell] * lasting[cell];
+            }
+            quick.learn(shares, logOdds, reached, weight);
         }
-        quick.learn(shares, logOdds, reached, weight);
     }
 
     private static float logOddsOf(float chance) {
@@ -141,7 +146,7 @@ final class Calibrator {
             lasting[cell] += caughtUp * (slow.shifts[cell] - lasting[cell]);
             float stated = KNOTS[cell % KNOTS.length];
             float riskier = -Math.signum(stated);
-            float spell = quick.shifts[cell];
+            float spell = Maths.limit(quick.shifts[cell], LARGEST_SPELL);
             float raised = Math.max(0, riskier * lasting[cell] + Math.max(0, riskier * spell));
             corrected[cell] =
                     stated + (Math.abs(stated) >= RARE ? riskier * raised : lasting[cell] + spell);
