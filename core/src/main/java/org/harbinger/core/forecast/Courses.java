@@ -287,6 +287,13 @@ final class Courses {
                 && move.startMillis() - course.turnMillis() < Profile.HOUR_MILLIS / 4;
     }
 
+    /** Believes in this course alone, as of its last turn. */
+    void adopt(Course course) {
+        beam.set(0, course);
+        beam.subList(1, beam.size()).clear();
+        readMillis = course.turnMillis();
+    }
+
     void clear() {
         beam.clear();
         beam.add(new Course(1));

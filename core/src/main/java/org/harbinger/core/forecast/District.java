@@ -72,6 +72,16 @@ final class District implements Districts.Area {
         return Maths.sqrt(sum);
     }
 
+    void adopt(Course course) {
+        courses.adopt(course);
+        publishSettled();
+    }
+
+    /** Until its next reading, it is taken to have no doubt that one would settle. */
+    private void publishSettled() {
+        outlook = Outlook.of(courses, courses.readMillis(), Maths.HUGE, 1);
+    }
+
     int bytes() {
         return Integer.BYTES + 4 * Float.BYTES + 2 * Weather.BYTES + courses.bytes();
     }
@@ -92,8 +102,7 @@ final class District implements Districts.Area {
         district.drift.read(in);
         district.spread.read(in);
         district.courses.read(in);
-        // Until its next reading, it is taken to have no doubt that one would settle.
-        district.outlook = Outlook.of(district.courses, district.courses.readMillis(), Maths.HUGE, 1);
+        district.publishSettled();
         return district;
     }
 }

@@ -28,6 +28,7 @@ public final class Forecaster implements ShardSearch.Odds {
     private final Neighbours neighbours;
     private final Chances chances;
     private int slots;
+    private @Nullable ReleasedStorms releasedStorms;
 
     public Forecaster(Kind kind, SensorTable table) {
         this.kind = kind;
@@ -190,8 +191,19 @@ public final class Forecaster implements ShardSearch.Odds {
         learner.read(in, Envelope.versionOf(shared));
         if (Envelope.versionOf(shared) > 3) {
             neighbours.read(in);
+        } else {
+            releasedStorms = new ReleasedStorms(in);
         }
         forgetCurves();
+    }
+
+    /** Call once the shared state and every sensor's model are in. Version 3 told of storms in a way that needs both. */
+    public void finishImport() {
+        if (releasedStorms != null) {
+            releasedStorms.carryInto(neighbours, rows, table);
+            releasedStorms = null;
+            chances.cache.clear();
+        }
     }
 
     private void forgetCurves() {

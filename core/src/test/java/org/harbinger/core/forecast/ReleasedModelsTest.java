@@ -2,6 +2,7 @@ package org.harbinger.core.forecast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.harbinger.core.forecast.Town.HOUR;
 import static org.harbinger.core.forecast.Town.MINUTE;
 
@@ -43,6 +44,7 @@ class ReleasedModelsTest {
         Town town = new Town(sample.kind, 40);
         town.forecaster.importShared(stored(sample, "shared"));
         town.forecaster.importModel(0, stored(sample, "sensor"));
+        town.forecaster.finishImport();
         assertThat(chance(town.forecaster, sample)).isCloseTo(sample.bySharedState, within(1e-4f));
 
         town.now = town.forecaster.lastReadMillis(0);
@@ -53,7 +55,7 @@ class ReleasedModelsTest {
     }
 
     @Test
-    void aSnapshotTakenInAStormOpensAndFindsTheStormAgain() throws IOException {
+    void aSnapshotTakenInAStormKeepsTheStorm() throws IOException {
         Town town = new Town(Kind.BIKE_DOCK, 1000);
         town.now = 1_728_088_440_000L;
         town.forecaster.importShared(stored("storm", "shared"));
@@ -62,9 +64,16 @@ class ReleasedModelsTest {
         for (int slot = 0; slot < town.size; slot++) {
             town.forecaster.importModel(slot, Arrays.copyOfRange(models, slot * each, (slot + 1) * each));
         }
+        town.forecaster.finishImport();
 
-        // The release's beliefs about a storm are not carried over. Its readings are, and new ones show the storm
-        // again.
+        assertThat(IntStream.range(0, town.size).filter(slot -> town.forecaster.disturbance(slot) > 0.3).count())
+                .isCloseTo(607, withinPercentage(10));
+        double expectedMatches = IntStream.range(0, town.size)
+                .mapToDouble(slot -> town.forecaster.probability(slot, Range.atLeast(15), town.now))
+                .sum();
+        // How a storm bends a forecast is no part of the format, and may improve.
+        assertThat(expectedMatches).isCloseTo(342.7, withinPercentage(5));
+
         Forecaster stored = town.forecaster;
         double[] calm = IntStream.range(0, town.size)
                 .mapToDouble(slot -> SensorModel.decode(town.kind, stored.exportModel(slot)).track.anchorValue)

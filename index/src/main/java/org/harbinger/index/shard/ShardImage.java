@@ -118,6 +118,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
         }
         state.table.publish(header.getChange());
         state.table.indexAll();
+        state.contents.forecaster().finishImport();
         if (!header.getPlanner().isEmpty()) {
             state.contents.planner().importState(header.getPlanner().toByteArray());
         }

@@ -1,0 +1,182 @@
+package org.harbinger.core.forecast;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.harbinger.api.Family;
+import org.harbinger.core.table.SensorTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The confirmed storms in version 3 of the shared state, which kept one for each square of a fixed grid, and one shift for
+ * each direction. The evidence behind them is passed over.
+ */
+final class ReleasedStorms {
+    private static final double SQUARE_DEGREES = 0.015;
+    private static final int COLUMNS = 24_000;
+
+    // The lengths of what is passed over.
+    private static final int ONSET_BYTES = Long.BYTES + 32 * Float.BYTES;
+    private static final int STUDY_BYTES = Integer.BYTES + 1 + (3 * 128 + 3 * 64 + 2 * 5) * Float.BYTES;
+    private static final int RISE_FITS_BYTES = 64 * Float.BYTES;
+    private static final int SHARD_BYTES = 5 * (Long.BYTES + Float.BYTES) + 3 * ONSET_BYTES;
+    private static final int SQUARE_BYTES = 2 * 17 * Float.BYTES + 3 * ONSET_BYTES;
+    private static final int OTHER_SHARES_BYTES = 4 * Float.BYTES;
+
+    // What a shift's size is measured in, if not in the kind's unit.
+    private static final int OF_CAPACITY = 1;
+    private static final int OF_LOGARITHM = 2;
+
+    /** {@code size} is signed, and NaN if it was not known yet. {@code share} is of the sensors taken to one of two states. */
+    record Shift(float size, int basis, long riseMillis, float share) {
+        /** How far it takes a sensor, on a scale. */
+        float distance(SensorModel model, Scale scale) {
+            double calm = model.track.anchorValue;
+            return model.kind.family() == Family.TWO_STATE
+                    ? share
+                    : switch (basis) {
+                        case OF_CAPACITY -> size * model.profile.highest();
+                        case OF_LOGARITHM -> scale.between(calm, calm * Maths.exp(size));
+                        default -> scale.between(calm, calm + size);
+                    };
+        }
+    }
+
+    /** {@code departureMillis} is {@link Track#NEVER} while it lasts. */
+    record Storm(Shift shift, long arrivalMillis, long departureMillis) {
+        /** The same storm as moves of that distance. */
+        Course course(float distance) {
+            Course course = turn(new Course(1), arrivalMillis, distance);
+            return departureMillis > arrivalMillis + shift.riseMillis ? turn(course, departureMillis, -distance) : course;
+        }
+
+        private Course turn(Course course, long millis, float distance) {
+            if (shift.riseMillis == 0) {
+                return course.then(Move.step(millis, distance, distance / 10), 1);
+            }
+            float pace = 1000 * distance / shift.riseMillis;
+            return course.then(Move.slope(millis, pace, pace / 10), 1).then(Move.step(millis + shift.riseMillis, 0, 0), 1);
+        }
+    }
+
+    private final Shift[] shifts = new Shift[2];
+    private final Int2ObjectMap<Storm> bySquare = new Int2ObjectOpenHashMap<>();
+
+    ReleasedStorms(ByteBuffer in) {
+        for (int direction = Profile.UP; direction <= Profile.DOWN; direction++) {
+            skip(in, STUDY_BYTES);
+            float[] quantiles = new float[in.get()];
+            int basis = in.get();
+            long riseMillis = in.getLong();
+            Floats.read(in, quantiles);
+            float size = quantiles.length == 0 ? Float.NaN : quantiles[quantiles.length / 2];
+            int sign = Profile.sign(direction);
+            shifts[direction] = new Shift(sign * size, basis, riseMillis, sign * in.getFloat());
+            skip(in, OTHER_SHARES_BYTES + RISE_FITS_BYTES);
+        }
+        skip(in, SHARD_BYTES);
+        for (int squares = in.getInt(); squares > 0; squares--) {
+            int square = in.getInt();
+            skip(in, SQUARE_BYTES);
+            Storm present = readStorm(in);
+            Storm past = readStorm(in);
+            skip(in, Long.BYTES + Float.BYTES + ONSET_BYTES);
+            readStorm(in); // A neighbour's, which it had only borrowed.
+            if (present != null || past != null) {
+                bySquare.put(square, present == null ? past : present);
+            }
+        }
+    }
+
+    private static void skip(ByteBuffer in, int bytes) {
+        in.position(in.position() + bytes);
+    }
+
+    private @Nullable Storm readStorm(ByteBuffer in) {
+        int direction = in.get();
+        if (direction < 0) {
+            return null;
+        }
+        long arrivalMillis = readFront(in);
+        long departureMillis = readFront(in);
+        return arrivalMillis == Track.NEVER ? null : new Storm(shifts[direction], arrivalMillis, departureMillis);
+    }
+
+    /** Its moment, or {@link Track#NEVER} unless it was confirmed. */
+    private static long readFront(ByteBuffer in) {
+        skip(in, Float.BYTES);
+        long middleMillis = in.getLong();
+        skip(in, Integer.BYTES);
+        return in.get() == 0 ? Track.NEVER : middleMillis;
+    }
+
+    /** Gives each district the storm over its sensors as its course, and dates their anchors before it. */
+    void carryInto(Neighbours neighbours, ModelRows rows, SensorTable table) {
+        if (bySquare.isEmpty()) {
+            return;
+        }
+        for (int slot = 0; slot < table.slots(); slot++) {
+            if (table.isLive(slot)) {
+                neighbours.districts.drawn(slot);
+                Storm storm = over(table, slot);
+                withModel(rows, slot, model -> {
+                    Track track = model.track;
+                    neighbours.learnScale(track.anchorValue, 2 * model.profile.speed() + Float.MIN_NORMAL);
+                    if (storm != null) {
+                        float sinceSeconds = 1 + (track.lastMillis - storm.arrivalMillis) / 1000f;
+                        track.anchorSeconds = Math.max(track.anchorSeconds, sinceSeconds);
+                    }
+                });
+            }
+        }
+        neighbours.districts.all().forEach(district -> carryInto(district, neighbours.scale, rows, table));
+    }
+
+    private void carryInto(District district, Scale scale, ModelRows rows, SensorTable table) {
+        // In an order that no replica's slots decide, and that mixes those inside a storm with those outside.
+        int[] slots = district.slots.intStream().boxed()
+                .sorted(Comparator.comparingLong(slot -> HashCommon.murmurHash3(Double.doubleToLongBits(table.lat(slot) + table.lon(slot)))))
+                .mapToInt(slot -> slot).toArray();
+        Storm storm = Arrays.stream(slots).mapToObj(slot -> over(table, slot)).filter(Objects::nonNull).findFirst().orElse(null);
+        if (storm == null) {
+            return;
+        }
+        DoubleSummaryStatistics distances = new DoubleSummaryStatistics();
+        for (int slot : slots) {
+            withModel(rows, slot, model -> distances.accept(storm.shift.distance(model, scale)));
+        }
+        float distance = (float) distances.getAverage();
+        if (Float.isFinite(distance) && distance != 0) {
+            Course course = storm.course(distance);
+            for (int slot : slots) {
+                float followed = over(table, slot) == null ? 0 : 1;
+                course.uptake.witness(district.eastOf(table.lon(slot)), district.northOf(table.lat(slot)), followed, course.uptake.variety());
+                course.confirm(followed);
+            }
+            district.adopt(course);
+        }
+    }
+
+    private @Nullable Storm over(SensorTable table, int slot) {
+        int row = (int) ((table.lat(slot) + 90) / SQUARE_DEGREES);
+        return bySquare.get(row * COLUMNS + (int) ((table.lon(slot) + 180) / SQUARE_DEGREES) % COLUMNS);
+    }
+
+    /** Hands over the model of a sensor that has been read, and keeps any change to it. */
+    private static void withModel(ModelRows rows, int slot, Consumer<SensorModel> action) {
+        ModelRows.Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            desk.load(slot);
+            if (!desk.track.isEmpty()) {
+                action.accept(desk.model);
+                desk.store(slot, desk.model);
+            }
+        }
+    }
+}
