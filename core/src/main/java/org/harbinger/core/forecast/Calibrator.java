@@ -47,7 +47,7 @@ final class Calibrator {
 
     private static final float[][] SPELLS = covariance(logOdds -> 0.55f * (1 + Math.abs(logOdds) / SUREST));
 
-    private final LogOddsFilter slow = new LogOddsFilter(FAULTS, 2 * Profile.DAY_MILLIS);
+    private final LogOddsFilter slow = new LogOddsFilter(FAULTS, Profile.DAY_MILLIS / 2);
     private final LogOddsFilter quick = new LogOddsFilter(SPELLS, Profile.HOUR_MILLIS / 10);
     /** A move of two states takes many readings to recognise, and they would pass for a spell of the whole shard. */
     private final boolean hasSpells;
