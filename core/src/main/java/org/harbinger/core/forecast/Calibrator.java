@@ -148,8 +148,7 @@ final class Calibrator {
             float riskier = -Math.signum(stated);
             float spell = Maths.limit(quick.shifts[cell], LARGEST_SPELL);
             float raised = Math.max(0, riskier * lasting[cell] + Math.max(0, riskier * spell));
-            corrected[cell] =
-                    stated + (Math.abs(stated) >= RARE ? riskier * raised : lasting[cell] + spell);
+            corrected[cell] = stated + (Math.abs(stated) >= RARE ? riskier * raised : lasting[cell] + spell);
         }
         shifts = orderedShifts(corrected);
     }

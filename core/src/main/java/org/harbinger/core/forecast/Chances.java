@@ -138,7 +138,8 @@ final class Chances {
         }
         float chance = uncorrected(desk, slot, outlook, edge, atMillis);
         long ageMillis = desk.track.ageMillis(atMillis);
-        return calibrator.correct(chance, ageMillis, neighbours.districts.of(slot).outlook.moved());
+        return calibrator.correct(
+                chance, ageMillis, neighbours.districts.of(slot).outlook.moved());
     }
 
     /** Whether a value of the kind can lie on either side of an edge. */

@@ -249,7 +249,8 @@ final class Courses {
         }
         boolean revised = news != null && news.isStep() && news.size() != 0 && !move.isStep();
         float known = revised ? 0 : newsChanceAt(nowMillis);
-        boolean repeated = news != null && !revised
+        boolean repeated = news != null
+                && !revised
                 && news.size() * move.size() >= 0
                 && Math.abs(nowMillis - newsMillis) < Profile.STEP_MILLIS
                 && chance < 0.8f * newsChance;

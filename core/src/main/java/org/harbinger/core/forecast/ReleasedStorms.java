@@ -53,7 +53,9 @@ final class ReleasedStorms {
         /** The same storm as moves of that distance. */
         Course course(float distance) {
             Course course = turn(new Course(1), arrivalMillis, distance);
-            return departureMillis > arrivalMillis + shift.riseMillis ? turn(course, departureMillis, -distance) : course;
+            return departureMillis > arrivalMillis + shift.riseMillis
+                    ? turn(course, departureMillis, -distance)
+                    : course;
         }
 
         private Course turn(Course course, long millis, float distance) {
@@ -61,7 +63,8 @@ final class ReleasedStorms {
                 return course.then(Move.step(millis, distance, distance / 10), 1);
             }
             float pace = 1000 * distance / shift.riseMillis;
-            return course.then(Move.slope(millis, pace, pace / 10), 1).then(Move.step(millis + shift.riseMillis, 0, 0), 1);
+            return course.then(Move.slope(millis, pace, pace / 10), 1)
+                    .then(Move.step(millis + shift.riseMillis, 0, 0), 1);
         }
     }
 
@@ -140,10 +143,18 @@ final class ReleasedStorms {
 
     private void carryInto(District district, Scale scale, ModelRows rows, SensorTable table) {
         // In an order that no replica's slots decide, and that mixes those inside a storm with those outside.
-        int[] slots = district.slots.intStream().boxed()
-                .sorted(Comparator.comparingLong(slot -> HashCommon.murmurHash3(Double.doubleToLongBits(table.lat(slot) + table.lon(slot)))))
-                .mapToInt(slot -> slot).toArray();
-        Storm storm = Arrays.stream(slots).mapToObj(slot -> over(table, slot)).filter(Objects::nonNull).findFirst().orElse(null);
+        int[] slots = district.slots
+                .intStream()
+                .boxed()
+                .sorted(Comparator.comparingLong(
+                        slot -> HashCommon.murmurHash3(Double.doubleToLongBits(table.lat(slot) + table.lon(slot)))))
+                .mapToInt(slot -> slot)
+                .toArray();
+        Storm storm = Arrays.stream(slots)
+                .mapToObj(slot -> over(table, slot))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
         if (storm == null) {
             return;
         }
@@ -156,7 +167,11 @@ final class ReleasedStorms {
             Course course = storm.course(distance);
             for (int slot : slots) {
                 float followed = over(table, slot) == null ? 0 : 1;
-                course.uptake.witness(district.eastOf(table.lon(slot)), district.northOf(table.lat(slot)), followed, course.uptake.variety());
+                course.uptake.witness(
+                        district.eastOf(table.lon(slot)),
+                        district.northOf(table.lat(slot)),
+                        followed,
+                        course.uptake.variety());
                 course.confirm(followed);
             }
             district.adopt(course);

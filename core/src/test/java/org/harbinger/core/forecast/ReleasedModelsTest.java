@@ -66,7 +66,9 @@ class ReleasedModelsTest {
         }
         town.forecaster.finishImport();
 
-        assertThat(IntStream.range(0, town.size).filter(slot -> town.forecaster.disturbance(slot) > 0.3).count())
+        assertThat(IntStream.range(0, town.size)
+                        .filter(slot -> town.forecaster.disturbance(slot) > 0.3)
+                        .count())
                 .isCloseTo(607, withinPercentage(10));
         double expectedMatches = IntStream.range(0, town.size)
                 .mapToDouble(slot -> town.forecaster.probability(slot, Range.atLeast(15), town.now))
