@@ -37,8 +37,13 @@ public final class FairQueue {
 
     private static final long BURST_PATIENCE_NANOS = 750_000_000;
     private static final long STANDING_NANOS = 1_000_000_000;
-    /** A herd fills a thin network for seconds, and waiting for that costs no core. */
-    private static final int NETWORK_PATIENCE_TIMES = 4;
+    /**
+     * For a line that waits for the network, which a herd fills for seconds at no cost in cores; and for a cold loop, which
+     * is about to get several times faster.
+     */
+    private static final int MORE_PATIENCE_TIMES = 4;
+    /** Until a loop has worked this long, most of its code has yet to be compiled. */
+    private static final long COLD_WORK_NANOS = 3_000_000_000L;
 
     /** In an overload a line takes jobs that should start this soon. */
     private static final long OVERLOAD_WAIT_NANOS = 20_000_000;
@@ -82,6 +87,7 @@ public final class FairQueue {
     private final List<Line> waiting = new ArrayList<>();
     private final Runnable turn = this::turn;
     private long leastUsedNanos;
+    private long workedNanos;
     private long turnEndedNanos;
     private long networkFullNanos;
     private boolean turnDue;
@@ -145,6 +151,7 @@ public final class FairQueue {
             nowNanos = clock.monotonicNanos();
             long costNanos = Math.max(LEAST_STEP_NANOS, nowNanos - startedNanos);
             line.usedNanos += costNanos;
+            workedNanos += costNanos;
             leftNanos -= costNanos;
         }
         turnDue = !waiting.isEmpty();
@@ -235,7 +242,7 @@ public final class FairQueue {
 
         /** Drops the steps at the front that nobody wants, or that have waited too long. */
         void shed(long nowNanos) {
-            int times = isNetworkBound(nowNanos) ? NETWORK_PATIENCE_TIMES : 1;
+            int times = isNetworkBound(nowNanos) || workedNanos < COLD_WORK_NANOS ? MORE_PATIENCE_TIMES : 1;
             long waitNanos = waitNanos(nowNanos);
             if (waitNanos <= SHORT_WAIT_NANOS) {
                 longest = 0;

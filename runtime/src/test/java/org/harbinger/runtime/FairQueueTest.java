@@ -21,7 +21,7 @@ class FairQueueTest implements Loop, Clock {
     private final class App {
         final String name;
         final boolean large;
-        final long costNanos;
+        long costNanos;
         boolean begunElsewhere;
         long gapNanos;
         long nextNanos = nowNanos;
@@ -116,6 +116,20 @@ class FairQueueTest implements Loop, Clock {
         run(2);
         assertThat(relayed.refused).isZero();
         assertThat(fresh.served).isBetween(9_500, 10_500);
+    }
+
+    @Test
+    void aColdLoopCatchesUpWhereAWarmOneWouldShed() {
+        App app = new App("app", false, 4 * MILLI, 1_000);
+        run(2);
+        assertThat(app.refused).isZero();
+        app.costNanos = MILLI / 5;
+        run(5);
+        assertThat(app.refused).isZero();
+
+        app.costNanos = 4 * MILLI;
+        run(2);
+        assertThat(app.refused).isPositive();
     }
 
     @Test
