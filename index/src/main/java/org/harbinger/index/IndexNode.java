@@ -68,6 +68,9 @@ public interface IndexNode {
     /** Answers a query, and charges the reads that it waits for to {@code app}. The future completes on {@code loop}. */
     CompletableFuture<Answer> search(Query query, String app, Loop loop);
 
+    /** Whether {@code loop}, where it must be called, is too overloaded by {@code app} to look at its next query. */
+    boolean turnsAway(String app, Loop loop);
+
     /** The URLs of the servers that hold the centre of a query's area; empty if this one does, or for a box. */
     List<String> betterServersFor(Query query);
 

@@ -133,6 +133,11 @@ final class IndexServer implements IndexNode {
     }
 
     @Override
+    public boolean turnsAway(String app, Loop loop) {
+        return shards.turnsAway(app, loop);
+    }
+
+    @Override
     public Uplink uplink() {
         return uplink;
     }

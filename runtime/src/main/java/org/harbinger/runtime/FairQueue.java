@@ -52,7 +52,9 @@ public final class FairQueue {
     /** It sheds those that wait this long all the same. That should be rare, since it makes a refusal late. */
     private static final long OVERLOAD_PATIENCE_NANOS = 50_000_000;
 
-    private static final long CALM_NANOS = 4_000_000_000L;
+    /** An overload is over when nothing has been refused for this long, or more if it was the network's. */
+    private static final long CALM_NANOS = 750_000_000;
+
     private static final long PACE_PERIOD_NANOS = 100_000_000;
     private static final int FEWEST_ALLOWED_STEPS = 24;
     private static final int BEGUN_LINE_TIMES = 2;
@@ -99,7 +101,7 @@ public final class FairQueue {
         this.clock = clock;
         this.uplink = uplink;
         this.mostBytes = mostBytes;
-        this.networkFullNanos = clock.monotonicNanos() - CALM_NANOS;
+        this.networkFullNanos = clock.monotonicNanos() - STANDING_NANOS;
     }
 
     public Loop loop() {
@@ -114,7 +116,12 @@ public final class FairQueue {
     /** A job that another server has {@code begun} goes before new ones, since refusing it wastes that work too. */
     public @Nullable Job admit(String app, boolean large, boolean begun) {
         Line line = lineOf(app, large);
-        return line.admits(begun ? BEGUN_LINE_TIMES : 1, clock.monotonicNanos()) ? new Job(line) : null;
+        return line.hasRoom(begun ? BEGUN_LINE_TIMES : 1, clock.monotonicNanos()) ? new Job(line) : null;
+    }
+
+    /** Whether even a small job would be refused, so that a request need not be read any further. It counts as refused. */
+    public boolean turnsAway(String app) {
+        return !lineOf(app, false).hasRoom(1, clock.monotonicNanos());
     }
 
     /** Whether the caller runs inside a step, and so has had its turn. */
@@ -195,7 +202,7 @@ public final class FairQueue {
 
         private long comingFromNanos = overloadedUntilNanos;
 
-        boolean admits(int times, long nowNanos) {
+        boolean hasRoom(int times, long nowNanos) {
             long waitNanos = isNetworkBound(nowNanos) ? NETWORK_OVERLOAD_WAIT_NANOS : OVERLOAD_WAIT_NANOS;
             long allowed = Math.max(stepsInLastPeriod, stepsInPeriod) * waitNanos / PACE_PERIOD_NANOS;
             if (nowNanos - comingFromNanos >= OVERLOAD_PATIENCE_NANOS) {
@@ -205,10 +212,9 @@ public final class FairQueue {
             if (jobs < MOST_JOBS
                     && (!isOverloaded(nowNanos)
                             || steps.size() + coming < times * Math.max(FEWEST_ALLOWED_STEPS, allowed))) {
-                coming++;
                 return true;
             }
-            overloadedUntilNanos = nowNanos + CALM_NANOS;
+            noteOverload(nowNanos);
             return false;
         }
 
@@ -253,7 +259,7 @@ public final class FairQueue {
                 // One long pause of the process makes every step late, and is no overload.
                 boolean late = Math.min(waitNanos, nowNanos - stoodFromNanos) > times * BURST_PATIENCE_NANOS;
                 if (late || steps.size() > shareAllowed * longest) {
-                    overloadedUntilNanos = nowNanos + CALM_NANOS;
+                    noteOverload(nowNanos);
                 }
             }
             while (!steps.isEmpty()) {
@@ -280,6 +286,10 @@ public final class FairQueue {
             return steps.isEmpty() ? 0 : nowNanos - steps.getFirst().sinceNanos;
         }
 
+        private void noteOverload(long nowNanos) {
+            overloadedUntilNanos = nowNanos + CALM_NANOS * (isNetworkBound(nowNanos) ? MORE_PATIENCE_TIMES : 1);
+        }
+
         private boolean isOverloaded(long nowNanos) {
             return overloadedUntilNanos - nowNanos > 0;
         }
@@ -296,6 +306,7 @@ public final class FairQueue {
         private Job(Line line) {
             this.line = line;
             line.jobs++;
+            line.coming++;
         }
 
         public Loop loop() {

@@ -38,7 +38,8 @@ class FairQueueTest implements Loop, Clock {
         }
 
         void send(long sentNanos) {
-            FairQueue.Job job = queue.admit(name, large, begunElsewhere);
+            FairQueue.Job job =
+                    !begunElsewhere && queue.turnsAway(name) ? null : queue.admit(name, large, begunElsewhere);
             if (job == null) {
                 refused++;
                 return;

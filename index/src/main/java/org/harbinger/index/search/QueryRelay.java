@@ -71,6 +71,11 @@ public final class QueryRelay {
                 : new Handing(query, app, holders, job).send();
     }
 
+    /** See {@link FairQueue#turnsAway}. */
+    public boolean turnsAway(String app, Loop loop) {
+        return coordinator.queueOf(loop).turnsAway(app);
+    }
+
     /**
      * The servers that hold the middle of a query's area; none if the map lacks its kind. All queries with no area have
      * the same, so that only those few gather from every shard, and they can share the work.

@@ -89,6 +89,10 @@ public final class Shards {
         return relay.search(query, app, loop);
     }
 
+    public boolean turnsAway(String app, Loop loop) {
+        return relay.turnsAway(app, loop);
+    }
+
     /** What is wrong in the field, by each shard that this server leads. */
     public List<FieldFaults> faults() {
         return replicas.groups().stream()

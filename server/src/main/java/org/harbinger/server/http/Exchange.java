@@ -56,6 +56,9 @@ abstract class Exchange {
                 return Cors.replyToOtherMethod(method, match);
             }
             String caller = front.guard().check(route.access(), headers);
+            if (route.handler() instanceof Route.OnLoop handler && handler.turnsAway(caller, lane.loop())) {
+                return Reply.failure(Refusal.overloaded());
+            }
             if (!headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity").equals("identity")) {
                 return Reply.problem(
                         HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE, "send the body uncompressed", "Content-Encoding");

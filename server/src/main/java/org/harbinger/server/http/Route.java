@@ -3,6 +3,7 @@ package org.harbinger.server.http;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.runtime.Loop;
 
 /**
  * One method on one path.
@@ -29,6 +30,11 @@ public record Route(
     /** Runs on the connection's loop, so it must not block. Its future completes on that loop. */
     public non-sealed interface OnLoop extends Handler {
         CompletableFuture<Reply> handle(Request request);
+
+        /** Asked before a request's parameters are read. True refuses it as an overload. */
+        default boolean turnsAway(String caller, Loop loop) {
+            return false;
+        }
     }
 
     /** Runs on a virtual thread. Whatever it returns, unless that is a {@link Reply}, is sent as JSON. */

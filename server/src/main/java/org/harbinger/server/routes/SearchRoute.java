@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.harbinger.api.Answer;
@@ -31,7 +32,7 @@ import org.harbinger.wire.SearchUrl;
 import org.jspecify.annotations.Nullable;
 
 /** The search: from the socket to the index and back on one event loop, with no object made for a row. */
-public final class SearchRoute {
+public final class SearchRoute implements Route.OnLoop {
     /** Each loop encodes one piece at a time, and copies it into a pooled buffer at once. */
     private static final ThreadLocal<Bytes> SCRATCH = ThreadLocal.withInitial(Bytes::new);
 
@@ -46,22 +47,30 @@ public final class SearchRoute {
     }
 
     private final Index index;
+    private final BiPredicate<String, Loop> turnsAway;
     private final Function<Query, List<String>> betterServers;
     private final Clock clock;
     private final Uplink uplink;
     private final LongSupplier expiredThroughNanos;
 
     public SearchRoute(IndexNode node) {
-        this(node::search, node::betterServersFor, node.clock(), node.clock()::expiredThroughNanos, node.uplink());
+        this(
+                node::search,
+                node::turnsAway,
+                node::betterServersFor,
+                node.clock(),
+                node.clock()::expiredThroughNanos,
+                node.uplink());
     }
 
     /** For any other index, such as one that is measured against ours. */
     public SearchRoute(Index index, Function<Query, List<String>> betterServers, Clock clock) {
-        this(index, betterServers, clock, clock::monotonicNanos, Uplink.ENDLESS);
+        this(index, (_, _) -> false, betterServers, clock, clock::monotonicNanos, Uplink.ENDLESS);
     }
 
     private SearchRoute(
             Index index,
+            BiPredicate<String, Loop> turnsAway,
             Function<Query, List<String>> betterServers,
             Clock clock,
             LongSupplier expiredThroughNanos,
@@ -69,16 +78,23 @@ public final class SearchRoute {
         this.uplink = uplink;
         this.expiredThroughNanos = expiredThroughNanos;
         this.index = index;
+        this.turnsAway = turnsAway;
         this.betterServers = betterServers;
         this.clock = clock;
     }
 
     public Route route() {
-        return Route.onLoop("GET " + SearchUrl.PATH, Route.Access.APP, this::search)
+        return Route.onLoop("GET " + SearchUrl.PATH, Route.Access.APP, this)
                 .taking(SearchUrl.PARAMETERS.toArray(String[]::new));
     }
 
-    private CompletableFuture<Reply> search(Request request) {
+    @Override
+    public boolean turnsAway(String caller, Loop loop) {
+        return turnsAway.test(caller, loop);
+    }
+
+    @Override
+    public CompletableFuture<Reply> handle(Request request) {
         Query query = SearchUrl.parse(request.parameters());
         String named = request.parameters().optional("format");
         Format format = named == null
