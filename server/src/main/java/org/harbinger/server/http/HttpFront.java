@@ -10,6 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -160,11 +161,16 @@ public final class HttpFront implements AutoCloseable {
     /** Stops reading from a connection with no reply under way, moves it, and calls {@code arrived} on its new loop. */
     void leaveReserve(Channel channel, Consumer<HttpLane> arrived) {
         EventLoop loop = host.eventLoops().next();
-        channel.config().setAutoRead(false);
+        // A client that has hung up its own side meanwhile still gets the replies that need no waiting.
+        channel.config().setAutoRead(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.deregister()
                 .addListener(_ -> loop.register(channel).addListener(registered -> {
                     if (registered.isSuccess()) {
+                        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
                         arrived.accept(Objects.requireNonNull(lanes.get(host.loopOf(loop))));
+                        if (((DuplexChannel) channel).isInputShutdown()) {
+                            Transfer.drop(channel);
+                        }
                     }
                 }));
     }

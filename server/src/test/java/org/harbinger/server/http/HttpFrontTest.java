@@ -322,6 +322,17 @@ class HttpFrontTest {
     }
 
     @Test
+    void aClientThatHangsUpItsOwnSideStillGetsAnImmediateReply() throws IOException {
+        for (int i = 0; i < 100; i++) {
+            try (Socket socket = send("GET /nowhere HTTP/1.1\r\n\r\n")) {
+                socket.shutdownOutput();
+                assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+                        .startsWith("HTTP/1.1 404");
+            }
+        }
+    }
+
+    @Test
     void hidesTheDetailsOfABug() throws IOException {
         assertThat(talk("GET /bug HTTP/1.1\r\n" + CLOSE))
                 .startsWith("HTTP/1.1 500")
