@@ -1,9 +1,9 @@
-# Ever larger surges on a small city. Three servers of one core each carry about three times the usual traffic.
+# Ever larger surges on a small city. A server of one core carries about three times the usual traffic.
 name: surge
 seed: 11
 start: "Tue 08:00"
 history: 1d
-duration: 62s
+duration: 50s
 city:
   sensors: 100000
   gateways: 20
@@ -12,7 +12,7 @@ city:
   mix: {parking-bay: 0.70, bike-dock: 0.10, air-monitor: 0.15, river-gauge: 0.05}
 radio: {median_ms: 120, p99_ms: 900, loss: 0.03, dead_sensors: 0.005, gateway_reads_per_s: 50}
 traffic:
-  queries_per_s: 1200
+  queries_per_s: 1800
   clients: 20000
   place_skew: 1.1
   queries:
@@ -27,7 +27,6 @@ traffic:
     - {share: 0.00995, kind: air-monitor, max: [12], mode: count}
     - {share: 0.00005, kind: air-monitor, max: [12], mode: reliable, wait_ms: 0}
 events:
-  - {at: 1s, surge: {times: 4, lasts: 8s}}
-  - {at: 12s, surge: {times: 6, lasts: 8s}}
-  - {at: 25s, surge: {times: 10, lasts: 12s}}
-  - {at: 43s, surge: {times: 33, lasts: 12s}}
+  - {at: 1s, surge: {times: 4, lasts: 14s}}
+  - {at: 18s, surge: {times: 9, lasts: 10s}}
+  - {at: 32s, surge: {times: 30, lasts: 10s}}

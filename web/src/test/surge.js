@@ -1,6 +1,7 @@
 // A part of lab/overload: open-loop load through the JavaScript client, against the cluster of a running trial.
 //   node surge.js DIR load PER_S SECONDS   anonymous searches; the figures leave out the first third
-//   node surge.js DIR bystander SECONDS    an app with a key at 100 a second, and an operator's status and writes
+//   node surge.js DIR bystander SECONDS    an app with a key at 100 a second
+//   node surge.js DIR operator SECONDS     the status and a write, each once a second
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { HarbingerClient } from "../main/client/index.js";
@@ -71,16 +72,17 @@ if (role === "load") {
   const [perSecond, seconds] = numbers.map(Number);
   const client = new HarbingerClient(urls);
   console.log(JSON.stringify(await offer(perSecond, seconds, seconds / 3, () => search(client, COUNT))));
-} else {
-  const seconds = Number(numbers[0]);
+} else if (role === "bystander") {
   const key = await operate("PUT", "/v1/keys/bystander", { queries_per_s: 1000 });
   await sleep(1000);
   const client = new HarbingerClient(urls, { apiKey: key.body.secret });
+  console.log(JSON.stringify({ app: await offer(100, Number(numbers[0]), 0, () => search(client, LISTING)) }));
+} else {
+  const seconds = Number(numbers[0]);
   const write = () => operate("PUT", "/v1/keys/written", { queries_per_s: Math.ceil(Math.random() * 1000) });
-  const [app, status, writes] = await Promise.all([
-    offer(100, seconds, 0, () => search(client, LISTING)),
+  const [status, writes] = await Promise.all([
     offer(1, seconds, 0, async () => (await operate("GET", "/v1/status")).ok),
     offer(1, seconds, 0, async () => (await write()).ok),
   ]);
-  console.log(JSON.stringify({ app, status, writes }));
+  console.log(JSON.stringify({ status, writes }));
 }
