@@ -77,3 +77,29 @@ A read that cannot use the lease takes a round as before, so there is no new way
 - **Holders are told of each commit,** which we had stopped doing. Without it an entry stays unapplied until the next, and a third of reads in a busy place would be touched. The notice needs no reply.
 - **A slow follower** would hold every write back, and go on renewing from its network thread. One that lacks an entry for 150 ms is refused for 2 s.
 - **Promises 2 and 5 now rest on clocks,** as 1 and 3 did. A suspend ends the lease by the same sign that ends a verification.
+
+### Can the tests fail?
+
+`ReplicationBurn` now reads every replica under its lease at the instant that any of them applies a command, and has suspends among its faults. Each bug was planted alone,
+on 300 new seeds, of which none fails without one.
+
+| Planted bug | Seeds that fail |
+|---|--:|
+| Unapplied entries are ignored | 300 |
+| A commit does not wait for holders | 299 |
+| A lease is honoured for 200 ms | 292 |
+| A suspend goes unnoticed | 101 |
+| A lease begins before its round is applied | 60 |
+| A lease outlives its term | 34 |
+| A new leader does not wait | 24 |
+| A removed member's lease is forgotten | 12 |
+| The last leader is taken to hold the new term's entries too | 3 |
+| Every member is taken to hold the last term's entries | 0 |
+
+The last needs an election within 300 ms of a follower's falling silent, with an entry pending and the old leader voting, which a handover rules out. We could not make it happen.
+
+The whole-system checker catches a lease that never ends. It did not catch an overlooked place, even in a drill with 100 queries a second and cuts of 10 ms: its town has too few
+readings for a client to land on two servers within one commit. `TouchedPlacesTest` covers that part instead.
+
+Of 5,000 further seeds, two failed for an older reason. A server whose list of peers was damaged, and could not be rewritten on a failing disk, met a second unreadable file and
+refused to start, believing that it held the only copy. It now goes by its seeds when it has no list.
