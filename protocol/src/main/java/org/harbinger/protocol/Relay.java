@@ -37,6 +37,7 @@ public final class Relay implements Receiver {
     /** A probe whose deadline is further off than this is ignored, so that none is remembered for long. */
     public static final long LONGEST_DEADLINE_MILLIS = 120_000;
 
+    private static final int MOST_PATIENCE_MILLIS = 1_000;
     private static final int MOST_REMEMBERED = 100_000;
     private static final int MOST_WAITING_REQUESTS = 4_096;
     private static final int MOST_REQUEST_BYTES = 1 << 20;
@@ -65,7 +66,18 @@ public final class Relay implements Receiver {
     private record Key(String sensor, long seq) {}
 
     /** Where the reports caused by one request go. */
-    private record Asker(Peer peer, long sender, long nonce) {}
+    private static final class Asker {
+        final Peer peer;
+        final long sender;
+        final long nonce;
+        boolean answered;
+
+        Asker(Peer peer, Request request) {
+            this.peer = peer;
+            this.sender = request.getSender();
+            this.nonce = request.getNonce();
+        }
+    }
 
     private static final class Job {
         final Probe probe;
@@ -178,7 +190,7 @@ public final class Relay implements Receiver {
     }
 
     private void answer(Peer from, Request request) {
-        Asker asker = new Asker(from, request.getSender(), request.getNonce());
+        Asker asker = new Asker(from, request);
         Report.Builder report = Report.newBuilder();
         if (request.getGateway().equals(gateway)) {
             offered += request.getProbesCount();
@@ -188,10 +200,18 @@ public final class Relay implements Receiver {
             request.getSavedList().forEach(crossings::saved);
             request.getDroppedList().forEach(arm -> arms.drop(arm.getSensor(), arm.getSeq()));
             if (request.hasWatch()) {
-                report.addAllCrossings(crossings.watch(asker.sender(), request.getWatch(), asker, nowMillis()));
+                report.addAllCrossings(crossings.watch(asker.sender, request.getWatch(), asker, nowMillis()));
             }
         }
-        send(asker, report);
+        if (request.getPatienceMs() <= 0 || report.getOutcomesCount() + report.getCrossingsCount() > 0) {
+            send(asker, report);
+            return;
+        }
+        loop.schedule(Math.min(request.getPatienceMs(), MOST_PATIENCE_MILLIS) * 1_000_000L, () -> {
+            if (!asker.answered) {
+                send(asker, report);
+            }
+        });
     }
 
     private void admit(Probe probe, Asker asker, Report.Builder refusals) {
@@ -275,8 +295,8 @@ public final class Relay implements Receiver {
 
     private void send(Asker asker, Report.Builder report) {
         long nowMillis = nowMillis();
-        report.setSender(asker.sender())
-                .setNonce(asker.nonce())
+        report.setSender(asker.sender)
+                .setNonce(asker.nonce)
                 .setGateway(gateway)
                 .setBootId(bootId)
                 .setClockMs(nowMillis)
@@ -285,7 +305,8 @@ public final class Relay implements Receiver {
                 .setReportsHeard(reportsHeard)
                 .setCanArm(true)
                 .setDeafUntilMs(deafUntilMillis);
-        asker.peer().send(report.build().toByteArray());
+        asker.answered = true;
+        asker.peer.send(report.build().toByteArray());
     }
 
     /**

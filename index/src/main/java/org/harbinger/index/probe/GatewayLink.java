@@ -33,6 +33,12 @@ final class GatewayLink {
     /** A gateway counts as crowded until it has missed nothing for this long. */
     private static final long CROWDED_MILLIS = 10_000;
 
+    /** Most sensors have answered by then, and it leaves the network half of the time before a gateway seems silent. */
+    private static final int PATIENCE_MILLIS = 400;
+
+    private static final double QUIET_LOAD = 0.5;
+    private static final int QUIET_PROBES = 2;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final String id;
@@ -78,14 +84,19 @@ final class GatewayLink {
     }
 
     /**
-     * Why no probe may be charged now, or null if one may. Only {@code GATEWAY_BUSY} is worth waiting out. Asking keeps
-     * the status fresh.
+     * Why no probe may be charged now, or null if one may. Only {@code GATEWAY_BUSY} is worth waiting out. A probe brings a
+     * fresh status, so only a refusal has to ask for one.
      */
     @Nullable
     Reason refusal(long nowMillis, boolean verifying) {
-        if (nowMillis - heardMillis > STATUS_LIFE_MILLIS) {
+        Reason refusal = refusalByStatus(nowMillis, verifying);
+        if (refusal != null && nowMillis - heardMillis > STATUS_LIFE_MILLIS) {
             ask(nowMillis);
         }
+        return refusal;
+    }
+
+    private @Nullable Reason refusalByStatus(long nowMillis, boolean verifying) {
         if (gateway != null && gateway.paused()) {
             return Reason.BUDGET;
         }
@@ -177,19 +188,21 @@ final class GatewayLink {
     /** Asks for the status, unless that was done a moment ago. */
     void ask(long nowMillis) {
         if (nowMillis - askedMillis >= ASK_PERIOD_MILLIS) {
-            send(List.of(), nowMillis);
+            send(Request.newBuilder(), nowMillis);
         }
     }
 
+    /** Those who share a busy gateway need its count at once. From a quiet one, that can come with the outcome. */
     void send(List<Probe> probes, long nowMillis) {
-        send(Request.newBuilder().addAllProbes(probes), nowMillis);
+        boolean quiet = probes.size() <= QUIET_PROBES && meter.load(nowMillis) < QUIET_LOAD;
+        send(Request.newBuilder().addAllProbes(probes).setPatienceMs(quiet ? PATIENCE_MILLIS : 0), nowMillis);
     }
 
     private void send(Request.Builder request, long nowMillis) {
         if (gateway == null) {
             return;
         }
-        askedMillis = nowMillis;
+        askedMillis = request.getPatienceMs() > 0 ? askedMillis : nowMillis;
         if (unansweredSinceMillis == NEVER) {
             unansweredSinceMillis = nowMillis;
         }
