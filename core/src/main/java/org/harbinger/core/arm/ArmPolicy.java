@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ArmPolicy {
     private static final int MOST_EDGES = 4;
-    /** Terms last for hours, and a price that has risen this far because errors are rare may not. */
-    private static final double MOST_PRICE = 0.5;
     /** Few values cross and cross back in less than this many gaps, so waiting that long saves little. */
     private static final double LEAST_SAVING_GAPS = 1.5;
     /** A sensor whose report would take this many of its kind's ages to pay may never be asked about again. */
@@ -89,7 +87,7 @@ public final class ArmPolicy {
         }
         List<Double> edges = nearestFirst(asked, table.value(slot));
         double leap = leapOver(edges);
-        double paybackMillis = 1000 * Math.min(setting.price(), MOST_PRICE) / weightedStakes.applyAsDouble(slot);
+        double paybackMillis = 1000 * setting.price() / weightedStakes.applyAsDouble(slot);
         if (paybackMillis > ONCE_AGES * setting.maxAgeMillis()) {
             return new Terms(edges, 1, leastGapMillis, burst, periodMillis, leap);
         }
