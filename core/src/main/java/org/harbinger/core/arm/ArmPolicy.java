@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * A sensor that is hardly asked about is armed for a single report, and one that nobody asks about is not armed.
  */
 public final class ArmPolicy {
-    private static final int STEP_MILLIS = 303_334;
     private static final int MOST_EDGES = 4;
     /** Few values cross and cross back in less than this many gaps, so waiting that long saves little. */
     private static final double LEAST_SAVING_GAPS = 1.5;
@@ -93,9 +92,9 @@ public final class ArmPolicy {
             return new Terms(edges, 1, leastGapMillis, burst, periodMillis, leap);
         }
         // Whole gaps, so that arms can share their terms.
-        double gaps = Math.min(paybackMillis, (double) setting.maxAgeMillis()) / STEP_MILLIS;
-        int waitMillis = gaps < LEAST_SAVING_GAPS ? periodMillis : STEP_MILLIS * (int) gaps;
-        return new Terms(edges, burst, leastGapMillis, burst, waitMillis, leap);
+        double gaps = Math.min(paybackMillis, (double) setting.maxAgeMillis()) / leastGapMillis;
+        int waitMillis = gaps < LEAST_SAVING_GAPS ? periodMillis : leastGapMillis * (int) gaps;
+        return new Terms(edges, Terms.MOST_REPORTS, leastGapMillis, burst, waitMillis, leap);
     }
 
     /**

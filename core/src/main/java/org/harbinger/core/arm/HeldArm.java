@@ -47,7 +47,7 @@ public record HeldArm(
     public static HeldArm confirmed(Terms terms, long seq, double value, long atMillis, @Nullable HeldArm before) {
         double lacking = before == null || terms.burst() == 1
                 ? terms.burst()
-                : (double) Math.max(0, before.savedUpMillis - atMillis) / Math.max(1, before.terms.gapMillis());
+                : (double) Math.max(0, before.savedUpMillis - atMillis) / before.terms.gapMillis();
         long savedUpMillis = atMillis + (long) (Math.min(lacking, terms.burst()) * terms.gapMillis());
         Band band = terms.bandOf(value);
         long rushMillis = before == null ? 0 : before.rushMillis;
@@ -93,7 +93,7 @@ public record HeldArm(
 
     /** The report with this number, which has been taken in, was its last. */
     public HeldArm endedBy(long reportSeq) {
-        boolean usedUp = terms.gapMillis() > 0 && terms.mostReports() > 1 && reportSeq == seq + terms.mostReports();
+        boolean usedUp = terms.mostReports() > 1 && reportSeq == seq + terms.mostReports();
         return with(0, wordMillis, usedUp ? State.USED_UP : State.ENDED);
     }
 

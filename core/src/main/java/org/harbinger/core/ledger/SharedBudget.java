@@ -1,30 +1,31 @@
 package org.harbinger.core.ledger;
 
 /**
- * How a budget of n contacts an hour is kept while its sensor may hold an arm. The arm holds a few tokens, for reports and
- * their repeats, as an open charge. The next probe closes that, and pays for all of them, since any may have been lost.
+ * How a budget of n contacts an hour is split while its sensor may hold an arm. Half goes to reads, which the {@link
+ * Ledger} keeps as if that were the whole budget. The rest is the sensor's own bucket, for reports and their repeats.
+ *
+ * <p>Neither side needs to know what the other has spent, so a lost report, arm, gateway or leader cannot break the
+ * budget. Each change of regime is safe too. Together the two earn no faster than the whole ledger did, and the sensor
+ * starts with nothing saved. It may have spent its savings just before a cancel, so the ledger then pays for them.
  */
 public final class SharedBudget {
-    private static final int HELD = Integer.getInteger("harbinger.held", 2);
-
-    /** A smaller budget cannot pay for one probe and two arms' tokens. */
-    public static final int LEAST_BUDGET = 1 + 2 * HELD;
+    /** A smaller budget cannot be split into reads, a burst and a rate. */
+    public static final int LEAST_BUDGET = 4;
 
     private SharedBudget() {}
 
-    /** Each brings its tokens, and those of the arm before the hour may be spent within it. */
     public static int readsPerHour(int budget) {
-        return Math.max(1, (budget - HELD) / (1 + HELD));
+        return Math.max(1, budget / 2);
     }
 
-    /** How many transmissions an arm allows. */
+    /** How many transmissions the sensor may save up. */
     public static int burst(int budget) {
-        return Math.min(budget, HELD);
+        return Math.max(1, budget / 10);
     }
 
-    /** The sensor earns nothing. */
+    /** The shortest time in which it may earn one. */
     public static int leastGapMillis(int budget) {
-        return 0;
+        return (int) Math.ceilDiv(Ledger.WINDOW_MILLIS, budget - readsPerHour(budget) - burst(budget));
     }
 
     /** When the whole budget's bucket is full again, once a sensor has confirmed a cancel. */

@@ -64,8 +64,6 @@ public final class Device {
 
     private long gapMillis;
     private int burst;
-    /** With no gap, the burst is all that the arm allows. */
-    private int tokens;
     /** The savings are one transmission for each gap since this time. */
     private long spentUntilMillis = NOT_EARNING;
 
@@ -102,7 +100,6 @@ public final class Device {
         leapMillis = arm.getLeapMs();
         leapDueMillis = NO_LEAP;
         gapMillis = arm.getGapMs();
-        tokens = gapMillis == 0 ? arm.getBurst() : Integer.MAX_VALUE;
         burst = stock ? 1 : arm.getBurst();
         spentUntilMillis = stock ? nowMillis : Math.min(spentUntilMillis, nowMillis);
         if (probe.outcome() == Outcome.RESTARTED) {
@@ -134,7 +131,7 @@ public final class Device {
         long changeMillis = world.truth().nextChangeMillis(sensor, nowMillis);
         if (Double.isNaN(value)) {
             restart();
-        } else if (tries == MOST_TRIES || tokens == 0 || (tries == 0 && seq == lastSeq)) {
+        } else if (tries == MOST_TRIES || (tries == 0 && seq == lastSeq)) {
             disarm();
         } else if (tries == 0 && !crossed) {
             lookAt(changeMillis);
@@ -167,7 +164,6 @@ public final class Device {
 
     private void transmit(long nowMillis) {
         spentUntilMillis = Math.max(spentUntilMillis, nowMillis - burst * gapMillis) + gapMillis;
-        tokens--;
         Contact fate = world.radio().report(sensor, nowMillis);
         Contact report = switch (fate.outcome()) {
             case REQUEST_LOST, SILENT -> new Contact(Outcome.REPORT_LOST, Double.NaN, 0);
