@@ -35,15 +35,15 @@ public final class FairQueue {
     /** A line whose first step has waited less is not standing. */
     private static final long SHORT_WAIT_NANOS = 20_000_000;
 
-    private static final long BURST_PATIENCE_NANOS = 750_000_000;
-    private static final long STANDING_NANOS = 1_000_000_000;
-    /**
-     * For a line that waits for the network, which a herd fills for seconds at no cost in cores; and for a cold loop, which
-     * is about to get several times faster.
-     */
-    private static final int MORE_PATIENCE_TIMES = 4;
-    /** Until a loop has worked this long, most of its code has yet to be compiled. */
-    private static final long COLD_WORK_NANOS = 3_000_000_000L;
+    /** A herd lasts two seconds, and so does the worst of a cold start. Until then neither differs from an overload. */
+    private static final long BURST_GROWTH_NANOS = 2_500_000_000L;
+    /** After that, its line must shrink fast enough to be gone in this long. */
+    private static final long BURST_DECLINE_NANOS = 4_000_000_000L;
+    /** Our clients give up after five seconds. */
+    private static final long BURST_PATIENCE_NANOS = 3_500_000_000L;
+
+    /** The network counts as the limit for this long after it was last full. */
+    private static final long NETWORK_BOUND_NANOS = 1_000_000_000;
 
     /** In an overload a line takes jobs that should start this soon. */
     private static final long OVERLOAD_WAIT_NANOS = 20_000_000;
@@ -52,9 +52,10 @@ public final class FairQueue {
     /** It sheds those that wait this long all the same. That should be rare, since it makes a refusal late. */
     private static final long OVERLOAD_PATIENCE_NANOS = 50_000_000;
 
-    /** An overload is over when nothing has been refused for this long, or more if it was the network's. */
+    /** An overload is over when nothing has been refused for this long. */
     private static final long CALM_NANOS = 750_000_000;
 
+    private static final long NETWORK_CALM_NANOS = 4_000_000_000L;
     private static final long PACE_PERIOD_NANOS = 100_000_000;
     private static final int FEWEST_ALLOWED_STEPS = 24;
     private static final int BEGUN_LINE_TIMES = 2;
@@ -89,7 +90,6 @@ public final class FairQueue {
     private final List<Line> waiting = new ArrayList<>();
     private final Runnable turn = this::turn;
     private long leastUsedNanos;
-    private long workedNanos;
     private long turnEndedNanos;
     private long networkFullNanos;
     private boolean turnDue;
@@ -101,7 +101,7 @@ public final class FairQueue {
         this.clock = clock;
         this.uplink = uplink;
         this.mostBytes = mostBytes;
-        this.networkFullNanos = clock.monotonicNanos() - STANDING_NANOS;
+        this.networkFullNanos = clock.monotonicNanos() - NETWORK_BOUND_NANOS;
     }
 
     public Loop loop() {
@@ -158,7 +158,6 @@ public final class FairQueue {
             nowNanos = clock.monotonicNanos();
             long costNanos = Math.max(LEAST_STEP_NANOS, nowNanos - startedNanos);
             line.usedNanos += costNanos;
-            workedNanos += costNanos;
             leftNanos -= costNanos;
         }
         turnDue = !waiting.isEmpty();
@@ -170,7 +169,7 @@ public final class FairQueue {
     }
 
     private boolean isNetworkBound(long nowNanos) {
-        return nowNanos - networkFullNanos < STANDING_NANOS;
+        return nowNanos - networkFullNanos < NETWORK_BOUND_NANOS;
     }
 
     private Line leastUsed() {
@@ -248,16 +247,16 @@ public final class FairQueue {
 
         /** Drops the steps at the front that nobody wants, or that have waited too long. */
         void shed(long nowNanos) {
-            int times = isNetworkBound(nowNanos) || workedNanos < COLD_WORK_NANOS ? MORE_PATIENCE_TIMES : 1;
             long waitNanos = waitNanos(nowNanos);
             if (waitNanos <= SHORT_WAIT_NANOS) {
                 longest = 0;
             } else {
                 stoodFromNanos = longest == 0 ? nowNanos : stoodFromNanos;
                 longest = Math.max(longest, steps.size());
-                double shareAllowed = 2 - (double) (nowNanos - stoodFromNanos) / (times * STANDING_NANOS);
+                double shareAllowed =
+                        1 - (double) (nowNanos - stoodFromNanos - BURST_GROWTH_NANOS) / BURST_DECLINE_NANOS;
                 // One long pause of the process makes every step late, and is no overload.
-                boolean late = Math.min(waitNanos, nowNanos - stoodFromNanos) > times * BURST_PATIENCE_NANOS;
+                boolean late = Math.min(waitNanos, nowNanos - stoodFromNanos) > BURST_PATIENCE_NANOS;
                 if (late || steps.size() > shareAllowed * longest) {
                     noteOverload(nowNanos);
                 }
@@ -287,7 +286,7 @@ public final class FairQueue {
         }
 
         private void noteOverload(long nowNanos) {
-            overloadedUntilNanos = nowNanos + CALM_NANOS * (isNetworkBound(nowNanos) ? MORE_PATIENCE_TIMES : 1);
+            overloadedUntilNanos = nowNanos + (isNetworkBound(nowNanos) ? NETWORK_CALM_NANOS : CALM_NANOS);
         }
 
         private boolean isOverloaded(long nowNanos) {

@@ -120,7 +120,7 @@ class FairQueueTest implements Loop, Clock {
     }
 
     @Test
-    void aColdLoopCatchesUpWhereAWarmOneWouldShed() {
+    void aColdLoopCatchesUpAndOneThatStaysSlowSheds() {
         App app = new App("app", false, 4 * MILLI, 1_000);
         run(2);
         assertThat(app.refused).isZero();
@@ -129,8 +129,19 @@ class FairQueueTest implements Loop, Clock {
         assertThat(app.refused).isZero();
 
         app.costNanos = 4 * MILLI;
-        run(2);
+        run(3);
         assertThat(app.refused).isPositive();
+    }
+
+    @Test
+    void aHerdThatTakesFiveSecondsToServeIsServed() {
+        App herd = new App("herd", false, MILLI, 2_400);
+        run(2);
+        assertThat(herd.refused).isZero();
+        herd.gapNanos = SECOND / 20;
+        run(4);
+        assertThat(herd.refused).isZero();
+        assertThat(herd.longestNanos).isGreaterThan(2 * SECOND);
     }
 
     @Test
