@@ -3,6 +3,8 @@ package org.harbinger.core.plan;
 import static org.harbinger.core.plan.Aim.DAY_SECONDS;
 import static org.harbinger.core.plan.Aim.HOUR_SECONDS;
 
+import org.harbinger.api.Family;
+
 /**
  * Everything that the planner steers by. Each row holds one measure of one part of the answers to its allowance over a
  * window of time, and has one {@link Multiplier}. The order is stored, so add at the end.
@@ -11,15 +13,15 @@ enum Constraint {
     MISSED(Part.ALL, Measure.MISSED, DAY_SECONDS, 0.02, Span.PAYMENT),
     FALSE(Part.ALL, Measure.FALSE, DAY_SECONDS, 0.02, Span.PAYMENT),
     UNCHECKED(Part.ALL, Measure.UNCHECKED, DAY_SECONDS, 0.02, Span.FRACTION),
-    COUNTS(Part.ALL, Measure.COUNT_ERROR, DAY_SECONDS, 0.14, Span.WEIGHT),
+    COUNTS(Part.ALL, Measure.COUNT_ERROR, DAY_SECONDS, 0.12, Span.WEIGHT),
     HOURLY_MISSED(Part.ALL, Measure.MISSED, HOUR_SECONDS, 0.08, Span.BOOST),
     HOURLY_FALSE(Part.ALL, Measure.FALSE, HOUR_SECONDS, 0.08, Span.BOOST),
     QUIET_MISSED(Part.QUIET, Measure.MISSED, DAY_SECONDS, 0.1, Span.BOOST),
     QUIET_FALSE(Part.QUIET, Measure.FALSE, DAY_SECONDS, 0.1, Span.BOOST),
-    CROWDED_MISSED(Part.CROWDED, Measure.MISSED, Aim.EVENT_SECONDS, 0.16, Span.BOOST),
-    CROWDED_FALSE(Part.CROWDED, Measure.FALSE, Aim.EVENT_SECONDS, 0.16, Span.BOOST),
-    DISTURBED_MISSED(Part.DISTURBED, Measure.MISSED, Aim.EVENT_SECONDS, 0.16, Span.BOOST),
-    DISTURBED_FALSE(Part.DISTURBED, Measure.FALSE, Aim.EVENT_SECONDS, 0.16, Span.BOOST);
+    CROWDED_MISSED(Part.CROWDED, Measure.MISSED, Aim.EVENT_SECONDS, 0.16, Span.EVENT_BOOST),
+    CROWDED_FALSE(Part.CROWDED, Measure.FALSE, Aim.EVENT_SECONDS, 0.16, Span.EVENT_BOOST),
+    DISTURBED_MISSED(Part.DISTURBED, Measure.MISSED, Aim.EVENT_SECONDS, 0.16, Span.EVENT_BOOST),
+    DISTURBED_FALSE(Part.DISTURBED, Measure.FALSE, Aim.EVENT_SECONDS, 0.16, Span.EVENT_BOOST);
 
     /** Where a multiplier starts, and its bounds. An aim may be out of reach, so each has a ceiling. */
     enum Span {
@@ -30,6 +32,8 @@ enum Constraint {
         PAYMENT(200, 100, 2000),
         /** How many times over some errors count. Below 1 it has no effect, and is credit for a bad spell. */
         BOOST(1, 0.85, 10),
+        /** The same, for a herd or a storm. Their answers count for little in the demand, so they may need far more. */
+        EVENT_BOOST(1, 0.85, 100),
         /** The part of a wrong answer that an unchecked one costs. */
         FRACTION(0.02, 0.02, 5),
         /** How many times over a count's usual weight counts. */
@@ -50,7 +54,7 @@ enum Constraint {
     final Measure measure;
     final double windowSeconds;
     /** How far the estimate over a window strays from the truth, as a share of the allowance. The lab measures it. */
-    final double estimateError;
+    private final double estimateError;
 
     final Span span;
 
@@ -60,6 +64,14 @@ enum Constraint {
         this.measure = measure;
         this.windowSeconds = windowSeconds;
         this.span = span;
+    }
+
+    /** Levels move together, and a forecast that learns of it late has already booked too little. */
+    double estimateError(Family family) {
+        boolean late = family == Family.CONTINUOUS
+                && part == Part.ALL
+                && (measure == Measure.MISSED || measure == Measure.FALSE);
+        return (late ? 2.5 : 1) * estimateError;
     }
 
     /** How many tolerances it allows. Luck moves a small part of the answers further than it moves the whole. */

@@ -2,6 +2,7 @@ package org.harbinger.core.plan;
 
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
+import org.harbinger.api.Family;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.core.forecast.Forecaster;
@@ -9,6 +10,7 @@ import org.harbinger.core.plan.Tally.Figure;
 import org.harbinger.core.plan.wire.Sample;
 import org.harbinger.core.plan.wire.SampleOrBuilder;
 import org.harbinger.core.search.Scope;
+import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -32,8 +34,10 @@ final class Errors {
 
     private static final double RECENT_SAMPLES = 1000;
 
+    private final boolean drifts;
     private final SensorTable table;
     private final Forecaster forecaster;
+    private final ShardSearch search;
     private final Demand demand;
     private final Silences silences;
     private final Valuation valuation;
@@ -47,18 +51,23 @@ final class Errors {
     private int pendingSlot;
 
     private double pendingStakes;
+    private long pendingMillis;
     /** Of recent answers. Corrections are shared out by it. */
     private double rationedShare;
 
     Errors(
+            Family family,
             SensorTable table,
             Forecaster forecaster,
+            ShardSearch search,
             Demand demand,
             Silences silences,
             Valuation valuation,
             Prices prices) {
         this.valuation = valuation;
+        this.drifts = family == Family.CONTINUOUS;
         this.table = table;
+        this.search = search;
         this.forecaster = forecaster;
         this.demand = demand;
         this.silences = silences;
@@ -164,8 +173,8 @@ final class Errors {
         stakeMillis[slot] += stake * (float) ageMillis;
     }
 
-    /** Call it before the forecaster learns a reading. {@code chances} has the forecast for each range in demand. */
-    void correct(int slot, float[] chances, double value, long ageMillis) {
+    /** Call it before the forecaster learns a reading. */
+    void correct(int slot, double value, long ageMillis, long nowMillis) {
         if (slot >= stakes.length || stakes[slot] == 0) {
             return;
         }
@@ -177,16 +186,17 @@ final class Errors {
         }
         for (int entry = 0; entry < Demand.RANGES; entry++) {
             float share = demand.share(slot, entry);
-            if (share > 0 && !Float.isNaN(chances[entry])) {
-                boolean claimed = chances[entry] > 0.5f;
+            float chance = share > 0 ? search.probability(slot, demand.range(slot, entry), nowMillis) : Float.NaN;
+            if (!Float.isNaN(chance)) {
+                boolean claimed = chance > 0.5f;
                 boolean failed = claimed != demand.range(slot, entry).contains(value);
-                double surprise = share * ((failed ? 1 : 0) - Stakes.risk(Stakes.booked(chances[entry])));
-                all().addTest(chances[entry], claimed != failed);
+                double surprise = share * ((failed ? 1 : 0) - Stakes.risk(Stakes.booked(chance)));
+                all().addTest(chance, claimed != failed);
                 addError(slot, claimed, spoilt * surprise, Figure.MISSED, Figure.FALSE);
                 correctPoller(slot, demand.range(slot, entry), value, ageMillis, pollersSpoilt * share);
             }
         }
-        close(slot);
+        close(slot, ageMillis);
     }
 
     /**
@@ -195,7 +205,7 @@ final class Errors {
      */
     void noteReport(int slot, double value) {
         noteCrossings(slot, value);
-        close(slot);
+        close(slot, 0);
     }
 
     /** Reads find crossings too. Were those left out, each read would shrink the allowance, and so buy more reads. */
@@ -210,14 +220,15 @@ final class Errors {
         }
     }
 
-    private void close(int slot) {
+    private void close(int slot, long ageMillis) {
         if (slot >= stakes.length) {
             return;
         }
-        addPollersRisks(pendingSlot, pendingStakes / 2);
+        addPollersRisks(pendingSlot, 0, pendingStakes, pendingMillis);
+        pendingMillis = ageMillis;
         pendingSlot = slot;
         pendingStakes = stakes[slot];
-        addPollersRisks(slot, -pendingStakes / 2);
+        addPollersRisks(slot, pendingStakes, pendingStakes, ageMillis);
         stakes[slot] = 0;
         stakeMillis[slot] = 0;
     }
@@ -233,15 +244,28 @@ final class Errors {
         }
     }
 
-    private void addPollersRisks(int slot, double weight) {
-        if (weight == 0) {
-            return;
-        }
-        for (int entry = 0; entry < Demand.RANGES; entry++) {
+    /** Takes back what was booked from a sensor's latest reading, and books its half of the stakes between two readings. */
+    private void addPollersRisks(int slot, double booked, double between, long betweenMillis) {
+        for (int entry = 0; between > 0 && entry < Demand.RANGES; entry++) {
             float share = demand.share(slot, entry);
             if (share > 0) {
-                double risk = pollersRisk(slot, demand.range(slot, entry));
-                addError(slot, risk < 0, weight * share * Math.abs(risk), Figure.POLLER_MISSED, Figure.POLLER_FALSE);
+                Range range = demand.range(slot, entry);
+                double signed = pollersRisk(slot, range);
+                double risk = Math.abs(signed);
+                double lasting = risk;
+                if (drifts && risk > 0 && betweenMillis > pollerAgeMillis()) {
+                    // A level that is heading across an edge catches the poller out once, not at every poll.
+                    float later = forecaster.probabilityAfterReading(slot, range, betweenMillis);
+                    double crossed = signed < 0 ? 1 - later : later;
+                    double once = crossed * (double) pollerAgeMillis() / (double) betweenMillis;
+                    lasting -= Math.clamp(3 * (crossed - 0.5), 0, 1) * Math.max(0, risk - once);
+                }
+                addError(
+                        slot,
+                        signed < 0,
+                        share * (between / 2 * lasting - booked * risk),
+                        Figure.POLLER_MISSED,
+                        Figure.POLLER_FALSE);
             }
         }
     }
@@ -266,7 +290,8 @@ final class Errors {
             return 0;
         }
         float p = forecaster.probabilityAfterReading(slot, range, pollerAgeMillis());
-        return Float.isNaN(p) ? 0 : p > 0.5f ? p - 1 : p;
+        boolean claimed = table.seq(slot) == 0 ? p > 0.5f : range.contains(table.value(slot));
+        return Float.isNaN(p) ? 0 : claimed ? p - 1 : p;
     }
 
     /** Half a period, and a period more for each reply lost in a row. */

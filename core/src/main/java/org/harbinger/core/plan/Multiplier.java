@@ -1,5 +1,6 @@
 package org.harbinger.core.plan;
 
+import org.harbinger.api.Family;
 import org.harbinger.core.plan.wire.MultiplierState;
 
 /**
@@ -27,6 +28,7 @@ final class Multiplier {
     private static final double REPAYMENT_WINDOWS = 0.25;
 
     private final Constraint constraint;
+    private final double estimateError;
     private double debt;
     private double log;
     // Sums that fade over half a window.
@@ -45,7 +47,8 @@ final class Multiplier {
 
     private double squaresAllowances;
 
-    Multiplier(Constraint constraint) {
+    Multiplier(Constraint constraint, Family family) {
+        estimateError = constraint.estimateError(family);
         this.constraint = constraint;
         log = StrictMath.log(constraint.span.first);
     }
@@ -118,7 +121,7 @@ final class Multiplier {
         double windows = seconds / constraint.windowSeconds;
         double allowance = allowances / windows;
         double luck = squaresAllowances > 0 ? allowance * squares / squaresAllowances : 0;
-        double misjudged = constraint.estimateError * allowance;
+        double misjudged = estimateError * allowance;
         double wanted = DEVIATIONS * Math.sqrt(luck + misjudged * misjudged) / tolerance();
         return mostMargin() * StrictMath.tanh(wanted / mostMargin());
     }

@@ -80,6 +80,11 @@ final class Pace {
         return shortfall >= 1;
     }
 
+    /** Whether reads are waiting for their turn, so that a lower price would buy no more. */
+    boolean isHoldingBack() {
+        return calm.spent(1) > 0;
+    }
+
     /** What a read costs beyond the price, in prices. */
     double surcharge(double disturbance) {
         return StrictMath.pow(1 + MOST_SURCHARGE, calm.spent(1 - disturbance) + disturbed.spent(disturbance)) - 1;

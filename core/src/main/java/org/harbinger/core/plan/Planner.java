@@ -41,7 +41,7 @@ public final class Planner {
 
     private final Renewals renewals;
     private final Pace pace;
-    private final Prices prices = new Prices();
+    private final Prices prices;
     private final Rations rations;
     private final Silences silences;
     private final Valuation valuation;
@@ -62,6 +62,7 @@ public final class Planner {
     private int latestSlot = SensorTable.NO_SLOT;
 
     public Planner(Kind kind, SensorTable table, Forecaster forecaster, ShardSearch search, RandomGenerator random) {
+        prices = new Prices(kind.family());
         pace = new Pace(kind.family());
         this.table = table;
         this.kind = kind.name();
@@ -71,7 +72,7 @@ public final class Planner {
         rations = new Rations(table);
         silences = new Silences(table);
         valuation = new Valuation(table, forecaster, search, demand, silences, prices);
-        errors = new Errors(table, forecaster, demand, silences, valuation, prices);
+        errors = new Errors(kind.family(), table, forecaster, search, demand, silences, valuation, prices);
         counts = new Counts(table, search, errors);
         sampler = new Sampler(table, valuation, places);
         study = new Study(kind, table, search, demand, renewals, places, prices, rations, errors, counts, random);
@@ -158,12 +159,9 @@ public final class Planner {
         long ageMillis = valuation.ageMillis(slot, timeMillis);
         if (!Double.isNaN(value)) {
             latestSlot = slot;
-            if (!Silences.isLasting(table, slot)) {
-                float[] chances = valuation.test(slot, value, ageMillis, timeMillis);
-                if (leading) {
-                    errors.correct(slot, chances, value, ageMillis);
-                    counts.noteReading(slot, value, ageMillis, timeMillis);
-                }
+            if (leading && !Silences.isLasting(table, slot)) {
+                errors.correct(slot, value, ageMillis, timeMillis);
+                counts.noteReading(slot, value, ageMillis, timeMillis);
             }
         }
         errors.all().add(Figure.CONTACTS, 1);
@@ -275,7 +273,12 @@ public final class Planner {
         errors.all().add(Figure.SENSOR_SECONDS, (double) STEER_SECONDS * table.size());
         Tally[] tallies = errors.take();
         Tally all = tallies[Part.ALL.ordinal()];
-        prices.steer(tallies, STEER_SECONDS, renewals.listed() * rounds.unarmedShare(), demand.answersPerSecond());
+        prices.steer(
+                tallies,
+                pace.isHoldingBack(),
+                STEER_SECONDS,
+                renewals.listed() * rounds.unarmedShare(),
+                demand.answersPerSecond());
         all.add(tallies[Part.RATIONED.ordinal()], 1);
         log.add(all, STEER_SECONDS);
         untold = all.toMessage();
@@ -290,7 +293,6 @@ public final class Planner {
         if (latestSlot != SensorTable.NO_SLOT) {
             valuation.tieClocks(latestSlot);
         }
-        valuation.pass(STEER_SECONDS);
         silences.update(STEER_SECONDS);
         return true;
     }

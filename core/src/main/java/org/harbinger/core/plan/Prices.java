@@ -1,6 +1,7 @@
 package org.harbinger.core.plan;
 
 import java.util.Arrays;
+import org.harbinger.api.Family;
 import org.harbinger.core.plan.wire.PriceList;
 
 /**
@@ -13,8 +14,7 @@ final class Prices {
     /** Thinner demand than this is paid for as if it were this, so that a lone query cannot buy hours of reads. */
     private static final double MOST_SENSOR_HOURS_PER_ANSWER = 10;
 
-    private final Multiplier[] multipliers =
-            Arrays.stream(CONSTRAINTS).map(Multiplier::new).toArray(Multiplier[]::new);
+    private final Multiplier[] multipliers;
     private volatile double pollSeconds = Aim.LEGAL_POLL_SECONDS;
     /** Turns a payment for a share of the errors into one for a wrong answer, so the price follows the demand at once. */
     private double sensorHoursPerAnswer = 0.25;
@@ -27,7 +27,10 @@ final class Prices {
     private volatile float countBoost;
     private volatile float[] boosts = new float[0];
 
-    Prices() {
+    Prices(Family family) {
+        multipliers = Arrays.stream(CONSTRAINTS)
+                .map(constraint -> new Multiplier(constraint, family))
+                .toArray(Multiplier[]::new);
         publish();
     }
 
@@ -72,13 +75,16 @@ final class Prices {
     }
 
     /** On the leader, with the answers of the last few seconds, and the usual demand on sensors that only reads keep current. */
-    void steer(Tally[] tallies, double seconds, double listedSensors, double answersPerSecond) {
+    void steer(Tally[] tallies, boolean catchingUp, double seconds, double listedSensors, double answersPerSecond) {
         if (listedSensors > 0) {
             sensorHoursPerAnswer =
                     Math.min(MOST_SENSOR_HOURS_PER_ANSWER, listedSensors / (Aim.HOUR_SECONDS * answersPerSecond));
         }
         for (Constraint constraint : CONSTRAINTS) {
-            multipliers[constraint.ordinal()].step(tallies[constraint.part.ordinal()], seconds, pollSeconds);
+            // After a start or an outage nearly all is unchecked until its turn comes, whatever is paid.
+            if (!(catchingUp && constraint == Constraint.UNCHECKED)) {
+                multipliers[constraint.ordinal()].step(tallies[constraint.part.ordinal()], seconds, pollSeconds);
+            }
         }
         publish();
     }

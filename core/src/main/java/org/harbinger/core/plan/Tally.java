@@ -33,6 +33,9 @@ final class Tally {
     /** Each is 1.41 times as old as the last, from a second to twelve days. */
     static final int AGE_BINS = 40;
 
+    /** Less sure forecasts fail so often that their luck would hide a wrong model. */
+    private static final double SURE_RISK = 0.05;
+
     private final double[] figures = new double[Figure.values().length];
     /** For each tenth of stated chance: the readings that tested it, and their matches beyond what was stated. */
     final double[] tests = new double[CHANCE_BINS];
@@ -60,7 +63,7 @@ final class Tally {
 
     /** A reading has tested what the sensor's own curve said, before any correction that could hide a wrong model. */
     void addTestOfCurve(float chance, boolean matched) {
-        if (Stakes.risk(chance) < Doubt.SURE_RISK) {
+        if (Stakes.risk(chance) < SURE_RISK) {
             add(Figure.SURE_SURPRISES, matched == chance > 0.5f ? 0 : 1);
             add(Figure.EXPECTED_SURE_SURPRISES, Stakes.risk(chance));
         }

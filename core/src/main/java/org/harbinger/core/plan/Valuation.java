@@ -45,8 +45,6 @@ final class Valuation {
     private final Demand demand;
     private final Silences silences;
     private final Prices prices;
-    private final Doubt ofClaims = new Doubt();
-    private final Doubt ofRejections = new Doubt();
     /** The wall clock less shard time, as of a recent reading. */
     private volatile long tickOffsetMillis = EvidenceAge.UNKNOWN_MILLIS;
 
@@ -134,36 +132,12 @@ final class Valuation {
     }
 
     /** What one whole stake on a forecast costs now, in wrong answers. */
-    float loss(int slot, float probability, float topShare, long nowMillis) {
-        float risk = doubt(probability).risk(Stakes.risk(probability), ageMillis(slot, nowMillis));
-        return prices.cost(probability > 0.5f, topShare) * risk + unchecked(probability);
+    float loss(float probability, float topShare) {
+        return prices.cost(probability > 0.5f, topShare) * Stakes.risk(probability) + unchecked(probability);
     }
 
     private float unchecked(float probability) {
         return Stakes.risk(probability) > Query.DEFAULT_REJECT_BELOW ? prices.uncheckedCost() : 0;
-    }
-
-    private Doubt doubt(float probability) {
-        return probability > 0.5f ? ofClaims : ofRejections;
-    }
-
-    /** Tests the forecasts for the ranges in demand against a reading that they have not yet learnt, and returns them. */
-    float[] test(int slot, double value, long ageMillis, long nowMillis) {
-        float[] chances = new float[Demand.RANGES];
-        for (int entry = 0; entry < Demand.RANGES; entry++) {
-            Range range = demand.range(slot, entry);
-            float p = demand.share(slot, entry) > 0 ? search.probability(slot, range, nowMillis) : Float.NaN;
-            if (!Float.isNaN(p)) {
-                doubt(p).test(Stakes.risk(p), ageMillis, p > 0.5f != range.contains(value));
-            }
-            chances[entry] = p;
-        }
-        return chances;
-    }
-
-    void pass(double seconds) {
-        ofClaims.pass(seconds);
-        ofRejections.pass(seconds);
     }
 
     /** What reading a sensor teaches about its neighbours. This is all that makes a sentinel. */
@@ -240,10 +214,9 @@ final class Valuation {
             if (share > 0) {
                 Range range = demand.range(slot, entry);
                 float p = search.probability(slot, range, nowMillis);
-                float risk = doubt(p).risk(Stakes.risk(p), ageMillis);
                 // A label turns all at once, so its cost is not halved as that of a growing risk is.
                 sum += share
-                        * (prices.cost(p > 0.5f, topShare) * Math.max(risk, leastRisk) / 2
+                        * (prices.cost(p > 0.5f, topShare) * Math.max(Stakes.risk(p), leastRisk) / 2
                                 + (leastRisk > 0 ? 0 : unchecked(p)));
             }
         }

@@ -122,14 +122,13 @@ final class Waiting {
         float price = prices.price();
         float mattersAt = leftMillis > LAST_WAVE_MILLIS ? LIKELY_TO_MATTER * Stakes.whole(query, scope) : 0;
         Stakes stakes = new Stakes(query, scope, table);
-        for (int i = 0; i < scope.size(); i++) {
+        for (int i = 0; i < scope.size() && out.size() < Wants.MOST; i++) {
             float stake = stakes.next();
             if (stake < mattersAt && out.size() > 0) {
                 return;
             }
             float topShare = query.mode() == Mode.TOP ? 1 : 0;
-            float atStake =
-                    weight * stake * valuation.loss(scope.slots()[i], scope.probabilities()[i], topShare, nowMillis);
+            float atStake = weight * stake * valuation.loss(scope.probabilities()[i], topShare);
             if (atStake >= OWN_PART * price) {
                 float value = valuation.whileWaiting(scope.slots()[i], atStake, nowMillis);
                 if (value >= price && !isWanted(scope.slots()[i], out)) {

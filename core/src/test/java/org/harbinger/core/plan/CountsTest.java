@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import org.harbinger.api.Area;
+import org.harbinger.api.Family;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
@@ -46,7 +47,7 @@ class CountsTest {
     }
 
     private static float countBoost(Planner planner) throws InvalidProtocolBufferException {
-        Prices prices = new Prices();
+        Prices prices = new Prices(Family.TWO_STATE);
         prices.adopt(Bulletin.parseFrom(planner.exportState()).getPrices());
         return prices.countBoost();
     }

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
+import org.harbinger.api.Family;
 import org.harbinger.core.plan.Tally.Figure;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,7 @@ class MultiplierTest {
     @Property(tries = 20, seed = "1")
     void theSecondDayEndsInsideItsAllowanceAndNearItWhateverPaymentThatTakes(
             @ForAll @DoubleRange(min = 100, max = 1200) double needed) {
-        Multiplier multiplier = new Multiplier(Constraint.MISSED);
+        Multiplier multiplier = new Multiplier(Constraint.MISSED, Family.TWO_STATE);
         run(multiplier, 36, needed, 0);
 
         assertThat(run(multiplier, 24, needed, 0)).isBetween(0.87 * ALLOWED, ALLOWED);
@@ -27,8 +28,8 @@ class MultiplierTest {
 
     @Test
     void theMarginGrowsWithTheMeasuredVarianceAndNeverTakesTheWholeTolerance() {
-        Multiplier steady = new Multiplier(Constraint.HOURLY_MISSED);
-        Multiplier noisy = new Multiplier(Constraint.HOURLY_MISSED);
+        Multiplier steady = new Multiplier(Constraint.HOURLY_MISSED, Family.TWO_STATE);
+        Multiplier noisy = new Multiplier(Constraint.HOURLY_MISSED, Family.TWO_STATE);
         run(steady, 6, 1, 0);
         run(noisy, 6, 1, 40);
 
@@ -37,7 +38,7 @@ class MultiplierTest {
 
     @Test
     void anAimOutOfReachWindsUpNoFurtherThanTheCeiling() {
-        Multiplier multiplier = new Multiplier(Constraint.HOURLY_MISSED);
+        Multiplier multiplier = new Multiplier(Constraint.HOURLY_MISSED, Family.TWO_STATE);
         run(multiplier, 10, 1e6, 0);
         assertThat(multiplier.value()).isLessThan(Constraint.HOURLY_MISSED.span.most + 1e-6);
 
@@ -47,8 +48,8 @@ class MultiplierTest {
 
     @Test
     void anIdleShardKeepsItsPaymentAndLosesAHerdsBoost() {
-        Multiplier payment = new Multiplier(Constraint.MISSED);
-        Multiplier boost = new Multiplier(Constraint.CROWDED_MISSED);
+        Multiplier payment = new Multiplier(Constraint.MISSED, Family.TWO_STATE);
+        Multiplier boost = new Multiplier(Constraint.CROWDED_MISSED, Family.TWO_STATE);
         run(payment, 1, 400, 0);
         run(boost, 1, 100, 0);
         double before = payment.value();
@@ -65,7 +66,7 @@ class MultiplierTest {
 
     @Test
     void aBadMinuteMovesNothingAndABadHourIsCaughtInTime() {
-        Multiplier hourly = new Multiplier(Constraint.HOURLY_MISSED);
+        Multiplier hourly = new Multiplier(Constraint.HOURLY_MISSED, Family.TWO_STATE);
         double allowed = 1.2 * 0.02 + 0.004;
         hold(hourly, 2 * 3600, 0.02);
         assertThat(hold(hourly, 60, 1.5 * allowed)).isCloseTo(1.5 * allowed, withinPercentage(5));
@@ -76,7 +77,7 @@ class MultiplierTest {
 
     @Test
     void theWeightOfCountsFallsAgainOnceTheirErrorsCancel() {
-        Multiplier weight = new Multiplier(Constraint.COUNTS);
+        Multiplier weight = new Multiplier(Constraint.COUNTS, Family.TWO_STATE);
         count(weight, 2, 0.02);
         double raised = weight.value();
         assertThat(raised).isGreaterThan(2);

@@ -14,6 +14,8 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Reason;
 import org.harbinger.core.plan.Town.Contact;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
     private static final int HOUR = 3600;
@@ -65,8 +67,10 @@ class PlannerTest {
         assertThat(contacts).filteredOn(c -> c.slot() == 50).hasSizeGreaterThan(20);
     }
 
-    @Test
-    void whenOutagesEndTogetherTheOtherSilentSensorsAreSoonTried() {
+    @ParameterizedTest
+    @ValueSource(ints = {200, 201, 202, 203, 204, 205, 206, 207})
+    void whenOutagesEndTogetherTheOtherSilentSensorsAreSoonTried(int bays) {
+        Town town = new Town(bays);
         Query everywhere = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.COUNT);
         town.pass(600, everywhere);
         town.silent = slot -> slot % 2 == 0;
@@ -75,8 +79,10 @@ class PlannerTest {
         town.silent = _ -> false;
         town.pass(300, everywhere);
 
-        assertThat(IntStream.range(0, 200).filter(slot -> town.table.misses(slot) > 0))
-                .hasSizeLessThan(10);
+        assertThat(IntStream.range(0, bays)
+                        .filter(slot -> town.table.misses(slot) > 0)
+                        .count())
+                .isLessThan(10);
     }
 
     @Test
@@ -128,7 +134,7 @@ class PlannerTest {
         town.pass(HOUR, LISTING);
         relaxed.pass(HOUR, LISTING);
 
-        // The share that may be unchecked is no looser, and that alone takes about half of the legal budget.
+        // A fifth of the bays may now be unchecked, and keeping to that alone takes half of the legal budget.
         assertThat(relaxed.pass(HOUR, LISTING).size())
                 .isLessThan(town.pass(HOUR, LISTING).size() * 6 / 10);
         assertThat(relaxed.follower.price()).isGreaterThan(2 * town.follower.price());

@@ -2,6 +2,7 @@ package org.harbinger.core.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.harbinger.api.Family;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Query;
@@ -94,8 +95,10 @@ class RationingTest {
 
     @Test
     void aSnapshotWithoutDebtsOpens() {
-        town.leader.importState(
-                Bulletin.newBuilder().setPrices(new Prices().list()).build().toByteArray());
+        town.leader.importState(Bulletin.newBuilder()
+                .setPrices(new Prices(Family.TWO_STATE).list())
+                .build()
+                .toByteArray());
 
         assertThat(town.pass(600, AMONG)).isNotEmpty();
         assertThat(town.leader.rationedApps()).isEmpty();
