@@ -40,6 +40,10 @@ public final class Scope implements SensorTable.Finds {
         return size;
     }
 
+    public long heapBytes() {
+        return (long) slots.length * (Integer.BYTES + Double.BYTES + Float.BYTES);
+    }
+
     public int[] slots() {
         return slots;
     }

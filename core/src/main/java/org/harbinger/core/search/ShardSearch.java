@@ -108,8 +108,15 @@ public final class ShardSearch {
     }
 
     public void forecast(Range range, long nowMillis, Scope scope) {
+        forecast(range, nowMillis, scope, 0, scope.size);
+    }
+
+    /** Forecasts some of a scope's entries. */
+    public void forecast(Range range, long nowMillis, Scope scope, int from, int to) {
         scope.nowMillis = nowMillis;
-        odds.probabilities(scope.slots, 0, scope.size, range, nowMillis, scope.probabilities);
+        if (from < to) {
+            odds.probabilities(scope.slots, from, to, range, nowMillis, scope.probabilities);
+        }
     }
 
     /** Walks outward in growing rings, and sorts and forecasts little further than it must. */

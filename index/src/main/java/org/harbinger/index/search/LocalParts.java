@@ -138,6 +138,7 @@ final class LocalParts {
         private @Nullable Cancellable timer;
         private @Nullable Vouch vouch;
         private boolean decided;
+        private @Nullable PartMaker maker;
 
         Read(Group group, PartRequest request, FairQueue.Job job, Reader reader) {
             this.group = group;
@@ -214,22 +215,32 @@ final class LocalParts {
                 reader.take(missing(request));
                 return;
             }
-            machine.countQuery();
+            long startedNanos = clock.monotonicNanos();
+            boolean first = maker == null;
+            if (maker == null) {
+                machine.countQuery();
+                followMap(contents);
+                maker = new PartMaker(request, contents, vouch, clock, refusals);
+            }
+            Part part = maker.step(Objects.requireNonNullElse(group.leader(), ""));
+            int rows = part == null ? 0 : part.rows().size();
+            machine.countWork(clock.monotonicNanos() - startedNanos, rows * USUAL_ROW_BYTES);
+            if (!job.hold(part != null ? part.rows().heapBytes() : first ? maker.heapBytes() : 0)) {
+                drop();
+            } else if (part == null) {
+                job.queue(this);
+            } else {
+                reader.take(part);
+            }
+        }
+
+        private void followMap(Contents contents) {
             Topology map = topology.get();
             // A server that has just joined may get a shard before the map that names its kind.
             Kind kind = Objects.requireNonNullElse(map.kind(request.query().kind()), contents.kind());
             contents.search()
                     .evidence()
                     .setMaxAgeSeconds(kind.maxAgeSecondsAt(map.settings().qualityPollSeconds()));
-            String leader = Objects.requireNonNullElse(group.leader(), "");
-            long startedNanos = clock.monotonicNanos();
-            Part part = PartMaker.make(request, contents, vouch, leader, clock, refusals);
-            machine.countWork(clock.monotonicNanos() - startedNanos, part.rows().size() * USUAL_ROW_BYTES);
-            if (job.hold(part.rows().heapBytes())) {
-                reader.take(part);
-            } else {
-                drop();
-            }
         }
     }
 

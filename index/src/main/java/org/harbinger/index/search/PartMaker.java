@@ -23,10 +23,15 @@ import org.harbinger.index.shard.Contents;
 import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a {@link Part} from one replica's contents. Any thread may call it. */
+/**
+ * Makes one {@link Part} from one replica's contents, on one thread. A large scope takes several steps, since forecasts
+ * that have all run out take tens of milliseconds to make again.
+ */
 final class PartMaker {
     /** Totals may be shared for a second, so they count as verified only what will still be so by then. */
     private static final long COUNTED_AHEAD_NANOS = 1_200_000_000;
+
+    private static final int FORECASTS_A_STEP = 4_096;
 
     private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
     private static final ThreadLocal<Wants> WANTS = ThreadLocal.withInitial(Wants::new);
@@ -40,9 +45,15 @@ final class PartMaker {
     private final RecentRefusals refusals;
     private final Scope scope = SCOPE.get();
 
+    private long toCell;
+    private int change;
+    private long nowMillis;
+    private int rowsLeft;
+    /** How many of the scope have their forecast; -1 before it is found. */
+    private int forecast = -1;
+
     /** {@code vouch} is null if the replica could not confirm that it is current. */
-    private PartMaker(
-            PartRequest request, Contents contents, @Nullable Vouch vouch, Clock clock, RecentRefusals refusals) {
+    PartMaker(PartRequest request, Contents contents, @Nullable Vouch vouch, Clock clock, RecentRefusals refusals) {
         this.refusals = refusals;
         this.request = request;
         this.query = request.query();
@@ -52,33 +63,61 @@ final class PartMaker {
         this.clock = clock;
     }
 
-    static Part make(
-            PartRequest request,
-            Contents contents,
-            @Nullable Vouch vouch,
-            String leader,
-            Clock clock,
-            RecentRefusals refusals) {
-        return new PartMaker(request, contents, vouch, clock, refusals).make(leader);
+    /** Does the next step, and gives the part if that was the last. Take the first at once. */
+    @Nullable
+    Part step(String leader) {
+        if (forecast < 0) {
+            Part.Standing lack = begin();
+            if (lack != null) {
+                return Part.without(lack, request.fromCell(), request.toCell());
+            }
+        }
+        int end = Math.min(scope.size(), forecast + FORECASTS_A_STEP);
+        contents.search().forecast(query.range(), nowMillis, scope, forecast, end);
+        // The thread's scope is this maker's own until the last step, and then the thread's again.
+        if (end < scope.size()) {
+            if (forecast == 0) {
+                SCOPE.remove();
+            }
+            forecast = end;
+            return null;
+        }
+        if (forecast > 0) {
+            SCOPE.set(scope);
+        }
+        return finish(leader);
     }
 
-    private Part make(String leader) {
-        long fromCell = request.fromCell();
-        long toCell = Math.clamp(contents.toCell(), fromCell, request.toCell());
-        // A pin on a range that has all been given away is in the successor's numbers, and for it to judge.
-        boolean pinned = request.asOfChange() != PartRequest.NOW && toCell > fromCell;
-        int change = pinned ? request.asOfChange() : table.change();
-        if (fromCell < contents.fromCell() || (pinned && change > table.change() && vouch == null)) {
-            return Part.without(Part.Standing.MISSING, fromCell, request.toCell());
-        }
-        if (pinned && (change < contents.oldestChange() || change > table.change())) {
-            return Part.without(Part.Standing.EXPIRED, fromCell, request.toCell());
-        }
+    /** What it keeps between two steps. */
+    long heapBytes() {
+        return scope.heapBytes();
+    }
 
-        long nowMillis = clock.wallMillis();
+    /** Finds the scope, or says why this replica cannot. */
+    private Part.@Nullable Standing begin() {
+        long fromCell = request.fromCell();
+        toCell = Math.clamp(contents.toCell(), fromCell, request.toCell());
+        change = isPinned() ? request.asOfChange() : table.change();
+        if (fromCell < contents.fromCell() || (isPinned() && change > table.change() && vouch == null)) {
+            return Part.Standing.MISSING;
+        }
+        if (isPinned() && (change < contents.oldestChange() || change > table.change())) {
+            return Part.Standing.EXPIRED;
+        }
+        nowMillis = clock.wallMillis();
         scope.forgetRefusals();
-        int rowsLeft = findScope(change, fromCell, toCell, nowMillis);
-        AskReads wants = vouch == null ? AskReads.getDefaultInstance() : plan(nowMillis);
+        rowsLeft = findScope(fromCell);
+        forecast = query.mode() == Mode.TOP ? scope.size() : 0;
+        return null;
+    }
+
+    /** A pin on a range that has all been given away is in the successor's numbers, and for it to judge. */
+    private boolean isPinned() {
+        return request.asOfChange() != PartRequest.NOW && toCell > request.fromCell();
+    }
+
+    private Part finish(String leader) {
+        AskReads wants = vouch == null ? AskReads.getDefaultInstance() : plan();
         // A part that wants reads will be asked for again. Only a ranking uses its rows meanwhile.
         boolean needsRows = wants.getReadsCount() == 0 || query.mode() == Mode.TOP;
         boolean listed = needsRows && request.rowLimit() > 0;
@@ -94,14 +133,14 @@ final class PartMaker {
         }
         return new Part(
                 vouch == null ? Part.Standing.UNCONFIRMED : Part.Standing.CURRENT,
-                fromCell,
+                request.fromCell(),
                 toCell,
                 change,
                 counts,
                 expectedMatches,
                 rows,
                 rowsLeft,
-                query.mode() != Mode.TOP && !pinned
+                query.mode() != Mode.TOP && !isPinned()
                         ? contents.movers().within(query.area(), clock.monotonicNanos())
                         : List.of(),
                 toCell < request.toCell() ? contents.successors() : List.of(),
@@ -110,7 +149,7 @@ final class PartMaker {
     }
 
     /** Fills the scope, and returns how many sensors a later page left out of it. Such a page is in order. */
-    private int findScope(int change, long fromCell, long toCell, long nowMillis) {
+    private int findScope(long fromCell) {
         ShardSearch search = contents.search();
         boolean top = query.mode() == Mode.TOP;
         if (top) {
@@ -140,9 +179,6 @@ final class PartMaker {
             scope.select(page.chosen());
             left = page.left();
         }
-        if (!top) {
-            search.forecast(query.range(), nowMillis, scope);
-        }
         return left;
     }
 
@@ -160,7 +196,7 @@ final class PartMaker {
     }
 
     /** Asks the planner what to wait for. With nothing to wait for this is the answer, so it counts as demand. */
-    private AskReads plan(long nowMillis) {
+    private AskReads plan() {
         Wants wants = WANTS.get();
         wants.clear();
         if (request.waitLeftMillis() > 0) {

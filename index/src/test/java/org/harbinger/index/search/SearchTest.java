@@ -289,6 +289,35 @@ class SearchTest {
     }
 
     @Test
+    void scopesThatTakeSeveralStepsKeepToTheirOwnSensorsWhileOthersRunBetween() {
+        TestCluster cluster = new TestCluster(3, 1);
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(25_000)));
+        List<Sensor> sensors = cluster.register(9_000);
+        List<Area> areas = List.of(CITY, new Area.Box(-0.2, 51.45, -0.1, 51.55), new Area.Circle(51.5, -0.125, 500));
+
+        List<CompletableFuture<Answer>> answers = areas.stream()
+                .map(area -> cluster.startSearch("s0", everything().withArea(area)))
+                .toList();
+
+        assertThat(cluster.node().topology().shardsOf(KIND)).hasSize(1);
+        for (int i = 0; i < areas.size(); i++) {
+            Shape shape = new Shape(areas.get(i));
+            Answer answer = cluster.await(answers.get(i));
+            assertThat(ids(answer).stream().sorted().toList())
+                    .isEqualTo(sensors.stream()
+                            .filter(sensor -> shape.contains(sensor.lat(), sensor.lon()))
+                            .map(Sensor::id)
+                            .sorted()
+                            .toList());
+            assertThat(IntStream.range(0, answer.rows().size())
+                            .filter(row -> answer.rows().ageSeconds(row) == Rows.NO_AGE))
+                    .as("each sensor that was never read has its own forecast: none")
+                    .isNotEmpty()
+                    .allMatch(row -> Float.isNaN(answer.rows().probability(row)));
+        }
+    }
+
+    @Test
     void aCutOffServerListsWhatItHasAsUncheckedAndNamesItsWholeArea() {
         TestCluster cluster = new TestCluster(3, 5);
         List<Sensor> sensors = cluster.register(300);
