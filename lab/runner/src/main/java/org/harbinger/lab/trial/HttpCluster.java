@@ -22,6 +22,7 @@ import org.harbinger.client.Operator;
 import org.harbinger.client.transport.HttpTransport;
 import org.harbinger.client.transport.Transport;
 import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.lab.load.ClusterUnderTest;
 import org.harbinger.lab.traffic.Request;
 import org.harbinger.runtime.Clock;
@@ -46,6 +47,7 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     private final CompletableFuture<Void> aborted = new CompletableFuture<>();
     private final Loop loop = new NettyLoop(thread, (_, cause) -> abort(cause));
     private final LongAdder answerBytes = new LongAdder();
+    private final Map<String, Long> failures = new ConcurrentHashMap<>();
     private final HarbingerClient client;
     private final Operator operator;
     private final Map<App, CompletableFuture<Searcher>> searchers = new ConcurrentHashMap<>();
@@ -84,6 +86,11 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
         return answerBytes.sum();
     }
 
+    /** How many searches have failed, by cause. */
+    Map<String, Long> failures() {
+        return Map.copyOf(failures);
+    }
+
     @Override
     public Loop loop() {
         return loop;
@@ -113,6 +120,11 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
                 .thenApply(arrival -> {
                     answerBytes.add(arrival.bytes());
                     return arrival.answer();
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        failures.merge(Futures.cause(failure).toString().replaceAll("\\d+", "N"), 1L, Long::sum);
+                    }
                 });
     }
 

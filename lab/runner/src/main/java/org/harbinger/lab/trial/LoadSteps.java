@@ -164,6 +164,7 @@ public final class LoadSteps implements AutoCloseable {
             cluster.await(later);
         }
         StageBook.write(Stream.concat(Stream.of(book), staged.books().stream()).toList(), folder, name);
+        staged.failures().forEach((cause, count) -> progress.accept(count + " searches failed with " + cause));
         progress.accept("The evidence is in " + folder);
     }
 

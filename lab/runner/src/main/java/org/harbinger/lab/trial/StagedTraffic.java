@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.WireNames;
 import org.harbinger.field.scenario.Scenario;
@@ -81,6 +82,14 @@ final class StagedTraffic implements AutoCloseable {
             serversBefore = stage.servers();
         }
         return CompletableFuture.allOf(sent.toArray(CompletableFuture[]::new));
+    }
+
+    /** How many searches have failed, by cause. */
+    Map<String, Long> failures() {
+        Map<String, Long> all = new TreeMap<>();
+        clusters.values()
+                .forEach(cluster -> cluster.failures().forEach((cause, count) -> all.merge(cause, count, Long::sum)));
+        return all;
     }
 
     List<StageBook> books() {
