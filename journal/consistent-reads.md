@@ -78,6 +78,20 @@ A read that cannot use the lease takes a round as before, so there is no new way
 - **A slow follower** would hold every write back, and go on renewing from its network thread. One that lacks an entry for 150 ms is refused for 2 s.
 - **Promises 2 and 5 now rest on clocks,** as 1 and 3 did. A suspend ends the lease by the same sign that ends a verification.
 
+### What it costs
+
+One group in the simulation, read on every replica, before (a399916) and after. The median and the worst of 100 seeds, in ms from the event:
+
+| | A follower reads again, before and after | The next write is saved, before | After |
+|---|--:|--:|--:|
+| Nothing | | 2.0, 2.9 | 2.6, 3.3 |
+| A handover | 8 at worst | 8.6, 11 | 8.7, 11 |
+| The leader is killed | 12, 136 | 15, 138 | 359, 483 |
+| The leader pauses | 852, 1,012 | 856, 1,016 | 1,200, 1,362 |
+| A follower is killed or pauses | At once | 2.4, 3.2 | 260, 350 |
+
+So reads lose nothing, and a shard's probes stop for a third of a second whenever one of its servers does. A move costs the same once, since the member that leaves is told nothing more.
+
 ### Can the tests fail?
 
 `ReplicationBurn` now reads every replica under its lease at the instant that any of them applies a command, and has suspends among its faults. Each bug was planted alone,
@@ -99,7 +113,8 @@ on 300 new seeds, of which none fails without one.
 The last needs an election within 300 ms of a follower's falling silent, with an entry pending and the old leader voting, which a handover rules out. We could not make it happen.
 
 The whole-system checker catches a lease that never ends. It did not catch an overlooked place, even in a drill with 100 queries a second and cuts of 10 ms: its town has too few
-readings for a client to land on two servers within one commit. `TouchedPlacesTest` covers that part instead.
+readings for a client to land on two servers within one commit. `TouchedPlacesTest` covers that part instead. The [outside check](outside-check.md) found no fault on separate machines. It needed a run aimed at holders to catch a commit that does not wait,
+and it too missed the overlooked place.
 
 Of 5,000 further seeds, two failed for an older reason. A server whose list of peers was damaged, and could not be rewritten on a failing disk, met a second unreadable file and
 refused to start, believing that it held the only copy. It now goes by its seeds when it has no list.

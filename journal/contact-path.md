@@ -76,10 +76,27 @@ replays of 330,000 sensors at the same demand for each, over the 15 s after a wa
 It is not the beat. A cluster that has just started knows readings an hour old, and reads as fast as its gateways allow, at six times the day's rate.
 Since d239202 each turn spreads its reads ahead over all of a shard's gateways, where it had filled one at a time, so more of that backlog falls in the first minute.
 
+## Half as many loops
+
+A lone entry wakes threads about 30 times over three servers, and we could see how to save only three of those. What scales is the number of loops, since each has its own beat, frames and
+fsync. So a server now has one for every two cores, which a bulk load keeps 30% busy. Timers of 200 ms or more also run on a grid of 100 ms, so a loop plans for all its shards in two wake-ups a period.
+
+Wake-ups a second over three servers, with 600,000 sensors in 80 shards. One run each on a crowded machine, where CPU time says little. The last column also has the rebuilt query path.
+
+| | Threads | a399916 | With leases | And fewer loops |
+|---|---|--:|--:|--:|
+| No queries | All | 4,355 | 4,070 | 2,508 |
+| 2,000 queries a second | `loop` | 3,365 | 3,608 | 1,910 |
+| | `network` | 2,781 | 2,925 | 2,812 |
+| | `sync` | 2,962 | 2,925 | 2,383 |
+| | The three, in cores | 1.38 | 1.19 | 1.16 |
+
+The aim was half, and only the loops came near it. We had expected leases to quieten the network's thread, but at this rate their notices of commits replace the rounds one for one. The rest is three
+servers' beats arriving at different moments. A beat of 50 ms would halve that, and add 25 ms to every query that waits for a sensor, for about a tenth of a core a server. We left it.
+
 ## Not built
 
 - **One fsync a beat.** A server still makes about four, because its loops' entries arrive a moment apart. Waiting for them would
   slow every lone write, for a part of 0.08 cores.
-- **Fewer loops** would merge more frames, but a bulk load and a restart use them all.
 - **Putting idle groups to sleep.** Their ticks were 2.5 to 4% of a small city's replay and did not show in a real server's profile.
   That is too little for a second way of detecting a dead leader.
