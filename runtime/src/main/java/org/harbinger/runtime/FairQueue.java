@@ -56,6 +56,9 @@ public final class FairQueue {
     private static final long CALM_NANOS = 750_000_000;
 
     private static final long NETWORK_CALM_NANOS = 4_000_000_000L;
+    /** A step that gives way joins its line after this long all the same. */
+    private static final long GIVING_WAY_NANOS = 20_000_000;
+
     private static final long PACE_PERIOD_NANOS = 100_000_000;
     private static final int FEWEST_ALLOWED_STEPS = 24;
     private static final int BEGUN_LINE_TIMES = 2;
@@ -183,6 +186,9 @@ public final class FairQueue {
 
     private final class Line {
         private final Deque<Queued> steps = new ArrayDeque<>();
+        /** The steps that give way. There are none unless {@link #steps} has some. */
+        private final Deque<Queued> behind = new ArrayDeque<>();
+
         private final AtomicLong ownBytes = new AtomicLong();
         private long usedNanos;
         private int jobs;
@@ -218,6 +224,10 @@ public final class FairQueue {
         }
 
         void add(Queued step) {
+            if (step.job.givesWay && !steps.isEmpty()) {
+                behind.add(step);
+                return;
+            }
             if (steps.isEmpty()) {
                 // Time spent idle earns nothing.
                 usedNanos = Math.max(usedNanos, leastUsedNanos);
@@ -238,7 +248,7 @@ public final class FairQueue {
                 pacedFromNanos = nowNanos;
             }
             stepsInPeriod++;
-            Queued next = remove();
+            Queued next = remove(nowNanos);
             next.job.begun = true;
             inStep = true;
             next.step.run();
@@ -268,12 +278,16 @@ public final class FairQueue {
                     return;
                 }
                 first.close();
-                remove().step.drop();
+                remove(nowNanos).step.drop();
             }
         }
 
-        private Queued remove() {
+        private Queued remove(long nowNanos) {
             Queued first = steps.remove();
+            while (!behind.isEmpty()
+                    && (steps.isEmpty() || nowNanos - behind.getFirst().sinceNanos > GIVING_WAY_NANOS)) {
+                steps.add(behind.remove());
+            }
             if (steps.isEmpty()) {
                 waiting.remove(this);
                 longest = 0;
@@ -298,6 +312,7 @@ public final class FairQueue {
     public final class Job {
         private final Line line;
         private boolean begun;
+        private boolean givesWay;
         private volatile boolean closed;
         // Guarded by this.
         private long bytes;
@@ -319,6 +334,11 @@ public final class FairQueue {
                 turnDue = true;
                 loop.execute(turn);
             }
+        }
+
+        /** Whether the later steps of a job that has begun let others of their line go first, for a short while. */
+        public void setGivesWay(boolean givesWay) {
+            this.givesWay = givesWay;
         }
 
         /** Charges the job's line for work that will be done outside any step. */

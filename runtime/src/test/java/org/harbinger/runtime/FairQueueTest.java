@@ -99,6 +99,30 @@ class FairQueueTest implements Loop, Clock {
     }
 
     @Test
+    void aCrowdThatGivesWayDelaysOthersByOneStepAndIsNotStarved() {
+        App hasty = new App("app", false, MILLI / 10, 1_000);
+        List<Long> ranNanos = new ArrayList<>();
+        Runnable wakeACrowd = () -> {
+            ranNanos.clear();
+            long fromNanos = nowNanos;
+            for (int i = 0; i < 30; i++) {
+                FairQueue.Job job = queue.admit("app", false);
+                job.setGivesWay(true);
+                job.queue(step(() -> ranNanos.add((nowNanos += MILLI / 2) - fromNanos), () -> {}));
+            }
+        };
+        wakeACrowd.run();
+        run(1);
+        assertThat(ranNanos).hasSize(30);
+        assertThat(hasty.longestNanos).isLessThan(3 * MILLI);
+
+        hasty.gapNanos = hasty.costNanos * 9 / 10;
+        wakeACrowd.run();
+        run(1);
+        assertThat(ranNanos).hasSize(30).allMatch(nanos -> nanos < 60 * MILLI);
+    }
+
+    @Test
     void theWorkOfACallerWhoHasLeftIsDropped() {
         List<String> log = new ArrayList<>();
         FairQueue.Job job = queue.admit("app", false);

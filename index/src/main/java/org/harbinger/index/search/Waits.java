@@ -92,6 +92,9 @@ final class Waits {
     }
 
     private void goOn(Runnable lookAgain) {
+        // Replies come on the leaders' beat, so queries wake in crowds. Those that may not wait should not queue behind
+        // one.
+        gathering.job().setGivesWay(gathering.waitLeftMillis() > 0);
         if (anyRead) {
             lookAgain.run();
         } else if ((refused.containsValue(Reason.GATEWAY_BUSY) || refused.containsValue(Reason.SHARD_UNAVAILABLE))
