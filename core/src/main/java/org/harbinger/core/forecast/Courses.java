@@ -224,7 +224,9 @@ final class Courses {
         // A slope's first readings look like a step, so one that was told as that is told again.
         boolean sloping = best.isSloping() && best.weight > 0.5f && !toldSlope;
         boolean fresh = sloping || Math.abs(turnMillis - toldMillis) > YOUNG_MILLIS / 2;
-        if (!fresh || turnMillis <= nowMillis - YOUNG_MILLIS || turnedSince(turnMillis - YOUNG_MILLIS / 2) < 0.97f) {
+        // A district that was seldom read dates its turn further back, and less exactly.
+        long slackMillis = Math.max(YOUNG_MILLIS / 2, nowMillis - turnMillis - YOUNG_MILLIS / 2);
+        if (!fresh || turnMillis <= nowMillis - Profile.STEP_MILLIS || turnedSince(turnMillis - slackMillis) < 0.97f) {
             return null;
         }
         Move last = best.lastMade();

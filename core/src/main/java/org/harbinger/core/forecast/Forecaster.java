@@ -97,7 +97,8 @@ public final class Forecaster implements ShardSearch.Odds {
         float anchorSeconds = track.anchorSeconds;
         if (desk.follower.isMoved(course, value)) {
             desk.model.follow(value, timeMillis, neighbours.scale.isLogarithmic());
-        } else if (keepsAnchor && course.share() > 0.5f) {
+        } else if ((keepsAnchor && course.share() > 0.5f) || (course.share() > 0.9f && disturbance(slot) > 0.5f)) {
+            // Where nearly all have moved, a reading that seems not to have is no sample of ordinary life either.
             desk.model.observe(value, timeMillis);
         } else {
             if (learner.learn(desk.predictor, value, ageMillis)) {

@@ -115,7 +115,7 @@ class StormTest {
         assertThat(town.sentinelReads).isBetween(SIZE / 20, SIZE / 3);
 
         blow(town, storm.weather);
-        town.run(8 * MINUTE, 0);
+        town.run(5 * MINUTE, 0);
         assertThat(town.mark(town.usualRange(), StormTest::isHit).sureAndWrong())
                 .isLessThan(0.025);
     }
@@ -208,7 +208,7 @@ class StormTest {
         town.run(10 * MINUTE, 20);
         List<byte[]> after = habits(town);
         assertThat(IntStream.range(0, before.size()).filter(slot -> !Arrays.equals(before.get(slot), after.get(slot))))
-                .hasSizeLessThan(before.size() / 50);
+                .isEmpty();
     }
 
     private static List<byte[]> habits(Town town) {
