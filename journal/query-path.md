@@ -235,3 +235,63 @@ now get history up to their start, which is kinder than a steady state, since no
 The figures in docs/results.md are of 5f43d4f, which also passed 120 new burn seeds (77001 to 77120). The changes above gained far less than the
 prototype's. On these machines one more JSON query costs us 460 µs, and Lucene about 360 through the same encoder and sockets, so those two are where
 the next large gain must lie. The other 2.3 cores are spent whatever the rate.
+
+# The second rebuild
+
+The first left the futures and rows alone, on the strength of one saturated profile. This time we profiled a server until its compiler had
+finished, with kernel stacks. Unless a figure says otherwise it is one run, on a machine whose two threads a core were all busy.
+
+**The first minute is another program.** For 60 to 90 s of traffic the optimising compiler takes a third of a server, and the queries run in
+slower code. Shares in a profile of that minute mislead: ours blamed interface calls that later vanish.
+
+| Change | Measured |
+|---|---|
+| Labels a tile at a time, with the locks' fences in a loop of their own (347d600) | Finding, forecasting and labelling 1,000 rows: 68 to 56 µs, in turn in one process |
+| The distance loop cut into five short ones, which the compiler does vectorise | 8.4 to 1.8 ns a point |
+| A coordinate's key, degrees and tenths are kept from the row before; minutes come from a table | 1,074 rows of JSON: 70 to 52 µs, for the same bytes |
+| Each stage calls the next, and a lease takes the place of the round and its timer (1465be7) | 1.2% to 2.6% of no-wait reads still take a round. With parking, the network loops went from 1.0 core to 0.5 at 12,000 a second. |
+| A later page's parts are joined, not sorted again (7dcb017) | Removes 1% of a server, which came in steps of a few milliseconds |
+| All of those, against the commit before them (a399916), at 12,000 a second after 75 s | 7.56 cores to 6.00, and the no-wait p99 from 31 to 21 ms. Contacts 30,226 and 30,154. One run each. |
+
+One future is left, the caller's handle, by which it can leave. `Rows` stayed too. It is columns and not an object for a row, and it is what a
+relay sends, what a slow reader's answer waits in, and what the last look at the clock demotes.
+
+## What did not pay
+
+| Tried | Result |
+|---|---|
+| The Vector API for distances | 1.4 ns a point against the compiler's 1.8, and 970 against 49 until it is compiled. It needs an incubating module, and `wire` must run on Java 17. |
+| Digits by multiplication, with no 40 kB table | 71 µs against 54. The profile blamed the table's loads, but the core was short of issue slots, not of cache. |
+| Labels with no branch | 50 µs against 45 |
+| The parallel collector, to be rid of Shenandoah's barriers | Within 8% in the encoder, and nothing in the scan |
+| Each sensor's place kept as digits | Not built: about 24 bytes a sensor, with 23 left under the memory goal |
+
+## Parking
+
+Before, each waiting query made its own call to a leader, with a timer. Merging calls had been rejected because each would wait for the slowest sensor of all.
+The way out was to merge the messages and not the waits: a beat's asks share a request, each has a ticket, and replies go back in batches as they are ready.
+Queries that want the same reads share a ticket, even one already under way, unless they offer twice as much or have less time. The leader's rules
+are untouched, so contacts should be. Waiting on the local replica for the reading to be applied would have saved the reply, but a query does not always have one.
+
+## Stalls
+
+| Seen | Cause | Change |
+|---|---|---|
+| Safepoints of 12 to 48 ms, in which the collector's work was 0.2 ms | The priority flags also lowered the VM's own thread, which was put aside in the middle | It keeps full priority. The longest of 48 was then 13 ms, on the same machines at a lower rate. |
+| A count could hold a loop for tens of milliseconds | A shard's forecasts run out together | 4,096 forecasts a step |
+| By reasoning only: no-wait queries behind a crowd | Leaders reply on a beat, so waiting queries wake together | They give way for up to 20 ms (29e368d) |
+
+Afterwards, in 40 s on three small servers, three tasks of a query loop used over 8 ms of CPU and none of a group's loop did. The rest of the tail is waiting for a core.
+
+## Where the time is
+
+Two million sensors on one server at 6,000 a second, in µs a query:
+
+| Find, rank | Forecast | Choose reads | Label | Coordinate | Encode | Write | Poll, HTTP, parse | Contacts, planning, collector |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 24 | 18 | 17 | 39 | 24 | 43 | 40 | 25 | 120 |
+
+The prototype's 130 µs stood beside 230 for the first release. Here that release costs about 700, so this machine is the larger part of the
+gap to 60,000 a second, and an answer is 63 kB where it had 46. Encoding, writing and HTTP are shared with Lucene and are over a quarter of its cost,
+so twice Lucene would leave nothing for forecasts or replicas. The one large step left is to keep a busy tile's text for a second, which
+would skip forecasting, labelling and most of encoding. It must be dropped on every reading, or sequence numbers could go back, and was not built.
