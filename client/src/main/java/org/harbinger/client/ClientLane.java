@@ -31,10 +31,15 @@ final class ClientLane {
     private final Caller caller;
     private final Holders holders;
     private final Throttle throttle = new Throttle();
+
+    /** Whether answers cost so much to encode that it is worth a second server's time to take that from a crowded holder. */
+    private final boolean overflows;
+
     private int nextLink;
     private boolean closed;
 
-    ClientLane(Transport transport, SuspendWatch suspends, List<URI> servers, long patienceNanos) {
+    ClientLane(Transport transport, SuspendWatch suspends, List<URI> servers, long patienceNanos, boolean overflows) {
+        this.overflows = overflows;
         this.transport = transport;
         this.suspends = suspends;
         this.caller = new Caller(transport::monotonicNanos, transport::schedule, transport.random());
@@ -106,23 +111,31 @@ final class ClientLane {
     }
 
     /**
-     * A holder, unless all are crowded, as in a herd. The overflow goes to the servers that follow the first holder in the
+     * The least busy holder, unless it is crowded, as in a herd. The overflow goes to the servers that follow the first holder in the
      * list, so that all clients choose the same few, and the holders need not open a connection to every server.
      */
     private @Nullable ServerLink pickNear(List<ServerLink> excluded, int[] near, long nowNanos) {
         if (near.length == 0) {
             return null;
         }
-        int crowd = 2 * caller.callsUnderWay() / links.size() + CROWD_SURPLUS;
+        int crowd = overflows ? 2 * caller.callsUnderWay() / links.size() + CROWD_SURPLUS : Integer.MAX_VALUE;
         int first = random().nextInt(near.length);
-        for (int i = 0; i < near.length + links.size(); i++) {
-            ServerLink link = links.get(
-                    i < near.length ? near[(first + i) % near.length] : (near[0] + i - near.length) % links.size());
-            if (!excluded.contains(link) && link.underWay() < crowd && link.isPreferred(nowNanos)) {
-                return link;
+        ServerLink best = null;
+        for (int i = 0; i < near.length; i++) {
+            ServerLink link = links.get(near[(first + i) % near.length]);
+            if (isOpen(link, excluded, best == null ? crowd : best.underWay(), nowNanos)) {
+                best = link;
             }
         }
-        return null;
+        for (int i = 0; best == null && i < links.size(); i++) {
+            ServerLink link = links.get((near[0] + i) % links.size());
+            best = isOpen(link, excluded, crowd, nowNanos) ? link : null;
+        }
+        return best;
+    }
+
+    private static boolean isOpen(ServerLink link, List<ServerLink> excluded, int crowd, long nowNanos) {
+        return !excluded.contains(link) && link.underWay() < crowd && link.isPreferred(nowNanos);
     }
 
     /** Fails every call, present and future, and ends the thread. Any thread may call it. */
