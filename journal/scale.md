@@ -119,3 +119,20 @@ run has had a crowd that large.
 
 Changes travelled as differences, but each one rebuilt every index of the groups. In a simulation of 560 servers that was 30% of all work, in steady
 traffic. The groups are now patched. Each change still copies two maps; a persistent map would end that, for a new library and slower look-ups.
+
+## The herd again
+
+The rehearsal, on one-core servers, broke no promise and failed all the same: 92% were answered whole outside faults. Every refusal was in the
+herd, 5,000 listings of a few thousand docks in 2 s. Two changes, each right by itself, had met. A query now went whole to the three holders of its middle, which
+drained about 1,000 a second, and a line that stood for 0.75 s counted as an overload. Five herds in 100 s, one run each:
+
+| Servers | Change | Failed, of 55,000 | p99 of queries that may wait |
+|---|---|--:|--:|
+| 22 | None, in binary | 18,027 | 1.9 s |
+| 15 | A burst may wait 3 s; packed answers | 619 | 3.4 s |
+| 15 | That, and the front gathers a listing that spans copysets by itself | 3,742 | 3.2 s |
+| 15 | The second row, and the client never overflows past the holders | 0 | 1.0 s |
+
+We had guessed that the third would win, since it is what the first release did. Parts cost a holder as much as whole answers do, and the fronts were cold.
+The overflow had been the first release's cure. With relaying it saves a holder only the encoding, and costs it a TLS record of bulkier rows. The client now takes the
+least busy holder, and overflows only for JSON or gzip, which we did not measure. In the second and third rows every failure was in the first herd, on cold code.

@@ -60,7 +60,12 @@ public final class HarbingerClient implements AutoCloseable {
         suspends = new SuspendWatch(first::monotonicNanos, first::wallMillis);
         for (int i = 0; i < options.threads; i++) {
             Transport transport = i == 0 ? first : newTransport.get();
-            lanes.add(new ClientLane(transport, suspends, options.servers, options.patience.toNanos(), format == Format.JSON || options.gzip));
+            lanes.add(new ClientLane(
+                    transport,
+                    suspends,
+                    options.servers,
+                    options.patience.toNanos(),
+                    format == Format.JSON || options.gzip));
         }
         defaultSession = newSession();
     }
