@@ -46,17 +46,18 @@ beside its errors every 30 s. Nothing else found these. Figures are missed / fal
   and a plane for the delay, with "that step was the start of a slope", about 1.9 / 0.6 to 1.3. The alarm had 0.99 / 0.98, since it knew one pace for the
   whole shard, but was twice as overconfident in its tails. **This is a loss.** Districts of 100 gave 1.68 / 0.53; we had one run of it, and did not adopt it.
 - **We dropped the patrol,** thinking that `max_age_s` bounds an unasked storm. It does, but at two hours for bays. It is back as one term of a read's worth.
-  In the test town it is given 8 minutes, where the alarm's had 5. Its first version made every sensor of a district worth a read at once, and the planner read dozens.
+  Its first version made every sensor of a district worth a read at once, and the planner read dozens.
 - **A NaN cost half an hour of everyone's runs.** A district that had been drawn but not yet read gave its worth as 0 / 0. Our rig compared that with a threshold
   and never noticed. The planner added it to every value, and so never read ahead there: false claims of 2.3% on generated docks, against 0.4%. We first
   switched off each new part in turn, which showed only that it was none of them. Switching off *learning* left no reads ahead at all, and that gave it away.
 - **Not mended:** after a storm that only a patrol found, two courses that differ in its moment stay in doubt, and draw about 6 reads a sensor-hour for 20 minutes.
   Ignoring old disagreements cut that by three quarters, but broke a start from hour-old history.
 
-Two tests are weaker than the alarm's. Up to 2% of sensors in a storm may learn habits from it, since no flag covers a whole district. And a storm that is under way
-in a snapshot of the first release is not carried over: its sensors' models are, and new readings show it again.
+For a time three tests were weaker than the alarm's: the patrol's time, habits in a storm, and a storm in a released snapshot. [All are restored](calibration.md#the-patrol-and-the-released-storm).
 
 ## Small risks
+
+[The calibrator](calibration.md) has since replaced this correction.
 
 Our first correction tested each curve at other sensors' values, so that replicas would agree on it. It brought in-step air from 1.9 times as many
 failures as stated to 1.2, and left air on the day of the flood at 4.3. We guessed that the failures were at short ages, which readings seldom test.
