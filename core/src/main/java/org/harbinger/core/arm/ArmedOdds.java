@@ -80,14 +80,14 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
             risk = reliability.mutedRisk(arm, plainRisk, exit, nowMillis);
         } else {
             risk = watchedRisk(arm, plainRisk, exit, nowMillis);
-            if (plainRisk > LEAST_RISK_IN_A_CROWD && arm.isAfterRush(nowMillis)) {
+            if (plainRisk > LEAST_RISK_IN_A_CROWD && arm.isAfterRush(nowMillis) && arm.ageMillis(nowMillis) > 2f * arm.terms().periodMillis()) {
                 float leftBefore = asked.chanceOfLeaving(
                         plain, slot, nowMillis - arm.terms().periodMillis());
                 risk = Math.max(risk, movingRisk(arm, plainRisk, inside ? leftBefore : 1 - leftBefore, nowMillis));
             }
         }
         return Math.max(
-                Math.max(Math.min(LEAST_RISK, plainRisk), risk), LEAST_RISK_IN_A_CROWD * yetToLook(arm, nowMillis));
+                Math.max(Math.min(LEAST_RISK, plainRisk), risk), LEAST_RISK_IN_A_CROWD * reliability.trend(exit) * yetToLook(arm, nowMillis));
     }
 
     private float watchedRisk(HeldArm arm, float plainRisk, Exit exit, long nowMillis) {
@@ -116,8 +116,7 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
     /** While values are on the move, the forecast's risk may all have come within the last period. */
     private static float movingRisk(HeldArm arm, float plainRisk, float riskAPeriodAgo, long nowMillis) {
         float crossed = Math.max(0, plainRisk - riskAPeriodAgo) / (1 - FORECASTS_WEIGHT * riskAPeriodAgo);
-        float yetToLook = yetToLook(arm, nowMillis);
-        float silentIfCrossed = yetToLook > 0 ? yetToLook : 0.5f;
+        float silentIfCrossed = Math.max(0.5f, yetToLook(arm, nowMillis));
         return silentIfCrossed * crossed / (silentIfCrossed * crossed + 1 - crossed);
     }
 

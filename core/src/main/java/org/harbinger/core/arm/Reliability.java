@@ -25,6 +25,8 @@ final class Reliability {
     /** A smaller risk is not worth the time that correcting it takes. */
     private static final float LEAST_CORRECTED = 0.002f;
 
+    private static final float TREND_REPORTS = 12;
+
     /** A look that is to be tested, if the sensor has said nothing since its word of this time. */
     private record Look(int slot, long wordMillis, long number, long atMillis) {}
 
@@ -34,6 +36,8 @@ final class Reliability {
     private final Recalibration afterAReport = new Recalibration();
     private final Recalibration inAPeriod = new Recalibration();
     private final PriorityQueue<Look> looks = new PriorityQueue<>(Comparator.comparingLong(Look::atMillis));
+    /** Of the last few reports: the share that rose over an edge, less the share that fell under one. */
+    private volatile float rising;
 
     Reliability(Arms arms, ShardSearch.Odds plain) {
         this.arms = arms;
@@ -59,6 +63,11 @@ final class Reliability {
 
     void setLossFactor(float learnt) {
         losses.start(learnt);
+    }
+
+    /** From 0 if the last few reports all went the other way, to 2 if they all went this one. */
+    float trend(Exit exit) {
+        return 1 + (float) exit.way() * rising;
     }
 
     float mutedRisk(HeldArm arm, float plainRisk, Exit exit, long nowMillis) {
@@ -92,7 +101,15 @@ final class Reliability {
     void testLooks(int slot, double value, long atMillis, boolean reported) {
         testSilentLooks(atMillis);
         HeldArm arm = arms.get(slot);
-        if (arm == null || !isTestable(arm)) {
+        if (arm == null) {
+            return;
+        }
+        int went = value < arm.low() ? -1 : value < arm.high() ? 0 : 1;
+        if (reported) {
+            float before = rising;
+            rising = before + ((float) went - before) / TREND_REPORTS;
+        }
+        if (!isTestable(arm)) {
             return;
         }
         long sinceMillis = Math.max(0, atMillis - PROMPT_MILLIS - arm.mutedUntilMillis());
@@ -100,7 +117,6 @@ final class Reliability {
         // A report between looks is a leap. Silence rules those out, so they must not count against it.
         boolean leapt = arm.terms().reserve() > 0 && atMillis < lookMillis(arm, look) - PROMPT_MILLIS;
         if (reported ? Long.bitCount(look) <= 1 && !leapt : look == 0) {
-            int went = value < arm.low() ? -1 : value < arm.high() ? 0 : 1;
             learn(slot, arm, look, reported ? lookMillis(arm, look) : atMillis, went);
         }
     }
