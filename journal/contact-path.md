@@ -100,3 +100,18 @@ servers' beats arriving at different moments. A beat of 50 ms would halve that, 
   slow every lone write, for a part of 0.08 cores.
 - **Putting idle groups to sleep.** Their ticks were 2.5 to 4% of a small city's replay and did not show in a real server's profile.
   That is too little for a second way of detecting a dead leader.
+
+## Fewer gateway frames
+
+A probe on an idle link cost five frames: a request for the status and its reply, the probe, a bare status, and the outcome. Now only a refusal asks for the status, and
+a quiet gateway sends it with the outcome. We hoped to halve the gateway threads' cost, and did not. `trial` of 150,000 sensors at 148 contacts a second, over 42 s, old and
+new in turn on a machine with more work than cores:
+
+| For each contact | Before | After |
+|---|---|---|
+| Gateway threads, µs | 299, 273, 297 | 247, 286, 191 |
+| The same, over the query threads' time in that run | 0.19, 0.18, 0.18 | 0.17, 0.18, 0.16 |
+| Their wake-ups | 2.4, 2.4, 2.4 | 2.2, 2.1, 2.1 |
+
+So it is about 8%, close to the noise. These figures hold the fixed costs too, and do not compare with the 85 µs of one more contact. We guess that most of what is left is each
+connection's tick and receipt, twice a second. In this city the loops and the network threads each cost over four times as much.
