@@ -17,6 +17,7 @@ import org.eclipse.californium.core.coap.MessageFormatException;
 import org.eclipse.californium.core.coap.Token;
 import org.eclipse.californium.core.network.serialization.UdpDataParser;
 import org.eclipse.californium.core.network.serialization.UdpDataSerializer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,8 @@ final class CoapSocket implements AutoCloseable {
     private final AtomicInteger lastId =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
+    private volatile @Nullable Thread receiving;
+
     /** {@code port} may be 0 for any. */
     CoapSocket(int port) throws IOException {
         try {
@@ -45,7 +48,7 @@ final class CoapSocket implements AutoCloseable {
 
     /** Passes on each well-formed message, on a thread of its own. */
     void start(BiConsumer<SocketAddress, Message> receiver) {
-        Thread.ofPlatform().daemon().name("coap").start(() -> {
+        receiving = Thread.ofPlatform().daemon().name("coap").start(() -> {
             ByteBuffer datagram = ByteBuffer.allocate(MOST_DATAGRAM_BYTES);
             while (channel.isOpen()) {
                 try {
@@ -81,8 +84,17 @@ final class CoapSocket implements AutoCloseable {
         }
     }
 
+    /** The port is free only once the thread that was waiting on it has woken. */
     @Override
     public void close() throws IOException {
         channel.close();
+        Thread thread = receiving;
+        try {
+            if (thread != null) {
+                thread.join();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 }
