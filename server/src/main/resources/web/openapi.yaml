@@ -555,7 +555,7 @@ components:
         reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable], description: "budget includes the few seconds of rest after each read, and an app's spent ration. In a complete answer, shard-unavailable means that the shard could not start a read just then."}
         verified_for_ms: {type: integer, description: "How long it stays verified, counted from when the request reached the server. It passes 5000 if the search waited for the reading."}
         probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast, rounded down to four places, from 0.0001 to 0.9999; 0 if out of service, and null if there is no evidence. A verified entry has one to fall back on."}
-        age_s: {type: integer, description: "The age of the newest reading behind the forecast, imported history included. A report is dated when its gateway hears it, which may be some seconds late."}
+        age_s: {type: integer, description: "The age of the newest reading behind the forecast, imported history included. A report counts as 10 s old when it is heard."}
         lat: {type: number, description: "Absent in GeoJSON"}
         lon: {type: number, description: "Absent in GeoJSON"}
         distance_m: {type: number, description: "Only for a circle"}

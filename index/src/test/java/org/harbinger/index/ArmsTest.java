@@ -67,6 +67,15 @@ class ArmsTest {
     }
 
     @Test
+    void shouldCountTheSlowestRadioInAReportsAge() {
+        dock.set(2);
+        cluster.runSeconds(5);
+
+        assertThat(look(asking(5).withMaxAgeSeconds(20)).label(0)).isEqualTo(Label.REJECTED);
+        assertThat(look(asking(5).withMaxAgeSeconds(12)).label(0)).isEqualTo(Label.UNCHECKED);
+    }
+
+    @Test
     void shouldNotCallItsContactsCompleteUntilAnHourAfterTheArmHasEnded() {
         assertThat(pastHour().complete()).isFalse();
 

@@ -80,14 +80,17 @@ public final class ArmedOdds implements ShardSearch.Odds, EvidenceAge.Stretch {
             risk = reliability.mutedRisk(arm, plainRisk, exit, nowMillis);
         } else {
             risk = watchedRisk(arm, plainRisk, exit, nowMillis);
-            if (plainRisk > LEAST_RISK_IN_A_CROWD && arm.isAfterRush(nowMillis) && arm.ageMillis(nowMillis) > 2f * arm.terms().periodMillis()) {
+            if (plainRisk > LEAST_RISK_IN_A_CROWD
+                    && arm.isAfterRush(nowMillis)
+                    && arm.ageMillis(nowMillis) > 2f * arm.terms().periodMillis()) {
                 float leftBefore = asked.chanceOfLeaving(
                         plain, slot, nowMillis - arm.terms().periodMillis());
                 risk = Math.max(risk, movingRisk(arm, plainRisk, inside ? leftBefore : 1 - leftBefore, nowMillis));
             }
         }
         return Math.max(
-                Math.max(Math.min(LEAST_RISK, plainRisk), risk), LEAST_RISK_IN_A_CROWD * reliability.trend(exit) * yetToLook(arm, nowMillis));
+                Math.max(Math.min(LEAST_RISK, plainRisk), risk),
+                LEAST_RISK_IN_A_CROWD * reliability.trend(exit) * yetToLook(arm, nowMillis));
     }
 
     private float watchedRisk(HeldArm arm, float plainRisk, Exit exit, long nowMillis) {

@@ -127,7 +127,8 @@ public final class Arming {
         HeldArm arm = state.arms.get(slot);
         boolean learnt = Readings.learnReport(state, slot, report, crossing.getHeardAtMs());
         if (arm != null) {
-            HeldArm next = learnt ? arm.reported(table.value(slot), table.takenAtMillis(slot)) : arm;
+            long madeMillis = Math.max(Readings.madeMillis(report, crossing.getHeardAtMs()), table.takenAtMillis(slot));
+            HeldArm next = learnt ? arm.reported(table.value(slot), madeMillis) : arm;
             boolean goesOn = learnt && report.getHeld() == Held.HELD_ARMED && arm.numbers(report.getSeq());
             state.arms.set(slot, goesOn ? next : next.endedBy(report.getSeq()));
             state.armedOdds.follow(slot);

@@ -17,6 +17,8 @@ import org.harbinger.index.shard.wire.OpenCharge;
  */
 final class Readings {
     private static final long OLDEST_USEFUL_MILLIS = 3_600_000;
+    /** No probe times a report's journey, so its age counts the slowest that gateway.proto allows. */
+    private static final long SLOWEST_RADIO_MILLIS = 10_000;
 
     private Readings() {}
 
@@ -53,12 +55,18 @@ final class Readings {
             miss(state, slot, report);
             return false;
         }
-        long takenMillis = Math.max(heardMillis - report.getAgeMs(), table.takenAtMillis(slot) + 1);
-        state.contents.planner().onReport(slot, value, takenMillis);
-        state.armedOdds.test(slot, value, takenMillis, true);
+        long madeMillis = madeMillis(report, heardMillis);
+        state.contents.planner().onReport(slot, value, madeMillis);
+        state.armedOdds.test(slot, value, madeMillis, true);
+        long takenMillis = Math.max(madeMillis - SLOWEST_RADIO_MILLIS, table.takenAtMillis(slot) + 1);
         state.contents.forecaster().observe(slot, value, takenMillis);
         keep(table, slot, value, report.getSeq(), takenMillis, 0);
         return true;
+    }
+
+    /** When a report was most likely made. */
+    static long madeMillis(Close report, long heardMillis) {
+        return heardMillis - report.getAgeMs();
     }
 
     private static boolean isDated(Close close) {

@@ -137,7 +137,7 @@ public final class Field {
 
     /** Leads to whichever boot of the gateway is the latest. */
     Device.Uplink uplink(int gateway) {
-        return (sensor, seq, report, answer) -> {
+        return (sensor, seq, report, ageMillis, answer) -> {
             if (radioOn) {
                 Mast mast = Objects.requireNonNull(masts.get(gateway));
                 noteOffer(gateway);
@@ -150,7 +150,7 @@ public final class Field {
                         seq,
                         heard ? report.value() : Double.NaN));
                 if (heard) {
-                    mast.hear(sensor, seq, report, answer);
+                    mast.hear(sensor, seq, report, ageMillis, answer);
                 }
             }
         };

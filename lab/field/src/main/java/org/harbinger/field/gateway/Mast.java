@@ -87,12 +87,12 @@ final class Mast implements Radio {
     }
 
     /** A gateway that is paused hears it later, and one that is dead never. */
-    void hear(int sensor, long seq, Contact report, Consumer<Boolean> answer) {
+    void hear(int sensor, long seq, Contact report, long ageMillis, Consumer<Boolean> answer) {
         Listener reports = listener;
         if (reports != null) {
             loop.schedule(
                     TimeUnit.MILLISECONDS.toNanos(report.delayMillis()),
-                    () -> reports.heard(world.city().id(sensor), seq, Reply.fresh(report.value()), answer));
+                    () -> reports.heard(world.city().id(sensor), seq, Reply.aged(report.value(), ageMillis), answer));
         }
     }
 

@@ -33,8 +33,8 @@ public final class Device {
     /** The way to the gateway that armed a sensor. */
     @FunctionalInterface
     public interface Uplink {
-        /** Takes every transmission, lost or not. {@code answer} gets true to acknowledge one that is heard, and false to reject it. */
-        void send(int sensor, long seq, Contact report, Consumer<Boolean> answer);
+        /** Takes every transmission, lost or not; a repeat says how old its value is. {@code answer} gets true to acknowledge one that is heard, and false to reject it. */
+        void send(int sensor, long seq, Contact report, long ageMillis, Consumer<Boolean> answer);
     }
 
     private final World world;
@@ -42,7 +42,7 @@ public final class Device {
     private final int sensor;
 
     private double[] edges = UNARMED;
-    private Uplink uplink = (_, _, _, _) -> {};
+    private Uplink uplink = (_, _, _, _, _) -> {};
     private long seq;
     private long lastSeq;
     private double sentValue;
@@ -182,6 +182,7 @@ public final class Device {
                 sensor,
                 seq,
                 report,
+                nowMillis - sentMillis,
                 fate.outcome() == Outcome.REPLY_LOST ? _ -> {} : accepted -> hear(arm, number, accepted));
         if (fate.outcome() == Outcome.RESTARTED) {
             restart();

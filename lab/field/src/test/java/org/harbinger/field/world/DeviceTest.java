@@ -70,7 +70,7 @@ class DeviceTest implements Device.Timers {
                 terms.addEdges(1).setMostReports(63).setBurst(3).build(),
                 100,
                 new Contact(Contact.Outcome.READING, WORLD.truth().value(bay, 0), 1),
-                (_, seq, report, reply) -> {
+                (_, seq, report, _, reply) -> {
                     sent.add(new Sent(nowMillis, seq, report));
                     if (answer != null && report.outcome() != Contact.Outcome.REPORT_LOST) {
                         after(1, () -> reply.accept(answer));

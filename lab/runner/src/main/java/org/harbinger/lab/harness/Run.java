@@ -184,7 +184,7 @@ final class Run implements Surroundings {
     public void arm(int sensor, Arm arm) {
         var fate = probe(sensor);
         Device device = devices.computeIfAbsent(sensor, _ -> new Device(field, timers, inCity[sensor]));
-        device.take(arm, lastSeq, fate, (_, seq, report, answer) -> {
+        device.take(arm, lastSeq, fate, (_, seq, report, _, answer) -> {
             count(sensor, report);
             if (report.outcome() != Outcome.REPORT_LOST) {
                 after(
