@@ -187,6 +187,7 @@ clusters of five or more, against two failures within seconds. The burn's share 
 | 100097, 101309 | A backward step of the wall clock hid a suspend. |
 | 101055 | A new reason for failure was clamped to "will never work" on its way between servers. |
 | 100152 | Status left out the server that a group was moving to, so the simulated operator did not see what it waited for. |
+| 5400036, 5400105 | One of two voters came back on a disk so old that it held an earlier seat. The other repaired only a missing replica, so the group waited for ever. |
 | 70016 | After a forced recovery in the middle of a move, the next step kept the destroyed server. |
 
 The passing batches ran on an unlanded forerunner of 9640873 (300 seeds), 5ea2cc1 less a lint fix (400), d7bdc35 (300), 42c82a0 (900) and 94f51c0 (400). The restart figures are of the

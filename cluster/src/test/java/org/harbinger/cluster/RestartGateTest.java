@@ -57,6 +57,22 @@ class RestartGateTest {
     }
 
     @Test
+    void oneOfTwoVotersIsRepairedFromAnOldDiskThatHoldsItsEarlierSeat() {
+        cluster.create(GROUP, "a", "b", "c");
+        SimDisk.Image earlierSeat = cluster.machine("b").disk().copy();
+        cluster.place("a", GROUP, "a", "c");
+        cluster.place("a", GROUP, "a", "b", "c");
+        cluster.place("a", GROUP, "a", "b");
+        cluster.write("a", GROUP, 2);
+        cluster.crash("a", "b");
+        cluster.machine("b").disk().restore(earlierSeat);
+        cluster.boot("a");
+        cluster.boot("b");
+
+        assertThat(cluster.read("b", GROUP)).isEqualTo(2);
+    }
+
+    @Test
     void anOldDiskLearnsTheTermThatItForgotBeforeItTakesEntries() {
         cluster.create(GROUP, "a", "b", "c");
         cluster.simulation.runFor(Duration.ofSeconds(1));

@@ -189,17 +189,21 @@ final class Gate {
         } else if (standing.getNonce() == nonce && (bar == null || leaderlessTicks >= PATIENCE_TICKS)) {
             survey.record(server, in);
             review();
-            if (open && leaderlessTicks >= PATIENCE_TICKS && !standing.getHasReplica()) {
-                reinstall(server);
+            if (open && leaderlessTicks >= PATIENCE_TICKS) {
+                reinstall(server, standing.getHasReplica() ? in.getFromId() : Long.MIN_VALUE);
             }
         }
     }
 
-    /** Of two voters, one cannot become the leader that would repair the other, so it repairs it first. */
-    private void reinstall(String server) {
+    /**
+     * Of two voters, one cannot become the leader that would repair the other, so it repairs it first. The other may have
+     * no replica, or an old disk with that of an earlier seat.
+     */
+    private void reinstall(String server, long heldSeatId) {
         for (RaftEndpoint member : replica.core.state.committedGroupMembers().getMembers()) {
             if (member instanceof Seat seat
                     && seat.server().equals(server)
+                    && seat.id() > heldSeatId
                     && replica.core.state.isVotingMember(seat)) {
                 replica.send(seat, replica.envelope().setInstall(replica.store.charter()));
             }
