@@ -1,7 +1,7 @@
 # Clients that do not make an overload worse
 
 At twice capacity, plain HTTP got 27,500 whole answers a second and our Java client 868. It needed a connection for each request,
-cancelled by closing it, and retried at once. Current figures are in [the results](../docs/results.md#wait-and-overload). They are of 9050210, but for the slower Java run (8fe009a), packet loss (7bb9192) and JavaScript (b6925d0).
+cancelled by closing it, and retried at once. Current figures are in [the results](../docs/results.md#wait-and-overload), and each run is in [overload.md](overload.md).
 
 ## The transport
 
@@ -29,7 +29,9 @@ Its memory is 100 ms, since all must be whole a second after the surge.
 **A wrong guess:** that two levels of need were enough. In an overload, asking again after 429s spent the hedges' share, so incomplete answers got no
 second opinion, nothing showed that a server was cut off, and it gave 38,000 incomplete answers in 6 s. Second opinions now have a quarter that hedges cannot touch.
 
-A coordinator's hedge to another replica was left as it is. It has one limit of its own, in that a replica with a line refuses hedges.
+Servers now ask each other by the same code, `api.failover`, in one round. A coordinator had its own race, which excused a server that was slow but answering, and a replica with a line refused
+hedges. The budget does both jobs: three servers that are all slow get under 6% more. One case needed a rule that clients lack. A second opinion that is itself late moves on to the last
+replica, since the old race had asked both at once, and without that a follower cut off from its leader gave incomplete answers.
 
 ## Refusing on thousands of connections
 

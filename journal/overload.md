@@ -66,3 +66,41 @@ One run each of 12 s, on 500,000 sensors and three two-loop servers, on a machin
 | 45,000 of the usual mix | 11,448 | 0 | 70, 209 |
 
 A process that is cold sheds too: on that machine, a third of 2,000 a second in its first 6 s.
+
+# The reserve, late refusals, herds and cold starts
+
+**The operator's sockets waited among the apps'.** Under plain HTTP, status took up to 5 s. Every connection now begins on a loop of its own, and moves to a query loop at its first request that is
+neither the operator's nor a health check. A second port would have been simpler, but only helps those who set it up. Starting on a query loop and moving the operator away would not have helped
+a command that makes one request. The move first lost the requests of clients that hang up their own side at once, which a fuzz test noticed only now and then. New connections still share the reserve, so a storm of them delays the operator.
+
+**Refusals over 50 ms were made on purpose.** A line admitted 40 ms of work and shed at 50, so many were shed. Shedding at 250 ms instead failed the network model's bound on waits. A line now admits 20 ms, unless the network is the limit.
+
+**A refusal over HTTP/1.1 costs a read and a write,** which are over half of its 16 µs on a quick core; an answer costs about 130. So at ten times capacity refusing alone takes more than the core. We refuse before parsing the query, which was a sixth, and let
+refusals have two thirds of a loop. Pausing sockets was not built. Our plain load queues for its 4,096 connections, so once a server falls behind, each request is sent just before its 6 s run out, and its timeout closes a connection. Slowing that
+caller down makes it worse. `plain_unqueued` fails a request that finds no connection, and is reported beside it.
+
+**One patience.** A cold server refused 10% of 700 queries a second in its first 15 s, on two cores, and a herd on three one-core servers lost 72%. Both lines would have drained. We first gave a cold loop four times the patience (in 9b4de46), which refused none at 700, and 27% at 2,000
+where 39% had been, in one run each. For its first two seconds a herd looks exactly like a surge, so now every line may grow for 2.5 s, and the special case is gone; the cold runs were not repeated. The price is that an overload's first seconds are slow, and its backlog is refused late. Compiling the path
+before traffic comes was not built. A line also stayed short for 4 s after an overload, and refused again at the first long step, up to 1.9 s after the surge. That is now 0.75 s, unless the network was the limit.
+
+`lab/overload` on a399916 and 5fefc77 in turn, three times each, with all five kinds of run at once on separate cores of one 32-core machine. The figures are answers that were whole, a second, in each run.
+
+| Client, servers | Offered | Before | After | Refusals' p99 before, ms | After |
+|---|--:|---|---|---|---|
+| Java, 1 | 7,200 | 1,112; 2,189; 1,391 | 2,506; 3,024; 2,992 | 58 to 77 | 9 to 11 |
+| | 16,300 | 1,527; 1,937; 1,632 | 3,191; 3,459; 3,322 | 35 to 55 | 8 |
+| | 54,000 | 1,491; 2,615; 1,925 | 2,436; 3,881; 3,709 | 19 to 63 | 5 to 37 |
+| JavaScript, 1 | 2,000 | 423; 446; 355 | 510; 596; 375 | 0.5% to 0.6% over 50 | none over 50 |
+| | 6,500 | 480; 372; 367 | 492; 540; 408 | 0.2% to 0.3% over 50 | 0.03% at most |
+| Plain, 3 | 7,200 | 4,076; 6,038; 4,156 | 7,229; 7,229; 7,116 | 77 to 299 | 99 in one run |
+| | 16,300 | 3,828; 6,592; 4,304 | 10,123; 10,762; 7,970 | 1,360 to 4,788 | 8 to 14 |
+| | 54,000 | 1,022; 75; 75 | 1,701; 7,112; 6,793 | 6,000 | 4,514 to 6,177 |
+| Plain, 1 | 7,200 | 35; 1,709; 12 | 742; 1,467; 1,704 | 6,000 | 61 to 2,501 |
+| | 16,300 | 35; 36; 19 | 299; 1,704; 1,572 | 6,000 | 2,247 to 6,017 |
+| | 54,000 | 80; 85; 52 | 1; 11; 2 | 6,000 | 6,000 |
+| Unqueued, 1 | 7,200 | | 1,535; 1,859; 1,634 | | 24 to 39 |
+| | 16,300 | | 1,393; 1,630; 1,150 | | 404 to 449 |
+| | 54,000 | | 1,536; 1,713; 1,547 | | 323 to 370 |
+
+The query path was rebuilt between the two, so much of the gain in answers is its. With one server under plain HTTP, the bystander kept 80% to 100% before and 79% to 92% after, and status took 3.2 to 5.2 s before and 1.7 to 2.3 after. With three,
+status took 1.0 to 2.5 s before and 0.2 at most after. Timings of single runs on rented machines varied by a factor of two, and on one core the compiler took a sixth to two fifths of it all through a surge.

@@ -1,4 +1,4 @@
-# Ever larger surges on a small city. A server of one core carries about three times the usual traffic.
+# Ever larger surges on a small city. A server of one core carries about twice the usual traffic.
 name: surge
 seed: 11
 start: "Tue 08:00"
