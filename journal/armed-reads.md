@@ -89,6 +89,9 @@ are made anyway, for each gateway, and ends all its arms. A test covers it; no s
 No list of contacts can hold a report that nobody heard, so `sensors contacts` no longer calls an armed sensor's complete. Listing the repeats that were heard would have
 cost log entries, and left it incomplete still.
 
+A report was dated when it was heard, and an outside check found late ones passing a `max_age_s` that they were over. A report now counts as 10 s old, and the lab's device says the age of a
+repeat. A stock device that repeats an old value with no time in it can still be up to 45 s older than we think.
+
 ## Which arm
 
 **Periods replaced long gaps.** We added the period for storms, and expected it only to cost errors. On 150 recorded bays for a week, outside the product:
@@ -151,6 +154,9 @@ mute had hidden.
 
 Waiting must lower confidence. `RushWatch` sees a gateway's rate of reports rise, and sensors that have yet to look are doubted, in the direction that their neighbours went. For ten minutes
 the risk is also the forecast's rise over the last period, without which rising rivers stated 0.008 where 0.04 were wrong. These were fitted on a tenth of the storm's city, on its own seed.
+
+Reports come on top of the storm's reads, and on three of four small storms the worst minute was over its limit. Shrinking the reads' allowance by the armed share left that minute alone on the worst seed,
+and charging reports to it cut the minute by 2% and 10%. Each failed a slice that had passed, so neither was kept.
 
 Past its capacity, the gateway hears what it has room for,
 which also bounds the log, and says when it missed some. We first took a quarter of its reports as lost for 90 s, and `tails` failed for three kinds. We guessed that
