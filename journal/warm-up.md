@@ -14,7 +14,7 @@ A load of 600,000 sensors under 300 queries a second, with three servers crowded
 |---|--:|--:|---|---|
 | The JVM's defaults | 124, 127 | 165, 112 | | |
 | Less inlining everywhere (`MaxInlineLevel=5`, `FreqInlineSize=100`, `InlineSmallCode=1000`) | 78, 63 | 38, 34 | 1.51, 1.59 and 1.59 cores against 1.40, 1.55 and 1.54. Encoding and labelling were up to 40% slower in JMH. | Not kept |
-| **A limit on the size of what C2 compiles, in the plumbing's packages only** | 90, 90 | 55, 50 | None on the query threads | Kept |
+| **A limit on the size of what C2 compiles, in the plumbing's packages only** | 90, 90 | 55, 50 | About a tenth more on the groups' loops. Over 72 s a server used 131, 102 and 112 CPU-seconds against 107, 105 and 111; in the last 20 s, 1.58, 1.45 and 1.18 cores against 1.34, 1.17 and 1.31. The machine's speed varied by as much. | Kept |
 
 A method over the limit keeps the quick compiler's code, without counters, and what it calls in `core` is optimised once, on its own. The query path is left alone. A file of compiler
 directives would say this more plainly, but the launcher, the lab and the release would each have to find the file.

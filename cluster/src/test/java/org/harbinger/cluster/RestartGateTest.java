@@ -64,7 +64,7 @@ class RestartGateTest {
         cluster.place("a", GROUP, "a", "b", "c");
         cluster.place("a", GROUP, "a", "b");
         cluster.write("a", GROUP, 2);
-        cluster.crash("a", "b");
+        cluster.crash("a", "b", "c");
         cluster.machine("b").disk().restore(earlierSeat);
         cluster.boot("a");
         cluster.boot("b");
