@@ -287,6 +287,20 @@ class RegistryTest {
     }
 
     @Test
+    void shouldMoveASensorToANewGatewayAtOnceOnEveryServer() {
+        cluster.await(registry.put(DOCK));
+        for (String server : cluster.running()) {
+            String gateway = "for-" + server;
+            cluster.await(cluster.admin().putGateways(List.of(new Gateway(gateway, gateway + ":1", 5, true))));
+            SensorDraft moved = new SensorDraft("dock", KIND, gateway, DOCK.lat(), DOCK.lon(), null, null, null, null);
+
+            assertThat(cluster.await(cluster.node(server).registry().change("dock", moved::over))
+                            .change())
+                    .isEqualTo(Change.UPDATED);
+        }
+    }
+
+    @Test
     void shouldUseAKindAndAGatewayAtOnceOnEveryServer() {
         Kind noise = new Kind("noise", "dB", Family.CONTINUOUS, 0, 200);
         cluster.await(cluster.admin().putKind(noise));
