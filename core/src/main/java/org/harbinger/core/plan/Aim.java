@@ -15,7 +15,7 @@ final class Aim {
 
     static final double OF_ANSWERS = 0.002;
     static final double TOLERANCES_FOR_A_PART = 2;
-    /** At the legal poll. An operator who accepts a slower one accepts as many times more. */
+    /** At the legal poll. It grows with the square of a slower one: readings are older, and more of them pass into doubt. */
     static final double UNCHECKED = 0.03;
 
     /** Stated chances come true to within this, on average over ten bins. */

@@ -10,18 +10,18 @@ import org.harbinger.api.Family;
  * window of time, and has one {@link Multiplier}. The order is stored, so add at the end.
  */
 enum Constraint {
-    MISSED(Part.ALL, Measure.MISSED, DAY_SECONDS, 0.02, Span.PAYMENT),
-    FALSE(Part.ALL, Measure.FALSE, DAY_SECONDS, 0.02, Span.PAYMENT),
-    UNCHECKED(Part.ALL, Measure.UNCHECKED, DAY_SECONDS, 0.02, Span.FRACTION),
-    COUNTS(Part.ALL, Measure.COUNT_ERROR, DAY_SECONDS, 0.12, Span.WEIGHT),
-    HOURLY_MISSED(Part.ALL, Measure.MISSED, HOUR_SECONDS, 0.08, Span.BOOST),
-    HOURLY_FALSE(Part.ALL, Measure.FALSE, HOUR_SECONDS, 0.08, Span.BOOST),
-    QUIET_MISSED(Part.QUIET, Measure.MISSED, DAY_SECONDS, 0.1, Span.BOOST),
-    QUIET_FALSE(Part.QUIET, Measure.FALSE, DAY_SECONDS, 0.1, Span.BOOST),
-    CROWDED_MISSED(Part.CROWDED, Measure.MISSED, Aim.EVENT_SECONDS, 0.16, Span.EVENT_BOOST),
-    CROWDED_FALSE(Part.CROWDED, Measure.FALSE, Aim.EVENT_SECONDS, 0.16, Span.EVENT_BOOST),
-    DISTURBED_MISSED(Part.DISTURBED, Measure.MISSED, Aim.EVENT_SECONDS, 0.16, Span.EVENT_BOOST),
-    DISTURBED_FALSE(Part.DISTURBED, Measure.FALSE, Aim.EVENT_SECONDS, 0.16, Span.EVENT_BOOST);
+    MISSED(Part.ALL, Measure.MISSED, DAY_SECONDS, 0.028, 0.05, Span.PAYMENT),
+    FALSE(Part.ALL, Measure.FALSE, DAY_SECONDS, 0.028, 0.05, Span.PAYMENT),
+    UNCHECKED(Part.ALL, Measure.UNCHECKED, DAY_SECONDS, 0.02, 0.02, Span.FRACTION),
+    COUNTS(Part.ALL, Measure.COUNT_ERROR, DAY_SECONDS, 0.12, 0.12, Span.WEIGHT),
+    HOURLY_MISSED(Part.ALL, Measure.MISSED, HOUR_SECONDS, 0.08, 0.2, Span.BOOST),
+    HOURLY_FALSE(Part.ALL, Measure.FALSE, HOUR_SECONDS, 0.08, 0.2, Span.BOOST),
+    QUIET_MISSED(Part.QUIET, Measure.MISSED, DAY_SECONDS, 0.17, 0.17, Span.BOOST),
+    QUIET_FALSE(Part.QUIET, Measure.FALSE, DAY_SECONDS, 0.17, 0.17, Span.BOOST),
+    CROWDED_MISSED(Part.CROWDED, Measure.MISSED, Aim.EVENT_SECONDS, 0.16, 0.16, Span.EVENT_BOOST),
+    CROWDED_FALSE(Part.CROWDED, Measure.FALSE, Aim.EVENT_SECONDS, 0.16, 0.16, Span.EVENT_BOOST),
+    DISTURBED_MISSED(Part.DISTURBED, Measure.MISSED, Aim.EVENT_SECONDS, 0.16, 0.16, Span.EVENT_BOOST),
+    DISTURBED_FALSE(Part.DISTURBED, Measure.FALSE, Aim.EVENT_SECONDS, 0.16, 0.16, Span.EVENT_BOOST);
 
     /** Where a multiplier starts, and its bounds. An aim may be out of reach, so each has a ceiling. */
     enum Span {
@@ -55,10 +55,19 @@ enum Constraint {
     final double windowSeconds;
     /** How far the estimate over a window strays from the truth, as a share of the allowance. The lab measures it. */
     private final double estimateError;
+    /** The same for continuous kinds. Levels move together, and a forecast that learns of it late has booked too little. */
+    private final double estimateErrorOfLevels;
 
     final Span span;
 
-    Constraint(Part part, Measure measure, double windowSeconds, double estimateError, Span span) {
+    Constraint(
+            Part part,
+            Measure measure,
+            double windowSeconds,
+            double estimateError,
+            double estimateErrorOfLevels,
+            Span span) {
+        this.estimateErrorOfLevels = estimateErrorOfLevels;
         this.estimateError = estimateError;
         this.part = part;
         this.measure = measure;
@@ -66,12 +75,8 @@ enum Constraint {
         this.span = span;
     }
 
-    /** Levels move together, and a forecast that learns of it late has already booked too little. */
     double estimateError(Family family) {
-        boolean late = family == Family.CONTINUOUS
-                && part == Part.ALL
-                && (measure == Measure.MISSED || measure == Measure.FALSE);
-        return (late ? 2.5 : 1) * estimateError;
+        return family == Family.CONTINUOUS ? estimateErrorOfLevels : estimateError;
     }
 
     /** How many tolerances it allows. Luck moves a small part of the answers further than it moves the whole. */

@@ -43,8 +43,9 @@ enum Measure {
 
     /** What is allowed beyond the poller's errors. */
     double tolerance(Tally tally, double pollSeconds) {
+        double slower = pollSeconds / Aim.LEGAL_POLL_SECONDS;
         return this == UNCHECKED
-                ? Aim.UNCHECKED * pollSeconds / Aim.LEGAL_POLL_SECONDS * base(tally)
+                ? Aim.UNCHECKED * slower * slower * base(tally)
                 : Aim.OF_POLLER * pollers(tally) + Aim.OF_ANSWERS * Math.max(base(tally), FEWEST_SHARE * cases(tally));
     }
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.harbinger.api.Area;
 import org.harbinger.core.geo.Cells;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How often each place is asked about. It tells quiet places from busy ones, and a herd from steady demand. Places
@@ -28,11 +29,25 @@ final class Places {
     /** A place spills into the cells around it, so the quieter half of places is rather more than half of cells. */
     private static final double QUIET_SHARE = 0.75;
 
+    /** Where the latest rush was. A herd may lie across the edge of a cell, and must still count as one. */
+    private record Rush(Area.Circle circle, int bucket) {
+        boolean holds(Area.Circle other) {
+            double north = other.lat() - circle.lat();
+            double east = (other.lon() - circle.lon()) * StrictMath.cos(Math.toRadians(circle.lat()));
+            double reach = circle.radiusMeters() / 6 / 111_000;
+            return other.radiusMeters() == circle.radiusMeters() && north * north + east * east < reach * reach;
+        }
+    }
+
     private final float[] queries = new float[BUCKETS];
     private final long[] herdClearsAtMillis = new long[HERD_BUCKETS];
     private final long[] crowdedUntilMillis = new long[HERD_BUCKETS];
     private final long[] rushBeganMillis = new long[HERD_BUCKETS];
     private final int[] rushQueries = new int[HERD_BUCKETS];
+    /** The queries that counted in the last minute or two. */
+    private final float[] lately = new float[HERD_BUCKETS];
+
+    private volatile @Nullable Rush latestRush;
     private volatile float quietBelow;
 
     /** Whether a query counts as demand, or is one more of a herd. Any thread: a race lets an extra one through. */
@@ -47,7 +62,12 @@ final class Places {
             rushBeganMillis[bucket] = nowMillis;
             rushQueries[bucket] = 0;
         }
-        if (nowMillis - rushBeganMillis[bucket] <= RUSH_MILLIS && ++rushQueries[bucket] == RUSH_QUERIES) {
+        // Steady demand has its own small rushes, by chance.
+        int rush = RUSH_QUERIES + (int) Math.max(0, lately[bucket] / 5 - RUSH_QUERIES / 2.0);
+        if (nowMillis - rushBeganMillis[bucket] <= RUSH_MILLIS && ++rushQueries[bucket] >= rush) {
+            if (area instanceof Area.Circle circle && nowMillis >= crowdedUntilMillis[bucket]) {
+                latestRush = new Rush(circle, bucket);
+            }
             crowdedUntilMillis[bucket] = nowMillis + CROWDED_MILLIS;
         }
         long busyUntilMillis = Math.max(nowMillis, herdClearsAtMillis[bucket]);
@@ -55,6 +75,7 @@ final class Places {
             return false;
         }
         herdClearsAtMillis[bucket] = busyUntilMillis + HERD_GAP_MILLIS;
+        lately[bucket]++;
         return true;
     }
 
@@ -73,8 +94,11 @@ final class Places {
         return queries[bucket(area)] <= quietBelow ? Part.QUIET : Part.ALL;
     }
 
-    /** Forgets a little, and finds the median place again. */
+    /** About once a minute: forgets a little, and finds the median place again. */
     void fade(float kept) {
+        for (int bucket = 0; bucket < HERD_BUCKETS; bucket++) {
+            lately[bucket] /= 2;
+        }
         float[] asked = new float[BUCKETS];
         int places = 0;
         for (int bucket = 0; bucket < BUCKETS; bucket++) {
@@ -88,7 +112,11 @@ final class Places {
     }
 
     /** A wide query is like any other within a good part of its radius. */
-    private static int herdBucket(Area area) {
+    private int herdBucket(Area area) {
+        Rush rush = latestRush;
+        if (rush != null && area instanceof Area.Circle circle && rush.holds(circle)) {
+            return rush.bucket;
+        }
         int doublings = area instanceof Area.Circle circle
                 ? Math.clamp(Math.getExponent(circle.radiusMeters() / 400), 0, 15)
                 : 0;

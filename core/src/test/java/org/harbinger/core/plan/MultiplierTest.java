@@ -19,7 +19,7 @@ class MultiplierTest {
 
     @Property(tries = 20, seed = "1")
     void theSecondDayEndsInsideItsAllowanceAndNearItWhateverPaymentThatTakes(
-            @ForAll @DoubleRange(min = 100, max = 1200) double needed) {
+            @ForAll @DoubleRange(min = 60, max = 1800) double needed) {
         Multiplier multiplier = new Multiplier(Constraint.MISSED, Family.TWO_STATE);
         run(multiplier, 36, needed, 0);
 

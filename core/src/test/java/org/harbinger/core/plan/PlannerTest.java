@@ -128,15 +128,32 @@ class PlannerTest {
     }
 
     @Test
+    void changesThatTheModelNeverSawBuyMoreReadsWhileTheyLast() {
+        Town still = Town.still(200, 7200);
+        Query everywhere = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.RELIABLE)
+                .withWaitMillis(0);
+        still.pass(2 * HOUR, everywhere);
+        int before = still.pass(HOUR / 2, everywhere).size();
+
+        still.changeSeconds = 900;
+        still.pass(HOUR / 2, everywhere);
+        int during = still.pass(HOUR / 2, everywhere).size();
+        assertThat(during).isGreaterThan(2 * before);
+
+        still.changeSeconds = Integer.MAX_VALUE;
+        still.pass(8 * HOUR, everywhere);
+        assertThat(still.pass(HOUR / 2, everywhere).size()).isLessThan(during / 2);
+    }
+
+    @Test
     void aLooserSettingRaisesThePriceAndSavesContacts() {
         Town relaxed = new Town(200);
         relaxed.leader.setQualityPollSeconds(900);
         town.pass(HOUR, LISTING);
         relaxed.pass(HOUR, LISTING);
 
-        // A fifth of the bays may now be unchecked, and keeping to that alone takes half of the legal budget.
         assertThat(relaxed.pass(HOUR, LISTING).size())
-                .isLessThan(town.pass(HOUR, LISTING).size() * 6 / 10);
+                .isLessThan(town.pass(HOUR, LISTING).size() / 2);
         assertThat(relaxed.follower.price()).isGreaterThan(2 * town.follower.price());
     }
 
