@@ -1,9 +1,9 @@
-# harborline-region with the faults of harborline-spread, after two calm minutes.
+# harborline-region with the sorts of fault in harborline-spread.
 name: region-faults
 seed: 18
 start: "Tue 08:00"
 history: 2d
-duration: 5m
+duration: 4m
 city:
   sensors: 20000000
   gateways: 4000
@@ -27,7 +27,7 @@ traffic:
     - {share: 0.009999, kind: air-monitor, max: [12], mode: count}
     - {share: 0.000001, kind: air-monitor, max: [12], mode: reliable, wait_ms: 0}
 events:
-  - {at: 2m, fault: {do: pause, target: busiest-index, lasts: 10s}}
-  - {at: 150s, fault: {do: cut-off, target: busiest-index, lasts: 10s}}
-  - {at: 3m, fault: {do: kill, target: any-gateway, lasts: 10s}}
-  - {at: 210s, fault: {do: kill, target: busiest-index}}
+  - {at: 1m, fault: {do: kill, target: busiest-index, lasts: 10s}}
+  - {at: 150s, fault: {do: pause, target: busiest-index, lasts: 10s}}
+  - {at: 3m, fault: {do: cut-off, target: busiest-index, lasts: 10s}}
+  - {at: 210s, fault: {do: kill, target: any-gateway, lasts: 10s}}
