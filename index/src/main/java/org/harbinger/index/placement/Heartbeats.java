@@ -23,6 +23,9 @@ final class Heartbeats {
     private final long startNanos;
     private final Map<String, Heard> heard = new TreeMap<>();
 
+    /** When each server was first found in the map. One that has just joined has had no time to be heard. */
+    private final Map<String, Long> knownSinceNanos = new TreeMap<>();
+
     private record Heard(Heartbeat heartbeat, long atNanos) {}
 
     Heartbeats(Clock clock) {
@@ -68,8 +71,13 @@ final class Heartbeats {
     List<Entry> deathsAndReturns(Topology topology) {
         long limitNanos = topology.settings().deadAfterSeconds() * 1_000_000_000L;
         List<Entry> changes = new ArrayList<>();
+        knownSinceNanos.keySet().removeIf(name -> topology.server(name) == null);
         for (Server server : topology.servers()) {
-            if (server.down() ? isAlive(server.name()) : silenceNanos(server.name()) > limitNanos) {
+            long knownNanos = clock.monotonicNanos()
+                    - knownSinceNanos.computeIfAbsent(server.name(), _ -> clock.monotonicNanos());
+            if (server.down()
+                    ? isAlive(server.name())
+                    : Math.min(knownNanos, silenceNanos(server.name())) > limitNanos) {
                 changes.add(Entries.of(server.withDown(!server.down())));
             }
         }
