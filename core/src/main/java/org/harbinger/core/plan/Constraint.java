@@ -10,12 +10,12 @@ import org.harbinger.api.Family;
  * window of time, and has one {@link Multiplier}. The order is stored, so add at the end.
  */
 enum Constraint {
-    MISSED(Part.ALL, Measure.MISSED, DAY_SECONDS, 0.028, 0.05, Span.PAYMENT),
-    FALSE(Part.ALL, Measure.FALSE, DAY_SECONDS, 0.028, 0.05, Span.PAYMENT),
+    MISSED(Part.ALL, Measure.MISSED, DAY_SECONDS, 0.045, 0.05, Span.PAYMENT),
+    FALSE(Part.ALL, Measure.FALSE, DAY_SECONDS, 0.045, 0.05, Span.PAYMENT),
     UNCHECKED(Part.ALL, Measure.UNCHECKED, DAY_SECONDS, 0.02, 0.02, Span.FRACTION),
     COUNTS(Part.ALL, Measure.COUNT_ERROR, DAY_SECONDS, 0.12, 0.12, Span.WEIGHT),
-    HOURLY_MISSED(Part.ALL, Measure.MISSED, HOUR_SECONDS, 0.08, 0.2, Span.BOOST),
-    HOURLY_FALSE(Part.ALL, Measure.FALSE, HOUR_SECONDS, 0.08, 0.2, Span.BOOST),
+    HOURLY_MISSED(Part.ALL, Measure.MISSED, HOUR_SECONDS, 0.11, 0.2, Span.BOOST),
+    HOURLY_FALSE(Part.ALL, Measure.FALSE, HOUR_SECONDS, 0.11, 0.2, Span.BOOST),
     QUIET_MISSED(Part.QUIET, Measure.MISSED, DAY_SECONDS, 0.17, 0.17, Span.BOOST),
     QUIET_FALSE(Part.QUIET, Measure.FALSE, DAY_SECONDS, 0.17, 0.17, Span.BOOST),
     CROWDED_MISSED(Part.CROWDED, Measure.MISSED, Aim.EVENT_SECONDS, 0.16, 0.16, Span.EVENT_BOOST),

@@ -41,8 +41,8 @@ class RationingTest {
 
         assertThat(onSavings.readsPerHour).isGreaterThan(20);
         assertThat(town.leader.rationedApps()).containsExactly("greedy");
-        // The ration is 12. The debt swings with the price that the modest app sets, so a spell takes more or less.
-        assertThat(rationed.readsPerHour - calmReads).isBetween(10.0, 13.5);
+        // The ration is 12. The debt swings with the price, and the greedy app pays for some reads that both need.
+        assertThat(rationed.readsPerHour - calmReads).isBetween(9.75, 13.5);
         assertThat((double) (town.contacts.size() - calm.contacts.size()) / BAYS)
                 .isBetween(12 * 12.0, 12 * 12.0 + 45);
         assertThat(rationed.wrongAmong).isLessThan(ALLOWED_WRONG);
