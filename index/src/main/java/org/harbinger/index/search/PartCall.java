@@ -15,7 +15,7 @@ final class PartCall extends ReplicaCall<Part> {
 
     private final PartRequest request;
 
-    PartCall(Peers peers, PartRequest request, List<String> members, FairQueue.Job job) {
+    PartCall(PeerLinks peers, PartRequest request, List<String> members, FairQueue.Job job) {
         super(
                 peers,
                 members,

@@ -21,15 +21,15 @@ import org.harbinger.runtime.FairQueue;
 final class PartFetcher {
     private final LocalParts local;
     private final Supplier<Topology> topology;
-    private final Peers peers;
+    private final PeerLinks peers;
 
     PartFetcher(Rpc rpc, LocalParts local, Supplier<Topology> topology, Clock clock) {
         this.local = local;
         this.topology = topology;
-        this.peers = new Peers(rpc, clock);
+        this.peers = new PeerLinks(rpc, clock);
     }
 
-    Peers peers() {
+    PeerLinks peers() {
         return peers;
     }
 

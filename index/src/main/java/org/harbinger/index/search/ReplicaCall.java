@@ -18,7 +18,7 @@ import org.harbinger.runtime.FairQueue;
 import org.jspecify.annotations.Nullable;
 
 /** A query's {@link Call} to the other servers that hold a shard. Confined to its job's loop. */
-abstract class ReplicaCall<T> extends Call<T, Peers.PeerLink> {
+abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
     /** A replica that is slower than this may be paused or cut off, so the next is asked as well. */
     private static final long SLOW_NANOS = 40_000_000;
 
@@ -30,11 +30,11 @@ abstract class ReplicaCall<T> extends Call<T, Peers.PeerLink> {
     private final Rpc rpc;
     private final Service service;
     private final Duration timeout;
-    private final List<Peers.PeerLink> links;
+    private final List<PeerLinks.PeerLink> links;
     private final int first;
 
-    ReplicaCall(Peers peers, List<String> members, FairQueue.Job job, Service service, Terms terms) {
-        Peers.View view = peers.seenFrom(job.loop());
+    ReplicaCall(PeerLinks peers, List<String> members, FairQueue.Job job, Service service, Terms terms) {
+        PeerLinks.View view = peers.seenFrom(job.loop());
         super(view.caller(), terms);
         this.job = job;
         this.rpc = peers.rpc();
@@ -66,7 +66,7 @@ abstract class ReplicaCall<T> extends Call<T, Peers.PeerLink> {
     void calledOff(String server) {}
 
     @Override
-    protected final Peers.@Nullable PeerLink pick(List<Peers.PeerLink> excluded, long nowNanos) {
+    protected final PeerLinks.@Nullable PeerLink pick(List<PeerLinks.PeerLink> excluded, long nowNanos) {
         return job.isClosed() ? null : Link.best(links, first, excluded, nowNanos);
     }
 

@@ -15,7 +15,7 @@ import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 
 /** The other servers, as each of this one's query loops has found them. Thread-safe. */
-final class Peers {
+final class PeerLinks {
     /** A link gives up on a ping before this, unless its loop has no more calls. */
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
 
@@ -23,7 +23,7 @@ final class Peers {
     private final Clock clock;
     private final Map<Loop, View> views = new ConcurrentHashMap<>();
 
-    Peers(Rpc rpc, Clock clock) {
+    PeerLinks(Rpc rpc, Clock clock) {
         this.rpc = rpc;
         this.clock = clock;
         rpc.register(Service.PING.number(), (_, nothing) -> CompletableFuture.completedFuture(nothing));
