@@ -16,9 +16,9 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import org.harbinger.api.Refusal;
+import org.harbinger.transfer.ClusterRegistry;
 import org.harbinger.transfer.HistoryImport;
 import org.harbinger.transfer.ImportReport;
-import org.harbinger.transfer.Registry;
 import org.harbinger.transfer.RemoteRegistry;
 import org.harbinger.transfer.SensorImport;
 import org.harbinger.transfer.Source;
@@ -171,7 +171,7 @@ final class ImportCommand implements Callable<Integer> {
                 : allowSwapped ? SensorImport.Swapped.KEEP : SensorImport.Swapped.REFUSE;
     }
 
-    private ImportReport load(Registry registry, ImportReport report) {
+    private ImportReport load(ClusterRegistry registry, ImportReport report) {
         Source source = reading.source(file);
         try (ProgressBar bar = new ProgressBar()) {
             if (history) {

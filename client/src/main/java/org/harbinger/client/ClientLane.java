@@ -57,7 +57,7 @@ final class ClientLane {
         }
     }
 
-    <T> CompletableFuture<T> call(Request<T> request) {
+    <T> CompletableFuture<T> call(ApiRequest<T> request) {
         if (closed) {
             return CompletableFuture.failedFuture(closedRefusal());
         }
@@ -67,7 +67,7 @@ final class ClientLane {
         }
         long nowNanos = nowNanos();
         Refusal turnedAway =
-                request.kind() == Request.Kind.SEARCH ? throttle.turnAway(random().nextDouble(), nowNanos) : null;
+                request.kind() == ApiRequest.Kind.SEARCH ? throttle.turnAway(random().nextDouble(), nowNanos) : null;
         if (turnedAway != null) {
             return CompletableFuture.failedFuture(turnedAway);
         }

@@ -88,8 +88,8 @@ public final class HarbingerClient implements AutoCloseable {
     public CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range) {
         String target = "/v1/sensors/" + Url.encode(id) + "/estimate"
                 + (range == null ? "" : "?" + SearchUrl.bounds(range).substring(1));
-        Request<SensorEstimate> request = new Request<>(
-                Request.Kind.READ,
+        ApiRequest<SensorEstimate> request = new ApiRequest<>(
+                ApiRequest.Kind.READ,
                 waitMillis -> new Line.Message("GET", target, searchHeaders, new byte[0]),
                 0,
                 (reply, server, sentNanos) ->

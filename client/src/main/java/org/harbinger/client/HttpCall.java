@@ -21,15 +21,15 @@ final class HttpCall<T> extends Call<T, ServerLink> {
             "its certificate is not trusted for that name; name its authority with --trust, or trust() in Java";
 
     private final ClientLane lane;
-    private final Request<T> request;
+    private final ApiRequest<T> request;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final List<ServerLink> distrusted = new ArrayList<>(0);
 
-    HttpCall(ClientLane lane, Request<T> request) {
+    HttpCall(ClientLane lane, ApiRequest<T> request) {
         super(
                 lane.caller(),
                 new Terms(
-                        request.kind() == Request.Kind.WRITE ? Repeats.ONE_AT_A_TIME : Repeats.ROUNDS,
+                        request.kind() == ApiRequest.Kind.WRITE ? Repeats.ONE_AT_A_TIME : Repeats.ROUNDS,
                         request.waitNanos(),
                         SLOW_NANOS,
                         DEADLINE_NANOS));
@@ -110,7 +110,7 @@ final class HttpCall<T> extends Call<T, ServerLink> {
 
     @Override
     protected void failed(Refusal refusal) {
-        if (refusal.code() == Refusal.Code.OVER_QUOTA && request.kind() == Request.Kind.SEARCH) {
+        if (refusal.code() == Refusal.Code.OVER_QUOTA && request.kind() == ApiRequest.Kind.SEARCH) {
             lane.throttle().refused(refusal, lane.nowNanos());
         }
         result.completeExceptionally(refusal);

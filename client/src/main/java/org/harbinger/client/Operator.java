@@ -172,8 +172,8 @@ public final class Operator {
     }
 
     private <T> CompletableFuture<T> send(String method, String target, byte[] body, Class<T> replyType) {
-        Request<T> request = new Request<>(
-                method.equals("GET") ? Request.Kind.READ : Request.Kind.WRITE,
+        ApiRequest<T> request = new ApiRequest<>(
+                method.equals("GET") ? ApiRequest.Kind.READ : ApiRequest.Kind.WRITE,
                 waitMillis -> new Line.Message(method, target, headers, body),
                 target.equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS,
                 (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), replyType),

@@ -69,9 +69,9 @@ public final class Session {
         return lane.suspends().sleptMillis() == sleptBeforeMillis ? nowNanos : nowNanos + Long.MAX_VALUE / 2;
     }
 
-    private Request<Arrival> requestFor(Query query) {
-        return new Request<>(
-                Request.Kind.SEARCH,
+    private ApiRequest<Arrival> requestFor(Query query) {
+        return new ApiRequest<>(
+                ApiRequest.Kind.SEARCH,
                 waitMillis -> Line.Message.get(SearchUrl.of(query.withWaitMillis(waitMillis)), headers),
                 TimeUnit.MILLISECONDS.toNanos(query.waitMillis()),
                 (response, server, sentNanos) -> new Arrival(

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.harbinger.sim.Conditions;
 import org.harbinger.sim.Machine;
+import org.harbinger.sim.NetworkConditions;
 import org.harbinger.sim.SimDisk;
 import org.harbinger.sim.Simulation;
 
@@ -144,8 +144,8 @@ final class Faults {
         simulation.after(Duration.ofMillis(random.nextLong(longest().toMillis() >> random.nextInt(10))), end);
     }
 
-    private Conditions badConditions() {
-        return new Conditions(
+    private NetworkConditions badConditions() {
+        return new NetworkConditions(
                 Duration.ofMillis(random.nextInt(20)),
                 Duration.ofMillis(1 + random.nextInt(50)),
                 random.nextDouble(0.4),

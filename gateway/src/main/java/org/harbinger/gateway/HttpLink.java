@@ -30,7 +30,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.harbinger.runtime.Transport;
+import org.harbinger.runtime.NettyTransport;
 
 /**
  * Reads a device with one GET on a connection of its own, and follows no redirect. The JDK's clients are no use here:
@@ -46,8 +46,10 @@ final class HttpLink implements DeviceLink {
         // After an ordinary close TCP goes on resending for minutes, and the request could arrive long after its
         // outcome
         // was reported. Without lingering, a close or the death of this process discards what has not been delivered.
-        bootstrap =
-                new Bootstrap().group(loops).channel(Transport.socketChannel()).option(ChannelOption.SO_LINGER, 0);
+        bootstrap = new Bootstrap()
+                .group(loops)
+                .channel(NettyTransport.socketChannel())
+                .option(ChannelOption.SO_LINGER, 0);
     }
 
     @Override

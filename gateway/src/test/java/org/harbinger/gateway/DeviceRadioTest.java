@@ -33,15 +33,15 @@ import org.eclipse.californium.core.coap.Response;
 import org.eclipse.californium.core.network.serialization.UdpDataParser;
 import org.eclipse.californium.core.network.serialization.UdpDataSerializer;
 import org.harbinger.protocol.Radio.Reply;
+import org.harbinger.runtime.NettyTransport;
 import org.harbinger.runtime.RealHost;
-import org.harbinger.runtime.Transport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Counts transmissions where they matter: at the device. The CoAP device is libcoap's example server. */
 class DeviceRadioTest {
-    private final EventLoopGroup loops = Transport.newEventLoops("test", 1);
+    private final EventLoopGroup loops = NettyTransport.newEventLoops("test", 1);
 
     @TempDir
     Path folder;

@@ -27,8 +27,8 @@ import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.Radio.Hold;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.wire.Arm;
+import org.harbinger.runtime.NettyTransport;
 import org.harbinger.runtime.RealHost;
-import org.harbinger.runtime.Transport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,7 +45,7 @@ class ObserveTest implements Radio.Listener {
 
     private record Heard(long seq, Reply reply) {}
 
-    private final EventLoopGroup loops = Transport.newEventLoops("test", 1);
+    private final EventLoopGroup loops = NettyTransport.newEventLoops("test", 1);
     private final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
     private volatile boolean accepting = true;
 

@@ -20,8 +20,8 @@ import net.jqwik.api.ShrinkingMode;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.Registered;
-import org.harbinger.sim.Conditions;
 import org.harbinger.sim.Machine;
+import org.harbinger.sim.NetworkConditions;
 
 /**
  * Writers on every server move and remove a few ids at once, while shards split, servers crash or pause, and frames
@@ -29,8 +29,8 @@ import org.harbinger.sim.Machine;
  * acknowledged write is known to have followed.
  */
 class ConcurrentWritesTest {
-    private static final Conditions ROUGH =
-            new Conditions(Duration.ofMillis(1), Duration.ofMillis(5), 0.01, 0.05, 0.02, Duration.ofSeconds(3));
+    private static final NetworkConditions ROUGH =
+            new NetworkConditions(Duration.ofMillis(1), Duration.ofMillis(5), 0.01, 0.05, 0.02, Duration.ofSeconds(3));
 
     private static final class Write {
         final Optional<Sensor> value;

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Answer;
-import org.harbinger.sim.Conditions;
+import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +36,8 @@ class LossyNetworkTest {
         cluster.settle();
         cluster.sim
                 .network()
-                .setConditions(new Conditions(Duration.ofMillis(20), Duration.ofMillis(20), 0, 0, 0, Duration.ZERO));
+                .setConditions(
+                        new NetworkConditions(Duration.ofMillis(20), Duration.ofMillis(20), 0, 0, 0, Duration.ZERO));
         cluster.sim.network().losePackets(0.1);
 
         searchFor(cluster, 3);

@@ -17,7 +17,7 @@ import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.admin.ClusterStatus.ServerStatus;
 import org.harbinger.index.map.Topology;
-import org.harbinger.sim.Conditions;
+import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
 
 /** Shards split, and replicas follow servers as they come and go, on a simulated cluster. */
@@ -93,7 +93,7 @@ class PlacementTest {
         // A slow network leaves time for charges between the steps.
         cluster.sim
                 .network()
-                .setConditions(new Conditions(Duration.ofMillis(15), Duration.ZERO, 0, 0, 0, Duration.ZERO));
+                .setConditions(new NetworkConditions(Duration.ofMillis(15), Duration.ZERO, 0, 0, 0, Duration.ZERO));
 
         CompletableFuture<Integer> split = cluster.admin().splitBusiest(1);
         cluster.sim.runUntil(

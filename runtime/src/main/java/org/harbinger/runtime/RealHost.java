@@ -74,7 +74,7 @@ public final class RealHost implements Host, Network, Closeable {
     private final Loops queries;
     private final Loops network;
     private final Loops gateways;
-    private final EventLoopGroup acceptor = Transport.newEventLoops("accept", 1);
+    private final EventLoopGroup acceptor = NettyTransport.newEventLoops("accept", 1);
     private final Map<EventLoop, NettyLoop> wrappers = new HashMap<>();
     private final ExecutorService background;
     private final ExecutorService resolver = newPool("resolve", RESOLVER_THREADS, Thread.NORM_PRIORITY);
@@ -97,7 +97,7 @@ public final class RealHost implements Host, Network, Closeable {
     }
 
     private Loops startLoops(String name, int threads, int priority, long restNanos) {
-        EventLoopGroup group = Transport.newEventLoops(name, threads, priority, restNanos);
+        EventLoopGroup group = NettyTransport.newEventLoops(name, threads, priority, restNanos);
         List<Loop> loops = new ArrayList<>();
         for (EventExecutor executor : group) {
             NettyLoop loop = new NettyLoop((EventLoop) executor, this::halt);
@@ -120,7 +120,7 @@ public final class RealHost implements Host, Network, Closeable {
 
     /**
      * The event loops behind {@link #queryLoops}, for an HTTP server to share. Their channels come from
-     * {@link Transport}.
+     * {@link NettyTransport}.
      */
     public EventLoopGroup eventLoops() {
         return queries.group;

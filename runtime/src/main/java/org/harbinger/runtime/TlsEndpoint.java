@@ -63,7 +63,7 @@ final class TlsEndpoint implements Endpoint {
         }
         ChannelFuture bound = new ServerBootstrap()
                 .group(host.acceptor(), loops)
-                .channel(Transport.serverChannel())
+                .channel(NettyTransport.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(initializer(this::accept))
                 .bind(local)
@@ -158,7 +158,7 @@ final class TlsEndpoint implements Endpoint {
     private void connect(TlsConnection connection, NettyLoop loop, String hostPort) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.eventLoop())
-                .channel(Transport.socketChannel())
+                .channel(NettyTransport.socketChannel())
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(initializer(channel -> connection.attach(channel, credentials.dialling(), host.handshakes())));

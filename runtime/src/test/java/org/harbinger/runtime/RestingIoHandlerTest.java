@@ -16,11 +16,12 @@ import org.junit.jupiter.api.Test;
 class RestingIoHandlerTest {
     @Test
     void tasksTimersAndShutdownDoNotWaitForARestToEnd() throws Exception {
-        EventLoopGroup group = Transport.newEventLoops("resting", 1, Thread.NORM_PRIORITY, TimeUnit.HOURS.toNanos(1));
+        EventLoopGroup group =
+                NettyTransport.newEventLoops("resting", 1, Thread.NORM_PRIORITY, TimeUnit.HOURS.toNanos(1));
         EventLoop loop = group.next();
         InetSocketAddress address = (InetSocketAddress) new ServerBootstrap()
                 .group(group)
-                .channel(Transport.serverChannel())
+                .channel(NettyTransport.serverChannel())
                 .childHandler(new ChannelInboundHandlerAdapter() {
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object message) {

@@ -43,7 +43,7 @@ public final class Arrivals {
     }
 
     /** It only saves time, so a refusal is left for the load itself to meet and report. */
-    public void announce(Registry registry) {
+    public void announce(ClusterRegistry registry) {
         try {
             CompletableFuture.allOf(samples.entrySet().stream()
                             .filter(kind -> kind.getValue().sensors >= FEWEST_WORTH_TELLING)

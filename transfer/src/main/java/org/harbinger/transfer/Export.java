@@ -35,7 +35,7 @@ public final class Export {
     }
 
     /** Writes the {@code wanted} sensors, and says how many there were. */
-    public long run(Registry registry, Predicate<Sensor> wanted, Progress progress) throws IOException {
+    public long run(ClusterRegistry registry, Predicate<Sensor> wanted, Progress progress) throws IOException {
         Pages<Written> pages = new Pages<>(
                 registry::list,
                 page -> write(

@@ -74,7 +74,7 @@ public final class HistoryImport {
         }
     }
 
-    private final Registry registry;
+    private final ClusterRegistry registry;
     private final Options options;
     private final ImportReport report;
     private final Progress progress;
@@ -84,7 +84,7 @@ public final class HistoryImport {
     private long readings;
     private long sensors;
 
-    public HistoryImport(Registry registry, Options options, ImportReport report, Progress progress) {
+    public HistoryImport(ClusterRegistry registry, Options options, ImportReport report, Progress progress) {
         this.registry = registry;
         this.options = options;
         this.report = report;

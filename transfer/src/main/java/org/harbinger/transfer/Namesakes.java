@@ -18,7 +18,7 @@ final class Namesakes {
     private Namesakes() {}
 
     /** Refuses the whole file if most of a sample's registered ids are namesakes: the rest are then no safer. */
-    static void requireFew(List<SensorDraft> sample, Registry registry) {
+    static void requireFew(List<SensorDraft> sample, ClusterRegistry registry) {
         Map<String, Sensor> registered =
                 registry.find(sample.stream().map(SensorDraft::id).distinct().toList());
         List<String> taken = sample.stream()

@@ -15,7 +15,7 @@ import org.harbinger.wire.SensorState;
 import org.jspecify.annotations.Nullable;
 
 /** A running cluster's registry. */
-public record RemoteRegistry(Operator operator) implements Registry {
+public record RemoteRegistry(Operator operator) implements ClusterRegistry {
     /** This many of the longest ids fit in the body of one look-up. */
     private static final int LOOKUP_IDS = 5000;
 

@@ -59,7 +59,7 @@ public final class SensorImport {
 
     private record Placed(long line, SensorDraft draft) {}
 
-    private final Registry registry;
+    private final ClusterRegistry registry;
     private final Options options;
     private final ImportReport report;
     private final Progress progress;
@@ -76,7 +76,7 @@ public final class SensorImport {
     private long rows;
     private long copies;
 
-    public SensorImport(Registry registry, Options options, ImportReport report, Progress progress) {
+    public SensorImport(ClusterRegistry registry, Options options, ImportReport report, Progress progress) {
         this.registry = registry;
         this.options = options;
         this.report = report;

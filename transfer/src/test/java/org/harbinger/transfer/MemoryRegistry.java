@@ -18,7 +18,7 @@ import org.harbinger.wire.SensorState;
 import org.jspecify.annotations.Nullable;
 
 /** A registry in memory, which refuses the gateway {@code unknown} and notes the order of model uploads. */
-final class MemoryRegistry implements Registry {
+final class MemoryRegistry implements ClusterRegistry {
     private static final int PAGE = 7;
 
     final TreeMap<String, Sensor> sensors = new TreeMap<>();

@@ -47,7 +47,7 @@ public final class Planner {
     private final Valuation valuation;
     private final Errors errors;
     private final QualityLog log = new QualityLog();
-    private final Counts counts;
+    private final CountErrors counts;
     private final Sampler sampler;
     private final Study study;
     private final Waiting waiting;
@@ -73,7 +73,7 @@ public final class Planner {
         silences = new Silences(table);
         valuation = new Valuation(table, forecaster, search, demand, silences, prices);
         errors = new Errors(kind.family(), table, forecaster, search, demand, silences, valuation, prices);
-        counts = new Counts(table, search, errors);
+        counts = new CountErrors(table, search, errors);
         sampler = new Sampler(table, valuation, places);
         study = new Study(kind, table, search, demand, renewals, places, prices, rations, errors, counts, random);
         waiting = new Waiting(table, search, valuation, places, prices);

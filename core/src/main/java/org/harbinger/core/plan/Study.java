@@ -43,7 +43,7 @@ final class Study {
     private final Kind kind;
     private final SensorTable table;
     private final Errors errors;
-    private final Counts counts;
+    private final CountErrors counts;
     private final ShardSearch search;
     private final Demand demand;
     private final Renewals renewals;
@@ -67,7 +67,7 @@ final class Study {
             Prices prices,
             Rations rations,
             Errors errors,
-            Counts counts,
+            CountErrors counts,
             RandomGenerator random) {
         this.kind = kind;
         this.table = table;

@@ -104,7 +104,7 @@ record Census(Parts parts, Counts counts, double expectedMatches, Set<String> re
         /** Asks each shard which of some sensors it had at the change that its part showed. */
         private void findRows(List<String> ids, Parts parts, Consumer<Parts> found) {
             Round round = new Round(gathering, all -> found.accept(new Parts(all)));
-            for (Part part : parts.all()) {
+            for (ShardPart part : parts.all()) {
                 for (ShardRange range : Coordinator.rangesOf(query.kind(), part.fromCell(), part.toCell(), map)) {
                     gathering.fetchOnly(round, query, range, part.change(), ids);
                 }

@@ -201,7 +201,7 @@ public final class Coordinator {
     private CompletableFuture<ByteString> serve(ByteString message) {
         AskPart ask = Futures.parse(AskPart.parser(), message);
         if (ask.getSecondOpinion() && local.isStalled(ask.getGroup())) {
-            Part none = Part.without(Part.Standing.MISSING, ask.getFromCell(), ask.getToCell());
+            ShardPart none = ShardPart.without(ShardPart.Standing.MISSING, ask.getFromCell(), ask.getToCell());
             return CompletableFuture.completedFuture(
                     PartCodec.encode(none, clock.monotonicNanos()).toByteString());
         }

@@ -29,7 +29,7 @@ final class Gathering implements FairQueue.Step {
 
     /** One look at the shards, which may be taken again. */
     interface Look {
-        void take(Consumer<List<Part>> then);
+        void take(Consumer<List<ShardPart>> then);
     }
 
     /** The caller's handle. However it is completed, that gives up the query's place in the queue. */
@@ -114,9 +114,9 @@ final class Gathering implements FairQueue.Step {
     }
 
     /** Takes a look again and again, until no shard wants a sensor read or the wait is over, and passes on the last. */
-    void settle(Look look, Consumer<List<Part>> then) {
+    void settle(Look look, Consumer<List<ShardPart>> then) {
         look.take(parts -> {
-            for (Part part : parts) {
+            for (ShardPart part : parts) {
                 if (part.wantsReads()) {
                     waits = waits == null ? new Waits(this, coordinator, app) : waits;
                     waits.await(parts, () -> resume(again -> settle(again, then), look));
@@ -157,10 +157,10 @@ final class Gathering implements FairQueue.Step {
     }
 
     /** The parts of several ranges, which share the query's weight. With no weight, all are fetched afresh. */
-    void fetchAll(Query query, List<ShardRange> ranges, int rowLimit, float weight, Consumer<List<Part>> then) {
+    void fetchAll(Query query, List<ShardRange> ranges, int rowLimit, float weight, Consumer<List<ShardPart>> then) {
         Round round = new Round(this, then);
         for (ShardRange range : ranges) {
-            Part kept = weight > 0 ? finishedAt(range) : null;
+            ShardPart kept = weight > 0 ? finishedAt(range) : null;
             if (kept != null && kept.toCell() == range.toCell()) {
                 round.add(kept);
             } else {
@@ -189,7 +189,7 @@ final class Gathering implements FairQueue.Step {
         coordinator.fetcher().fetch(request, range.members(), round);
     }
 
-    private @Nullable Part finishedAt(ShardRange range) {
+    private @Nullable ShardPart finishedAt(ShardRange range) {
         return waits == null ? null : waits.finishedAt(range.fromCell());
     }
 

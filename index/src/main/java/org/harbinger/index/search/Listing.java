@@ -46,7 +46,7 @@ final class Listing {
     private final Gathering gathering;
     private final boolean inCellOrder;
     /** What nobody answered for in a narrower ring. Asking again would cost a timeout for each ring. */
-    private List<Part> lost = List.of();
+    private List<ShardPart> lost = List.of();
 
     Listing(Coordinator coordinator, Query query, Topology topology, Gathering gathering) {
         this.coordinator = coordinator;
@@ -101,7 +101,7 @@ final class Listing {
                 .setTotals(PartCodec.totals(census.counts(), census.expectedMatches()))
                 .setIncomplete(!census.complete())
                 .addAllUnlistedMovers(census.repeats());
-        for (Part part : census.parts().all()) {
+        for (ShardPart part : census.parts().all()) {
             if (part.counts().inScope() > 0) {
                 cursor.addPins(Pin.newBuilder()
                         .setFromCell(part.fromCell())
@@ -120,8 +120,8 @@ final class Listing {
                 pins.size() <= 2 * topology.shardsOf(query.kind()).size() + 16, "cursor", "names too many shards");
         int needed = inCellOrder ? pinsForOnePage(pins, cursor) : pins.size();
         Pin firstUnasked = needed < pins.size() ? pins.get(needed) : null;
-        Consumer<List<Part>> finish = all -> {
-            if (all.stream().anyMatch(part -> part.standing() == Part.Standing.EXPIRED)) {
+        Consumer<List<ShardPart>> finish = all -> {
+            if (all.stream().anyMatch(part -> part.standing() == ShardPart.Standing.EXPIRED)) {
                 throw query.cursor() == null
                         ? new Refusal(Refusal.Code.UNAVAILABLE, "a shard changed during the listing; try again")
                         : Cursors.expired();
@@ -137,7 +137,7 @@ final class Listing {
                 all -> gathering.inNextTurn(finish, all));
     }
 
-    private void fetchPage(Cursor cursor, List<Pin> pins, double ringSquareMeters, Consumer<List<Part>> then) {
+    private void fetchPage(Cursor cursor, List<Pin> pins, double ringSquareMeters, Consumer<List<ShardPart>> then) {
         PagePosition after = cursor.hasAfter() ? cursor.getAfter() : null;
         Query ring = narrowed(cursor.getAfter(), ringSquareMeters);
         Round round = new Round(gathering, all -> {
@@ -145,12 +145,12 @@ final class Listing {
                     .mapToLong(part -> (long) part.rows().size() + part.rowsLeft())
                     .sum();
             // A row beyond the page shows that the ring reached its end, and that there is another page.
-            if (ring.equals(query) || found > query.limit() || all.stream().anyMatch(Part::wantsReads)) {
+            if (ring.equals(query) || found > query.limit() || all.stream().anyMatch(ShardPart::wantsReads)) {
                 then.accept(all);
                 return;
             }
             lost = all.stream()
-                    .filter(part -> part.standing() == Part.Standing.MISSING)
+                    .filter(part -> part.standing() == ShardPart.Standing.MISSING)
                     .toList();
             fetchPage(cursor, pins, RING_GROWTH * ringSquareMeters, then);
         });
@@ -162,7 +162,7 @@ final class Listing {
             for (ShardRange range : Coordinator.rangesOf(
                     query.kind(), pin.getFromCell(), pin.getFromCell() + pin.getCells(), topology)) {
                 if (isLost(range)) {
-                    round.add(Part.without(Part.Standing.MISSING, range.fromCell(), range.toCell()));
+                    round.add(ShardPart.without(ShardPart.Standing.MISSING, range.fromCell(), range.toCell()));
                 } else {
                     gathering.fetch(round, ring, range, query.limit(), pin.getChange(), after, 0);
                 }

@@ -42,7 +42,7 @@ final class LocalParts {
     private final Clock clock;
     private final RecentRefusals refusals;
     private final Supplier<Topology> topology;
-    private final Shared<TotalsKey, Part> totals;
+    private final Shared<TotalsKey, ShardPart> totals;
 
     LocalParts(Replicas replicas, Clock clock, RecentRefusals refusals, Supplier<Topology> topology) {
         this.refusals = refusals;
@@ -54,7 +54,7 @@ final class LocalParts {
 
     /** Gets a part, or a failure, on the job's loop and never inside the call that asked for it. */
     interface Reader {
-        void take(Part part);
+        void take(ShardPart part);
 
         void fail(Throwable failure);
     }
@@ -98,18 +98,18 @@ final class LocalParts {
     }
 
     /** As {@link #read(Group, PartRequest, FairQueue.Job, Reader)}, for another server. */
-    CompletableFuture<Part> read(PartRequest request, FairQueue.Job job) {
+    CompletableFuture<ShardPart> read(PartRequest request, FairQueue.Job job) {
         Group group = replicas.local(request.group());
         return group == null
                 ? CompletableFuture.completedFuture(missing(request))
                 : later(reader -> read(group, request, job, reader));
     }
 
-    private static CompletableFuture<Part> later(Consumer<Reader> start) {
-        CompletableFuture<Part> result = new CompletableFuture<>();
+    private static CompletableFuture<ShardPart> later(Consumer<Reader> start) {
+        CompletableFuture<ShardPart> result = new CompletableFuture<>();
         start.accept(new Reader() {
             @Override
-            public void take(Part part) {
+            public void take(ShardPart part) {
                 result.complete(part);
             }
 
@@ -121,8 +121,8 @@ final class LocalParts {
         return result;
     }
 
-    private static Part missing(PartRequest request) {
-        return Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell());
+    private static ShardPart missing(PartRequest request) {
+        return ShardPart.without(ShardPart.Standing.MISSING, request.fromCell(), request.toCell());
     }
 
     /**
@@ -222,7 +222,7 @@ final class LocalParts {
                 followMap(contents);
                 maker = new PartMaker(request, contents, vouch, clock, refusals);
             }
-            Part part = maker.step(Objects.requireNonNullElse(group.leader(), ""));
+            ShardPart part = maker.step(Objects.requireNonNullElse(group.leader(), ""));
             int rows = part == null ? 0 : part.rows().size();
             machine.countWork(clock.monotonicNanos() - startedNanos, rows * USUAL_ROW_BYTES);
             if (!job.hold(part != null ? part.rows().heapBytes() : first ? maker.heapBytes() : 0)) {

@@ -22,10 +22,10 @@ record Page(Rows rows, @Nullable PagePosition last, int left) {
     }
 
     /** As {@link #first}, for parts whose rows are in order already, each part's before the next one's. */
-    static Page joined(List<Part> parts, int limit) {
+    static Page joined(List<ShardPart> parts, int limit) {
         Rows rows = new Rows(0);
         int left = 0;
-        for (Part part : parts) {
+        for (ShardPart part : parts) {
             Rows more = part.rows();
             int taken = Math.min(more.size(), limit - rows.size());
             left += more.size() - taken;

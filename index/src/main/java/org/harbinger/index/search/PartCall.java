@@ -10,7 +10,7 @@ import org.harbinger.index.search.wire.PartReply;
 import org.harbinger.runtime.FairQueue;
 
 /** Gets one part from another server. If none has it, that is a missing part: only overload fails the call. */
-final class PartCall extends ReplicaCall<Part> {
+final class PartCall extends ReplicaCall<ShardPart> {
     private static final long REPLY_MILLIS = 4_000;
 
     private final PartRequest request;
@@ -25,13 +25,13 @@ final class PartCall extends ReplicaCall<Part> {
         this.request = request;
     }
 
-    CompletableFuture<Part> send() {
+    CompletableFuture<ShardPart> send() {
         start(null);
         return result;
     }
 
     /** Waits only briefly for a better part than this: one replica's patience has been spent already. */
-    CompletableFuture<Part> sendAfter(Part unconfirmed) {
+    CompletableFuture<ShardPart> sendAfter(ShardPart unconfirmed) {
         start(unconfirmed);
         return result;
     }
@@ -46,9 +46,9 @@ final class PartCall extends ReplicaCall<Part> {
 
     @Override
     void read(ByteString reply, Attempt attempt) {
-        Part part = PartCodec.decode(Futures.parse(PartReply.parser(), reply), attempt.sentNanos());
-        boolean unconfirmed = part.standing() == Part.Standing.UNCONFIRMED;
-        if (part.standing() == Part.Standing.MISSING || (unconfirmed && wantsSecondOpinion())) {
+        ShardPart part = PartCodec.decode(Futures.parse(PartReply.parser(), reply), attempt.sentNanos());
+        boolean unconfirmed = part.standing() == ShardPart.Standing.UNCONFIRMED;
+        if (part.standing() == ShardPart.Standing.MISSING || (unconfirmed && wantsSecondOpinion())) {
             attempt.lacked("it has no current replica");
         } else {
             attempt.answered(part);
@@ -56,8 +56,8 @@ final class PartCall extends ReplicaCall<Part> {
     }
 
     @Override
-    protected boolean isWhole(Part part) {
-        return part.standing() != Part.Standing.UNCONFIRMED;
+    protected boolean isWhole(ShardPart part) {
+        return part.standing() != ShardPart.Standing.UNCONFIRMED;
     }
 
     @Override
@@ -65,7 +65,7 @@ final class PartCall extends ReplicaCall<Part> {
         if (refusal.code() == Refusal.Code.OVER_QUOTA || job.isClosed()) {
             result.completeExceptionally(Refusal.overloaded());
         } else {
-            result.complete(Part.without(Part.Standing.MISSING, request.fromCell(), request.toCell()));
+            result.complete(ShardPart.without(ShardPart.Standing.MISSING, request.fromCell(), request.toCell()));
         }
     }
 }

@@ -16,7 +16,7 @@ import org.harbinger.index.search.wire.PartReply;
 import org.harbinger.index.search.wire.QuerySpec;
 import org.harbinger.index.search.wire.Totals;
 
-/** Carries a {@link PartRequest} and its {@link Part} between servers. */
+/** Carries a {@link PartRequest} and its {@link ShardPart} between servers. */
 final class PartCodec {
     private PartCodec() {}
 
@@ -98,7 +98,7 @@ final class PartCodec {
     }
 
     /** A verified row travels with the life that it has left at {@code nowNanos}. */
-    static PartReply encode(Part part, long nowNanos) {
+    static PartReply encode(ShardPart part, long nowNanos) {
         return PartReply.newBuilder()
                 .setStanding(part.standing().ordinal())
                 .setFromCell(part.fromCell())
@@ -115,9 +115,9 @@ final class PartCodec {
     }
 
     /** That life counts from {@code askedAtNanos}, so the whole round trip is added to each reading's age. */
-    static Part decode(PartReply reply, long askedAtNanos) {
-        return new Part(
-                Part.Standing.values()[reply.getStanding()],
+    static ShardPart decode(PartReply reply, long askedAtNanos) {
+        return new ShardPart(
+                ShardPart.Standing.values()[reply.getStanding()],
                 reply.getFromCell(),
                 reply.getToCell(),
                 reply.getChange(),

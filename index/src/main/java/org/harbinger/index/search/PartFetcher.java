@@ -62,7 +62,7 @@ final class PartFetcher {
         }
 
         @Override
-        public void take(Part part) {
+        public void take(ShardPart part) {
             switch (part.standing()) {
                 case MISSING -> await(new PartCall(peers, request, servers, job).send());
                 case UNCONFIRMED -> await(new PartCall(peers, request, servers, job).sendAfter(part));
@@ -76,11 +76,11 @@ final class PartFetcher {
             round.gathering().fail(busy ? Refusal.overloaded() : Futures.cause(failure));
         }
 
-        private void await(CompletableFuture<Part> call) {
+        private void await(CompletableFuture<ShardPart> call) {
             round.gathering().await(call, this::finish);
         }
 
-        private void finish(Part part) {
+        private void finish(ShardPart part) {
             if (part.toCell() == request.toCell()) {
                 round.add(part);
             } else {
@@ -90,7 +90,7 @@ final class PartFetcher {
         }
 
         /** The map was stale: the shard has given part of its range away, and says to whom. */
-        private void followSplits(Part part) {
+        private void followSplits(ShardPart part) {
             if (part.toCell() > part.fromCell()) {
                 round.add(part);
             }
@@ -108,7 +108,7 @@ final class PartFetcher {
                 }
             }
             if (cell < request.toCell()) {
-                round.add(Part.without(Part.Standing.MISSING, cell, request.toCell()));
+                round.add(ShardPart.without(ShardPart.Standing.MISSING, cell, request.toCell()));
             }
         }
     }

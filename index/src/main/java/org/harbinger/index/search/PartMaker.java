@@ -24,7 +24,7 @@ import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one {@link Part} from one replica's contents, on one thread. A large scope takes several steps, since forecasts
+ * Makes one {@link ShardPart} from one replica's contents, on one thread. A large scope takes several steps, since forecasts
  * that have all run out take tens of milliseconds to make again.
  */
 final class PartMaker {
@@ -65,11 +65,11 @@ final class PartMaker {
 
     /** Does the next step, and gives the part if that was the last. Take the first at once. */
     @Nullable
-    Part step(String leader) {
+    ShardPart step(String leader) {
         if (forecast < 0) {
-            Part.Standing lack = begin();
+            ShardPart.Standing lack = begin();
             if (lack != null) {
-                return Part.without(lack, request.fromCell(), request.toCell());
+                return ShardPart.without(lack, request.fromCell(), request.toCell());
             }
         }
         int end = Math.min(scope.size(), forecast + FORECASTS_A_STEP);
@@ -94,15 +94,15 @@ final class PartMaker {
     }
 
     /** Finds the scope, or says why this replica cannot. */
-    private Part.@Nullable Standing begin() {
+    private ShardPart.@Nullable Standing begin() {
         long fromCell = request.fromCell();
         toCell = Math.clamp(contents.toCell(), fromCell, request.toCell());
         change = isPinned() ? request.asOfChange() : table.change();
         if (fromCell < contents.fromCell() || (isPinned() && change > table.change() && vouch == null)) {
-            return Part.Standing.MISSING;
+            return ShardPart.Standing.MISSING;
         }
         if (isPinned() && (change < contents.oldestChange() || change > table.change())) {
-            return Part.Standing.EXPIRED;
+            return ShardPart.Standing.EXPIRED;
         }
         nowMillis = clock.wallMillis();
         scope.forgetRefusals();
@@ -116,7 +116,7 @@ final class PartMaker {
         return request.asOfChange() != PartRequest.NOW && toCell > request.fromCell();
     }
 
-    private Part finish(String leader) {
+    private ShardPart finish(String leader) {
         AskReads wants = vouch == null ? AskReads.getDefaultInstance() : plan();
         // A part that wants reads will be asked for again. Only a ranking uses its rows meanwhile.
         boolean needsRows = wants.getReadsCount() == 0 || query.mode() == Mode.TOP;
@@ -131,8 +131,8 @@ final class PartMaker {
             rows = page.rows();
             rowsLeft = page.left();
         }
-        return new Part(
-                vouch == null ? Part.Standing.UNCONFIRMED : Part.Standing.CURRENT,
+        return new ShardPart(
+                vouch == null ? ShardPart.Standing.UNCONFIRMED : ShardPart.Standing.CURRENT,
                 request.fromCell(),
                 toCell,
                 change,

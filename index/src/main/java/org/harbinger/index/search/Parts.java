@@ -15,10 +15,10 @@ import org.harbinger.index.shard.wire.Mover;
 import org.harbinger.index.shard.wire.Step;
 
 /** The parts of one round, taken together. */
-record Parts(List<Part> all) {
+record Parts(List<ShardPart> all) {
     boolean complete() {
-        for (Part part : all) {
-            if (part.standing() != Part.Standing.CURRENT) {
+        for (ShardPart part : all) {
+            if (part.standing() != ShardPart.Standing.CURRENT) {
                 return false;
             }
         }
@@ -31,7 +31,7 @@ record Parts(List<Part> all) {
             return List.of();
         }
         return all.stream()
-                .filter(part -> part.standing() != Part.Standing.CURRENT)
+                .filter(part -> part.standing() != ShardPart.Standing.CURRENT)
                 .map(part -> Cells.bounds(area, part.fromCell(), part.toCell()))
                 .toList();
     }
@@ -39,15 +39,15 @@ record Parts(List<Part> all) {
     /** These parts, with each that is not current taken as missing. */
     Parts currentOnly() {
         return new Parts(all.stream()
-                .map(part -> part.standing() == Part.Standing.CURRENT
+                .map(part -> part.standing() == ShardPart.Standing.CURRENT
                         ? part
-                        : Part.without(Part.Standing.MISSING, part.fromCell(), part.toCell()))
+                        : ShardPart.without(ShardPart.Standing.MISSING, part.fromCell(), part.toCell()))
                 .toList());
     }
 
     Counts counts() {
         Counts sum = Counts.NONE;
-        for (Part part : all) {
+        for (ShardPart part : all) {
             sum = sum.plus(part.counts());
         }
         return sum;
@@ -55,7 +55,7 @@ record Parts(List<Part> all) {
 
     double expectedMatches() {
         double sum = 0;
-        for (Part part : all) {
+        for (ShardPart part : all) {
             sum += part.expectedMatches();
         }
         return sum;
@@ -63,7 +63,7 @@ record Parts(List<Part> all) {
 
     int rowsLeft() {
         int sum = 0;
-        for (Part part : all) {
+        for (ShardPart part : all) {
             sum += part.rowsLeft();
         }
         return sum;
@@ -75,7 +75,7 @@ record Parts(List<Part> all) {
             return all.getFirst().rows();
         }
         int size = 0;
-        for (Part part : all) {
+        for (ShardPart part : all) {
             size += part.rows().size();
         }
         Rows merged = SpareRows.take(size);
@@ -113,7 +113,7 @@ record Parts(List<Part> all) {
             return doubts;
         }
         Map<String, Long> present = new HashMap<>();
-        for (Part part : all) {
+        for (ShardPart part : all) {
             for (Mover mover : part.movers()) {
                 if (mover.getStep() == Step.STEP_ARRIVED && mover.getChange() <= part.change()) {
                     present.merge(mover.getId(), mover.getVersion(), Math::max);
@@ -121,7 +121,7 @@ record Parts(List<Part> all) {
             }
         }
         Shape shape = new Shape(area);
-        for (Part part : all) {
+        for (ShardPart part : all) {
             for (Mover mover : part.movers()) {
                 boolean belongs = mover.getStep() == Step.STEP_ARRIVED
                         || (mover.hasDestination()

@@ -37,7 +37,7 @@ final class Ranking {
         gathering.settle(this::look, this::finish);
     }
 
-    private void finish(List<Part> all) {
+    private void finish(List<ShardPart> all) {
         Parts parts = new Parts(all);
         Rows rows = best(all);
         gathering.finish(coordinator.answer(
@@ -49,7 +49,7 @@ final class Ranking {
                 null));
     }
 
-    private void look(Consumer<List<Part>> then) {
+    private void look(Consumer<List<ShardPart>> then) {
         if (!(query.area() instanceof Area.Circle circle)) {
             gathering.fetchAll(query, Coordinator.rangesOf(query, topology), query.limit(), 1, then);
             return;
@@ -79,7 +79,7 @@ final class Ranking {
     }
 
     /** The first {@code limit} rows by rank, each id once. */
-    private Rows best(List<Part> parts) {
+    private Rows best(List<ShardPart> parts) {
         Rows all = new Parts(parts).rows();
         if (parts.size() == 1) {
             return all;

@@ -10,16 +10,16 @@ import java.util.function.Consumer;
  * the query's loop.
  */
 final class Round {
-    private static final Comparator<Part> BY_CELL = Comparator.comparingLong(Part::fromCell);
+    private static final Comparator<ShardPart> BY_CELL = Comparator.comparingLong(ShardPart::fromCell);
 
     private final Gathering gathering;
-    private final Consumer<List<Part>> then;
-    private final List<Part> parts = new ArrayList<>(2);
+    private final Consumer<List<ShardPart>> then;
+    private final List<ShardPart> parts = new ArrayList<>(2);
     /** Whoever opens the round counts as one, so that it cannot end before all has been asked for. */
     private int awaited = 1;
 
     /** {@code then} gets the parts in order of cell, once {@link #done} has been called for each who was awaited. */
-    Round(Gathering gathering, Consumer<List<Part>> then) {
+    Round(Gathering gathering, Consumer<List<ShardPart>> then) {
         this.gathering = gathering;
         this.then = then;
     }
@@ -32,7 +32,7 @@ final class Round {
         awaited++;
     }
 
-    void add(Part part) {
+    void add(ShardPart part) {
         parts.add(part);
     }
 

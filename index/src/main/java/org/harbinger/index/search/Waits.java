@@ -24,7 +24,7 @@ final class Waits {
     private final int asker;
     private final Map<String, Reason> refused = new HashMap<>();
     /** Parts of earlier rounds that had nothing to wait for, and so have counted the demand, by their first cell. */
-    private final Map<Long, Part> finished = new HashMap<>();
+    private final Map<Long, ShardPart> finished = new HashMap<>();
 
     // Of the wait under way.
     private int unanswered;
@@ -44,15 +44,15 @@ final class Waits {
     }
 
     @Nullable
-    Part finishedAt(long fromCell) {
+    ShardPart finishedAt(long fromCell) {
         return finished.get(fromCell);
     }
 
     /** Waits for the reads that some parts want, and then has the query look again. */
-    void await(List<Part> parts, Runnable lookAgain) {
+    void await(List<ShardPart> parts, Runnable lookAgain) {
         boolean inTime = gathering.waitLeftMillis() > 0;
         anyRead = false;
-        for (Part part : parts) {
+        for (ShardPart part : parts) {
             if (part.wantsReads() && inTime) {
                 unanswered++;
                 parking.park(new Parking.Parked(
@@ -62,7 +62,7 @@ final class Waits {
                                 goOn(lookAgain);
                             }
                         }));
-            } else if (part.standing() == Part.Standing.CURRENT && !part.wantsReads()) {
+            } else if (part.standing() == ShardPart.Standing.CURRENT && !part.wantsReads()) {
                 finished.put(part.fromCell(), part);
             }
         }
@@ -72,7 +72,7 @@ final class Waits {
     }
 
     /** A leader that cannot be reached reads nothing. */
-    private void hear(Part part, @Nullable ReadsReply reply) {
+    private void hear(ShardPart part, @Nullable ReadsReply reply) {
         List<WantedRead> wanted = part.wants().getReadsList();
         if (reply == null) {
             wanted.forEach(read -> refused.put(read.getId(), Reason.SHARD_UNAVAILABLE));
@@ -107,8 +107,8 @@ final class Waits {
     }
 
     /** Gives the leader's reason to each unchecked sensor that it would not read. */
-    void explain(Part part) {
-        if (refused.isEmpty() || part.standing() != Part.Standing.CURRENT) {
+    void explain(ShardPart part) {
+        if (refused.isEmpty() || part.standing() != ShardPart.Standing.CURRENT) {
             return;
         }
         Rows rows = part.rows();

@@ -14,12 +14,12 @@ final class Feed {
     /** How many updates there were, and at what rate. */
     record Fed(long updates, double perS) {}
 
-    private final Readings readings;
+    private final ReadingStream readings;
     private final Map<String, Finder> finders;
     private final CompletableFuture<Fed> fed = new CompletableFuture<>();
     private volatile boolean stopping;
 
-    Feed(Readings readings, Map<String, Finder> finders) {
+    Feed(ReadingStream readings, Map<String, Finder> finders) {
         this.readings = readings;
         this.finders = finders;
     }

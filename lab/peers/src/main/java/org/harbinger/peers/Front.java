@@ -58,7 +58,7 @@ final class Front implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Readings readings = city.readings();
+        ReadingStream readings = city.readings();
         Map<String, Finder> finders = load(readings);
         System.gc(); // Loading is not measured, so neither is clearing up after it.
         Feed feed = new Feed(readings, finders);
@@ -86,7 +86,7 @@ final class Front implements Callable<Integer> {
         return 0;
     }
 
-    private Map<String, Finder> load(Readings readings) throws Exception {
+    private Map<String, Finder> load(ReadingStream readings) throws Exception {
         Map<String, Finder> finders = new HashMap<>();
         for (var ofKind : readings.allAfter(0).entrySet()) {
             int kind = readings.world().scenario().kinds().indexOf(ofKind.getKey());

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 /** The two processes that {@code lab/peers/run} starts for each peer. */
 @Command(
         name = "peers",
-        subcommands = {Front.class, Measure.class})
+        subcommands = {Front.class, PeerRun.class})
 public final class Peers {
     private Peers() {}
 
@@ -34,8 +34,8 @@ public final class Peers {
         @Nullable
         Path tracesFolder;
 
-        Readings readings() {
-            return new Readings(World.load(Scenario.read(file).withEvents(List.of()), tracesFolder));
+        ReadingStream readings() {
+            return new ReadingStream(World.load(Scenario.read(file).withEvents(List.of()), tracesFolder));
         }
     }
 }

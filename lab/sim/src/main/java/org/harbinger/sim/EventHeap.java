@@ -10,7 +10,7 @@ final class EventHeap {
     private static final int FAN_OUT = 4;
 
     private long[] timesNanos = new long[256];
-    private Event[] events = new Event[256];
+    private PendingTask[] events = new PendingTask[256];
     private int size;
     private long arrivals;
 
@@ -19,7 +19,7 @@ final class EventHeap {
         return size == 0 ? Long.MAX_VALUE : timesNanos[0];
     }
 
-    void add(long timeNanos, Event event) {
+    void add(long timeNanos, PendingTask event) {
         if (size == events.length) {
             timesNanos = Arrays.copyOf(timesNanos, size * 2);
             events = Arrays.copyOf(events, size * 2);
@@ -34,8 +34,8 @@ final class EventHeap {
     }
 
     /** Removes the earliest event. The heap must not be empty. */
-    Event remove() {
-        Event earliest = events[0];
+    PendingTask remove() {
+        PendingTask earliest = events[0];
         int last = --size;
         int hole = 0;
         for (int first = 1; first < last; first = hole * FAN_OUT + 1) {

@@ -54,7 +54,10 @@ final class SimEndpoint implements Endpoint {
         SimEndpoint listener = network.lastListenerAt(hostPort);
         if (listener == null) {
             host.nextLoop()
-                    .add(network.drawArrivalNanos(host.machine()), Event.Cause.FRAME, () -> unreachable(hostPort));
+                    .add(
+                            network.drawArrivalNanos(host.machine()),
+                            PendingTask.Cause.FRAME,
+                            () -> unreachable(hostPort));
             return null;
         }
         SimLink link = new SimLink(this, listener);

@@ -34,7 +34,7 @@ final class SimHost implements Host, Clock, Network {
     private final SimLoop backgroundLoop;
     private final Disk disk;
     private final List<SimEndpoint> endpoints = new ArrayList<>();
-    private final List<Event> backlog = new ArrayList<>();
+    private final List<PendingTask> backlog = new ArrayList<>();
     private final List<Runnable> heldSends = new ArrayList<>();
 
     private State state = State.RUNNING;
@@ -135,8 +135,8 @@ final class SimHost implements Host, Clock, Network {
     }
 
     /** Whether {@code event} may run now. A paused process keeps it for later. */
-    boolean admit(Event event) {
-        if (state == State.PAUSED && (event.cause != Event.Cause.FRAME || backlogFrames++ < MAX_BACKLOG_FRAMES)) {
+    boolean admit(PendingTask event) {
+        if (state == State.PAUSED && (event.cause != PendingTask.Cause.FRAME || backlogFrames++ < MAX_BACKLOG_FRAMES)) {
             backlog.add(event);
         }
         long earlyNanos = Math.max(
@@ -194,7 +194,7 @@ final class SimHost implements Host, Clock, Network {
     }
 
     void inBackgroundAt(long timeNanos, Runnable task) {
-        backgroundLoop.add(timeNanos, Event.Cause.TASK, task);
+        backgroundLoop.add(timeNanos, PendingTask.Cause.TASK, task);
     }
 
     /** The loop for a new connection: each in turn. */

@@ -48,14 +48,14 @@ final class SimLink implements Peer {
     }
 
     void deliverAt(long timeNanos, byte[] frame) {
-        recipientLoop.add(timeNanos, Event.Cause.FRAME, () -> to.receive(reverse, frame));
+        recipientLoop.add(timeNanos, PendingTask.Cause.FRAME, () -> to.receive(reverse, frame));
     }
 
     /** Tells the dialler that the listener has closed, if a packet can still get from the one to the other. */
     void reset() {
         if (recipient().isPowered() && network().carries(recipient(), sender())) {
             long timeNanos = Math.max(reverse.lastArrivalNanos, network().drawArrivalNanos(recipient()));
-            reverse.recipientLoop.add(timeNanos, Event.Cause.FRAME, () -> from.unreachable(to.address()));
+            reverse.recipientLoop.add(timeNanos, PendingTask.Cause.FRAME, () -> from.unreachable(to.address()));
         }
     }
 

@@ -25,14 +25,14 @@ final class SimLoop implements Loop {
     public void execute(Runnable task) {
         lastTaskNanos =
                 Math.max(lastTaskNanos, simulation.nowNanos() + host.machine().drawLagNanos());
-        add(lastTaskNanos, Event.Cause.TASK, task);
+        add(lastTaskNanos, PendingTask.Cause.TASK, task);
     }
 
     @Override
     public Cancellable schedule(long delayNanos, Runnable task) {
         long trueDelayNanos = host.machine().clock().trueNanosFor(Math.clamp(delayNanos, 0, MAX_DELAY_NANOS));
-        Event timer =
-                add(simulation.nowNanos() + trueDelayNanos + host.machine().drawLagNanos(), Event.Cause.TIMER, task);
+        PendingTask timer = add(
+                simulation.nowNanos() + trueDelayNanos + host.machine().drawLagNanos(), PendingTask.Cause.TIMER, task);
         timer.dueAwakeNanos = host.machine().clock().awakeNanos() + trueDelayNanos;
         return timer;
     }
@@ -42,8 +42,8 @@ final class SimLoop implements Loop {
         return simulation.isRunning(this);
     }
 
-    Event add(long timeNanos, Event.Cause cause, Runnable task) {
-        Event event = new Event(this, cause, task);
+    PendingTask add(long timeNanos, PendingTask.Cause cause, Runnable task) {
+        PendingTask event = new PendingTask(this, cause, task);
         simulation.enqueue(timeNanos, event);
         return event;
     }

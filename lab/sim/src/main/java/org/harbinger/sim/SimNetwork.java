@@ -23,7 +23,7 @@ public final class SimNetwork {
         boolean isolated;
 
         @Nullable
-        Conditions conditions;
+        NetworkConditions conditions;
     }
 
     private final Simulation simulation;
@@ -33,7 +33,7 @@ public final class SimNetwork {
     /** The last endpoint at each address, kept after it closes to tell a refusal from silence. */
     private final Map<String, SimEndpoint> listeners = new HashMap<>();
 
-    private Conditions usualConditions = Conditions.CALM;
+    private NetworkConditions usualConditions = NetworkConditions.CALM;
     private int nextFreePort = 40_000;
     private long fingerprint;
     private double packetLoss;
@@ -45,12 +45,12 @@ public final class SimNetwork {
     }
 
     /** Sets the conditions for every machine that has none of its own. */
-    public void setConditions(Conditions conditions) {
+    public void setConditions(NetworkConditions conditions) {
         usualConditions = conditions;
     }
 
     /** Sets the conditions for the frames that {@code from} sends; null returns it to the usual ones. */
-    public void setConditions(Machine from, @Nullable Conditions conditions) {
+    public void setConditions(Machine from, @Nullable NetworkConditions conditions) {
         uplink(from).conditions = conditions;
     }
 
@@ -83,7 +83,7 @@ public final class SimNetwork {
     public void heal() {
         uplinks.clear();
         packetLoss = 0;
-        usualConditions = Conditions.CALM;
+        usualConditions = NetworkConditions.CALM;
     }
 
     public long bytesSent() {
@@ -120,7 +120,7 @@ public final class SimNetwork {
     void carry(SimLink link, byte[] frame) {
         fingerprint = (fingerprint * 31 + simulation.nowNanos()) * 31 + Arrays.hashCode(frame);
         bytesSent += frame.length;
-        Conditions conditions = conditionsOf(link.sender());
+        NetworkConditions conditions = conditionsOf(link.sender());
         if (!carries(link.sender(), link.recipient()) || happens(conditions.loss())) {
             return;
         }
@@ -140,14 +140,14 @@ public final class SimNetwork {
     }
 
     long drawArrivalNanos(Machine from) {
-        Conditions conditions = conditionsOf(from);
+        NetworkConditions conditions = conditionsOf(from);
         return simulation.nowNanos()
                 + conditions.delay().toNanos()
                 + random.nextLong(conditions.jitter().toNanos() + 1);
     }
 
-    private Conditions conditionsOf(Machine machine) {
-        Conditions own = uplink(machine).conditions;
+    private NetworkConditions conditionsOf(Machine machine) {
+        NetworkConditions own = uplink(machine).conditions;
         return own == null ? usualConditions : own;
     }
 

@@ -29,7 +29,7 @@ public final class Simulation {
     private final SplittableRandom random;
     private final SimNetwork network;
     private final SimHost observer;
-    private final ArrayDeque<Event> due = new ArrayDeque<>();
+    private final ArrayDeque<PendingTask> due = new ArrayDeque<>();
     private final EventHeap future = new EventHeap();
 
     private Consumer<Halt> onHalt = halt -> {
@@ -147,7 +147,7 @@ public final class Simulation {
         return true;
     }
 
-    private void run(Event event) {
+    private void run(PendingTask event) {
         Runnable task = event.task;
         SimHost host = event.loop.host();
         if (task == null || !host.admit(event)) {
@@ -184,7 +184,7 @@ public final class Simulation {
         unreportedHalt = halt;
     }
 
-    void enqueue(long timeNanos, Event event) {
+    void enqueue(long timeNanos, PendingTask event) {
         if (timeNanos <= nowNanos) {
             due.addLast(event);
         } else {
@@ -193,7 +193,7 @@ public final class Simulation {
     }
 
     /** Puts {@code overdue}, in its order, ahead of all other events. */
-    void enqueueFirst(List<Event> overdue) {
+    void enqueueFirst(List<PendingTask> overdue) {
         overdue.reversed().forEach(due::addFirst);
     }
 

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class SimNetworkTest {
     private static final Duration MILLI = Duration.ofMillis(1);
-    private static final Conditions ROUGH = new Conditions(MILLI, MILLI, 0.1, 0.1, 0.1, MILLI.multipliedBy(50));
+    private static final NetworkConditions ROUGH =
+            new NetworkConditions(MILLI, MILLI, 0.1, 0.1, 0.1, MILLI.multipliedBy(50));
 
     /** A dialler that sends numbers to a listener that echoes them. */
     private static final class Pair implements Receiver {

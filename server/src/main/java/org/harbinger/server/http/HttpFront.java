@@ -34,8 +34,8 @@ import org.harbinger.api.Refusal;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.NettyLoop;
+import org.harbinger.runtime.NettyTransport;
 import org.harbinger.runtime.RealHost;
-import org.harbinger.runtime.Transport;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,8 +74,8 @@ public final class HttpFront implements AutoCloseable {
     private final Guard guard;
     private final Observer observer;
     private final Map<Loop, HttpLane> lanes = new HashMap<>();
-    private final EventLoopGroup acceptor = Transport.newEventLoops("http-accept", 1);
-    private final EventLoopGroup reserveLoop = Transport.newEventLoops("http-reserve", 1);
+    private final EventLoopGroup acceptor = NettyTransport.newEventLoops("http-accept", 1);
+    private final EventLoopGroup reserveLoop = NettyTransport.newEventLoops("http-reserve", 1);
     private final HttpLane reserve;
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
@@ -114,7 +114,7 @@ public final class HttpFront implements AutoCloseable {
     int listen(HostPort address, @Nullable SslContext tls, int maxConnections) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(acceptor, reserveLoop)
-                .channel(Transport.serverChannel())
+                .channel(NettyTransport.serverChannel())
                 .option(ChannelOption.SO_BACKLOG, 4096)
                 .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
                 .handler(new Door(channels, maxConnections))

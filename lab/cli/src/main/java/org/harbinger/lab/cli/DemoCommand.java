@@ -7,9 +7,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.harbinger.field.world.World;
+import org.harbinger.lab.trial.ClusterLayout;
 import org.harbinger.lab.trial.Demo;
 import org.harbinger.lab.trial.Folders;
-import org.harbinger.lab.trial.Layout;
 import org.harbinger.lab.trial.LocalCluster;
 import org.harbinger.server.ClusterFolder;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +60,8 @@ final class DemoCommand implements Callable<Integer> {
         worldOptions.file = scenario == null ? Demo.builtInScenario(folder) : scenario;
         worldOptions.tracesFolder = traces;
         boolean fewCores = Runtime.getRuntime().availableProcessors() <= servers + 1;
-        List<String> jvmOptions = fewCores ? Layout.QUICK_START : List.of();
-        Layout layout = new Layout(
+        List<String> jvmOptions = fewCores ? ClusterLayout.QUICK_START : List.of();
+        ClusterLayout layout = new ClusterLayout(
                 folder,
                 LabMain.class.getName(),
                 worldOptions.arguments(),

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.report.Report;
+import org.harbinger.lab.trial.ClusterLayout;
 import org.harbinger.lab.trial.Folders;
-import org.harbinger.lab.trial.Layout;
 import org.harbinger.lab.trial.Spell;
 import org.harbinger.lab.trial.Trial;
 import org.harbinger.server.ClusterFolder;
@@ -79,7 +79,7 @@ final class TrialCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Trial.Options options = loadOptions.options(queriesWhileLoading, risingRate);
         List<Spell> later = spells.stream().map(Spell::parse).toList();
-        Layout layout = new Layout(
+        ClusterLayout layout = new ClusterLayout(
                 folder, LabMain.class.getName(), worldOptions.arguments(), servers, 0, pins, jvmOptions, indexOptions);
         World world = loadOptions.applyTo(worldOptions.world());
         try (var _ = Folders.lock(folder)) {

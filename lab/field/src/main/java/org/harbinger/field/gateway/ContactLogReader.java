@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import org.harbinger.field.world.City;
-import org.harbinger.field.world.Contact.Outcome;
+import org.harbinger.field.world.ContactOutcome.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** Streams one file of the contact log, even while it is being written. For one thread. */

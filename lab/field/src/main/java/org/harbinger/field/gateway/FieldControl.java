@@ -7,12 +7,12 @@ import org.harbinger.field.world.Timeline;
 
 /** The commands by which a lab steers a field process, one to a line. lab/field/README.md lists them. */
 public final class FieldControl {
-    private final Field field;
+    private final SensorField field;
     private final City city;
     private final Map<String, FieldGateway> gateways;
 
     /** Controls a field and the gateways, by id, that this process runs. */
-    public FieldControl(Field field, City city, Map<String, FieldGateway> gateways) {
+    public FieldControl(SensorField field, City city, Map<String, FieldGateway> gateways) {
         this.field = field;
         this.city = city;
         this.gateways = gateways;

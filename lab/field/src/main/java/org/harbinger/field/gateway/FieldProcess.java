@@ -18,13 +18,13 @@ public final class FieldProcess implements AutoCloseable {
     private final Map<String, FieldGateway> gateways = new LinkedHashMap<>();
     private final ContactLog log;
     private final OfferLog offers;
-    private final Field field;
+    private final SensorField field;
     private final FieldControl control;
 
     private FieldProcess(World world, Timeline timeline, ContactLog log, OfferLog offers, Host host) {
         this.offers = offers;
         this.log = log;
-        this.field = new Field(
+        this.field = new SensorField(
                 world, timeline, host.clock()::wallMillis, log, host.loops().getFirst());
         field.onOffer(offers);
         this.control = new FieldControl(field, world.city(), gateways);

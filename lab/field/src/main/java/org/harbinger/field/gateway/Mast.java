@@ -3,7 +3,7 @@ package org.harbinger.field.gateway;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.harbinger.field.world.City;
-import org.harbinger.field.world.Contact;
+import org.harbinger.field.world.ContactOutcome;
 import org.harbinger.field.world.Device;
 import org.harbinger.field.world.World;
 import org.harbinger.protocol.Radio;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The radio of one boot of one gateway. It hears no report while it is over its capacity. */
 final class Mast implements Radio {
-    private final Field field;
+    private final SensorField field;
     private final World world;
     private final int gateway;
     private final Loop loop;
@@ -22,7 +22,7 @@ final class Mast implements Radio {
     private volatile @Nullable Listener listener;
     private double busyUntilMillis = Double.NEGATIVE_INFINITY;
 
-    Mast(Field field, World world, int gateway, Loop loop) {
+    Mast(SensorField field, World world, int gateway, Loop loop) {
         this.field = field;
         this.world = world;
         this.gateway = gateway;
@@ -58,7 +58,7 @@ final class Mast implements Radio {
             return;
         }
         takeAirtime(true);
-        Contact contact = field.probe(gateway, sensor, seq);
+        ContactOutcome contact = field.probe(gateway, sensor, seq);
         Device device = arm == null ? null : field.device(sensor);
         Hold hold = arm == null
                 ? Hold.UNKNOWN
@@ -87,7 +87,7 @@ final class Mast implements Radio {
     }
 
     /** A gateway that is paused hears it later, and one that is dead never. */
-    void hear(int sensor, long seq, Contact report, long ageMillis, Consumer<Boolean> answer) {
+    void hear(int sensor, long seq, ContactOutcome report, long ageMillis, Consumer<Boolean> answer) {
         Listener reports = listener;
         if (reports != null) {
             loop.schedule(

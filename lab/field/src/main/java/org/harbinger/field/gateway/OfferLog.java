@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** The probes that gateways were asked for, as a CSV file. Each gateway's rows are in order of time. Thread-safe. */
-public final class OfferLog implements Field.OfferListener, Closeable {
+public final class OfferLog implements SensorField.OfferListener, Closeable {
     public static final String FOLDER = "offers";
 
     private static final String HEADER = "time_ms,gateway_number";
@@ -26,7 +26,7 @@ public final class OfferLog implements Field.OfferListener, Closeable {
     }
 
     /** Reads every whole row. A field that was killed leaves its last one cut short. */
-    public static void play(Path file, Field.OfferListener listener) throws IOException {
+    public static void play(Path file, SensorField.OfferListener listener) throws IOException {
         try (BufferedReader in =
                 new BufferedReader(new InputStreamReader(ContactLogReader.open(file), StandardCharsets.UTF_8))) {
             for (String line = in.readLine(); line != null; line = in.readLine()) {

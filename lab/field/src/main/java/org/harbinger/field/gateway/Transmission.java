@@ -1,6 +1,6 @@
 package org.harbinger.field.gateway;
 
-import org.harbinger.field.world.Contact;
+import org.harbinger.field.world.ContactOutcome;
 
 /**
  * One row of the contact log. Gateways and sensors go by their numbers in the city.
@@ -9,4 +9,5 @@ import org.harbinger.field.world.Contact;
  * @param seq the number that the probe carried
  * @param value what the reply carried, or NaN if none arrived
  */
-public record Transmission(long unixMillis, int gateway, int sensor, Contact.Outcome outcome, long seq, double value) {}
+public record Transmission(
+        long unixMillis, int gateway, int sensor, ContactOutcome.Outcome outcome, long seq, double value) {}

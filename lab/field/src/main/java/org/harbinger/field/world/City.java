@@ -25,7 +25,7 @@ public final class City {
     private final Luck luck;
     private final Luck devices;
     private final Density density;
-    private final Districts districts;
+    private final GatewayAreas districts;
     private final float[] east;
     private final float[] north;
     private final byte[] kinds;
@@ -51,7 +51,7 @@ public final class City {
             north[sensor] = point.north();
             kinds[sensor] = drawKind(random.nextDouble());
         }
-        this.districts = new Districts(east, north, initialSensors(), gateways());
+        this.districts = new GatewayAreas(east, north, initialSensors(), gateways());
         SplittableRandom placing = luck.about("places").stream(0, 0);
         this.places = Stream.generate(() -> spot(density.draw(placing)))
                 .limit(scenario.city().places())

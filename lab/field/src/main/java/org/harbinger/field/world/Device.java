@@ -3,7 +3,7 @@ package org.harbinger.field.world;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.harbinger.field.scenario.Scenario;
-import org.harbinger.field.world.Contact.Outcome;
+import org.harbinger.field.world.ContactOutcome.Outcome;
 import org.harbinger.protocol.Radio.Hold;
 import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Arming;
@@ -34,7 +34,7 @@ public final class Device {
     @FunctionalInterface
     public interface Uplink {
         /** Takes every transmission, lost or not; a repeat says how old its value is. {@code answer} gets true to acknowledge one that is heard, and false to reject it. */
-        void send(int sensor, long seq, Contact report, long ageMillis, Consumer<Boolean> answer);
+        void send(int sensor, long seq, ContactOutcome report, long ageMillis, Consumer<Boolean> answer);
     }
 
     private final World world;
@@ -74,7 +74,7 @@ public final class Device {
     }
 
     /** Takes the arm that a probe carried, if the probe arrived. It starts to report after {@link #watch}. */
-    public synchronized Hold take(Arm arm, long probeSeq, Contact probe, Uplink way) {
+    public synchronized Hold take(Arm arm, long probeSeq, ContactOutcome probe, Uplink way) {
         if (!probe.outcome().reachedSensor()) {
             return Hold.UNKNOWN;
         }
@@ -164,14 +164,14 @@ public final class Device {
 
     private void transmit(long nowMillis) {
         spentUntilMillis = Math.max(spentUntilMillis, nowMillis - burst * gapMillis) + gapMillis;
-        Contact fate = world.radio().report(sensor, nowMillis);
-        Contact report = switch (fate.outcome()) {
-            case REQUEST_LOST, SILENT -> new Contact(Outcome.REPORT_LOST, Double.NaN, 0);
-            case GARBLED -> new Contact(Outcome.REPORT_GARBLED, fate.value(), fate.delayMillis());
+        ContactOutcome fate = world.radio().report(sensor, nowMillis);
+        ContactOutcome report = switch (fate.outcome()) {
+            case REQUEST_LOST, SILENT -> new ContactOutcome(Outcome.REPORT_LOST, Double.NaN, 0);
+            case GARBLED -> new ContactOutcome(Outcome.REPORT_GARBLED, fate.value(), fate.delayMillis());
             case REPLY_LOST ->
-                new Contact(Outcome.REPORT, sentValue, (int)
+                new ContactOutcome(Outcome.REPORT, sentValue, (int)
                         world.scenario().radio().medianMillis());
-            default -> new Contact(Outcome.REPORT, sentValue, fate.delayMillis());
+            default -> new ContactOutcome(Outcome.REPORT, sentValue, fate.delayMillis());
         };
         long ackWaitMillis =
                 (long) LEAST_ACK_WAIT_MILLIS + Math.floorMod(31L * sensor + seq, LEAST_ACK_WAIT_MILLIS / 2);

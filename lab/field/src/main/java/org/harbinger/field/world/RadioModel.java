@@ -2,7 +2,7 @@ package org.harbinger.field.world;
 
 import java.util.SplittableRandom;
 import org.harbinger.field.scenario.Scenario;
-import org.harbinger.field.world.Contact.Outcome;
+import org.harbinger.field.world.ContactOutcome.Outcome;
 
 /** The radio between gateways and sensors. It has no state: a contact's fate depends on the seed, sensor and time. */
 public final class RadioModel {
@@ -32,33 +32,33 @@ public final class RadioModel {
     }
 
     /** Transmits to a sensor. It takes its reading when the request arrives, even if the reply is then held up. */
-    public Contact contact(int sensor, long timeMillis) {
+    public ContactOutcome contact(int sensor, long timeMillis) {
         return draw(sensor, timeMillis, luck.stream(sensor, timeMillis));
     }
 
     /** The fate of a report, in a probe's terms: the report is the request, and its acknowledgement the reply. */
-    Contact report(int sensor, long timeMillis) {
+    ContactOutcome report(int sensor, long timeMillis) {
         return draw(sensor, timeMillis, luck.stream(~sensor, timeMillis));
     }
 
-    private Contact draw(int sensor, long timeMillis, SplittableRandom random) {
+    private ContactOutcome draw(int sensor, long timeMillis, SplittableRandom random) {
         double latency = spec.medianMillis() * StrictMath.exp(sigma * random.nextGaussian());
         int delayMillis = (int) Math.clamp(latency, 1, LONGEST_DELAY_MILLIS);
         double value = truth.value(sensor, timeMillis + delayMillis / 2);
         if (Double.isNaN(value)) {
-            return new Contact(Outcome.SILENT, value, timeoutMillis);
+            return new ContactOutcome(Outcome.SILENT, value, timeoutMillis);
         }
         if (random.nextDouble() < spec.loss()) {
             Outcome lost = random.nextBoolean() ? Outcome.REQUEST_LOST : Outcome.REPLY_LOST;
-            return new Contact(lost, Double.NaN, timeoutMillis);
+            return new ContactOutcome(lost, Double.NaN, timeoutMillis);
         }
         if (random.nextDouble() < LATE_SHARE) {
             delayMillis = Math.max(delayMillis, random.nextInt(4_500, 8_000));
         }
         if (random.nextDouble() < GARBLED_SHARE) {
-            return new Contact(Outcome.GARBLED, Contact.GARBLED_VALUE, delayMillis);
+            return new ContactOutcome(Outcome.GARBLED, ContactOutcome.GARBLED_VALUE, delayMillis);
         }
-        return new Contact(
+        return new ContactOutcome(
                 random.nextDouble() < RESTART_SHARE ? Outcome.RESTARTED : Outcome.READING, value, delayMillis);
     }
 }

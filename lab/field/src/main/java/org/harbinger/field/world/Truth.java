@@ -152,8 +152,8 @@ public final class Truth {
      * warm-up. It takes time in proportion to the trace's changes, not to the polls. The history is cut short where it
      * would reach back to a stretch that any copy of the trace replays while being measured.
      */
-    public void history(int sensor, History out) {
-        long period = History.POLL_PERIOD_MILLIS;
+    public void history(int sensor, PolledHistory out) {
+        long period = PolledHistory.POLL_PERIOD_MILLIS;
         long lastPoll = historyEndMillis - (long) (polls.unit(sensor, 1) * (double) period);
         out.reset(lastPoll);
         Trace source = copies.source(sensor);

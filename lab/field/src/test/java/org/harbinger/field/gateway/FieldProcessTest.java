@@ -14,7 +14,7 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.field.Scenarios;
-import org.harbinger.field.world.Contact;
+import org.harbinger.field.world.ContactOutcome;
 import org.harbinger.field.world.World;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
@@ -115,7 +115,7 @@ class FieldProcessTest {
             Files.writeString(logFile(), "17,g1,s3,reading,4,1", StandardOpenOption.APPEND);
             assertThat(log.next()).isNull();
             Files.writeString(logFile(), "2.5\n", StandardOpenOption.APPEND);
-            assertThat(log.next()).isEqualTo(new Transmission(17, 1, 3, Contact.Outcome.READING, 4, 12.5));
+            assertThat(log.next()).isEqualTo(new Transmission(17, 1, 3, ContactOutcome.Outcome.READING, 4, 12.5));
         }
     }
 

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.harbinger.field.Scenarios;
 import org.harbinger.field.scenario.Scenario;
-import org.harbinger.field.world.History;
+import org.harbinger.field.world.PolledHistory;
 import org.harbinger.field.world.Truth;
 import org.harbinger.field.world.World;
 import org.junit.jupiter.api.Test;
@@ -76,7 +76,7 @@ class TraceReaderTest {
     @Test
     void historyOfAShortTraceStopsShortOfTheMeasuredDay() throws IOException {
         Truth truth = calendar(8);
-        History history = new History();
+        PolledHistory history = new PolledHistory();
         truth.history(0, history);
 
         assertThat(history.rows()).isGreaterThan(5 * 24);

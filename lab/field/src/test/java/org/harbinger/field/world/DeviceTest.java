@@ -21,7 +21,7 @@ class DeviceTest implements Device.Timers {
 
     private record Task(long atMillis, long order, Runnable action) {}
 
-    private record Sent(long atMillis, long seq, Contact report) {}
+    private record Sent(long atMillis, long seq, ContactOutcome report) {}
 
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::atMillis).thenComparingLong(Task::order));
@@ -69,10 +69,10 @@ class DeviceTest implements Device.Timers {
         device.take(
                 terms.addEdges(1).setMostReports(63).setBurst(3).build(),
                 100,
-                new Contact(Contact.Outcome.READING, WORLD.truth().value(bay, 0), 1),
+                new ContactOutcome(ContactOutcome.Outcome.READING, WORLD.truth().value(bay, 0), 1),
                 (_, seq, report, _, reply) -> {
                     sent.add(new Sent(nowMillis, seq, report));
-                    if (answer != null && report.outcome() != Contact.Outcome.REPORT_LOST) {
+                    if (answer != null && report.outcome() != ContactOutcome.Outcome.REPORT_LOST) {
                         after(1, () -> reply.accept(answer));
                     }
                 });

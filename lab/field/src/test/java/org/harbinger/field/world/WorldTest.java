@@ -76,14 +76,14 @@ class WorldTest {
     void historyIsWhatALosslessPollSees() {
         Scenario lossless = Scenario.parse(Scenarios.SMALL.replace("loss: 0.03", "loss: 0"), "lossless");
         Truth truth = new Truth(lossless, CITY, WORLD.traces());
-        History history = new History();
+        PolledHistory history = new PolledHistory();
         for (int sensor = 0; sensor < 100; sensor++) {
             truth.history(sensor, history);
             assertThat(history.rows() == 0).isEqualTo(truth.isDead(sensor));
             assertThat(history.endMillis()).isLessThanOrEqualTo(-Scenario.WARM_UP_MILLIS);
             for (int row = 0; row < history.rows(); row++) {
                 long until = row + 1 < history.rows() ? history.timeMillis(row + 1) : history.endMillis() + 1;
-                for (long t = history.timeMillis(row); t < until; t += History.POLL_PERIOD_MILLIS) {
+                for (long t = history.timeMillis(row); t < until; t += PolledHistory.POLL_PERIOD_MILLIS) {
                     assertThat(Double.compare(truth.value(sensor, t), history.value(row)))
                             .isZero();
                 }
@@ -130,20 +130,21 @@ class WorldTest {
 
     @Test
     void theRadioHasTheScenariosLatencyAndLoss() {
-        List<Contact> contacts = IntStream.range(0, 200_000)
+        List<ContactOutcome> contacts = IntStream.range(0, 200_000)
                 .mapToObj(i -> WORLD.radio().contact(i % 5000, i))
-                .filter(contact -> contact.outcome() != Contact.Outcome.SILENT)
+                .filter(contact -> contact.outcome() != ContactOutcome.Outcome.SILENT)
                 .toList();
-        Map<Contact.Outcome, Long> outcomes = contacts.stream().collect(groupingBy(Contact::outcome, counting()));
+        Map<ContactOutcome.Outcome, Long> outcomes =
+                contacts.stream().collect(groupingBy(ContactOutcome::outcome, counting()));
         int[] delays = contacts.stream()
                 .filter(c -> c.outcome().isAnswered())
-                .mapToInt(Contact::delayMillis)
+                .mapToInt(ContactOutcome::delayMillis)
                 .sorted()
                 .toArray();
 
         assertThat(outcomes).hasSize(5);
-        assertThat(outcomes.get(Contact.Outcome.REQUEST_LOST)).isCloseTo(3_000, withinPercentage(8));
-        assertThat(outcomes.get(Contact.Outcome.REPLY_LOST)).isCloseTo(3_000, withinPercentage(8));
+        assertThat(outcomes.get(ContactOutcome.Outcome.REQUEST_LOST)).isCloseTo(3_000, withinPercentage(8));
+        assertThat(outcomes.get(ContactOutcome.Outcome.REPLY_LOST)).isCloseTo(3_000, withinPercentage(8));
         assertThat(delays[delays.length / 2]).isCloseTo(120, withinPercentage(3));
         assertThat(delays[delays.length * 99 / 100]).isCloseTo(900, withinPercentage(12));
         assertThat(delays[delays.length - 100]).isGreaterThan(4_500);

@@ -14,16 +14,16 @@ class DemandCacheRule extends Rule {
 
     private final Past past;
     private final float price;
-    private final Demand waiting;
-    private final Demand notWaiting;
+    private final RecentRates waiting;
+    private final RecentRates notWaiting;
     private final long[] fullAtMillis;
 
     DemandCacheRule(Reader reader, Past past, double price) {
         super(reader);
         this.past = past;
         this.price = (float) price;
-        this.waiting = new Demand(reader.world());
-        this.notWaiting = new Demand(reader.world());
+        this.waiting = new RecentRates(reader.world());
+        this.notWaiting = new RecentRates(reader.world());
         this.fullAtMillis = new long[reader.sensors()];
         Sweep.start(reader.world(), this::readAheadIfWorthIt);
     }

@@ -8,13 +8,13 @@ package org.harbinger.lab.baseline;
 final class DemandPollRule extends Rule {
     private final Past past;
     private final double price;
-    private final Demand crossingDemand;
+    private final RecentRates crossingDemand;
 
     DemandPollRule(Reader reader, Past past, double price) {
         super(reader);
         this.past = past;
         this.price = price;
-        this.crossingDemand = new Demand(reader.world());
+        this.crossingDemand = new RecentRates(reader.world());
         Sweep.start(reader.world(), this::pollIfDue);
     }
 

@@ -10,14 +10,14 @@ final class OracleRule extends Rule {
     private static final long GLANCE_MILLIS = 2_000;
 
     private final float leastDemand;
-    private final Demand demand;
+    private final RecentRates demand;
     private final double[] seen;
     private final long[] seenAtMillis;
 
     OracleRule(Reader reader, double leastDemandPerSecond) {
         super(reader);
         this.leastDemand = (float) leastDemandPerSecond;
-        this.demand = new Demand(reader.world());
+        this.demand = new RecentRates(reader.world());
         this.seen = new double[reader.sensors()];
         this.seenAtMillis = new long[reader.sensors()];
     }

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import org.harbinger.api.Range;
-import org.harbinger.field.world.History;
+import org.harbinger.field.world.PolledHistory;
 import org.harbinger.lab.harness.Surroundings;
 
 /** What the baselines learn from the same history that the product gets. */
@@ -97,15 +97,15 @@ final class Past {
         return shares;
     }
 
-    private void forEach(ObjIntConsumer<History> action) {
-        History history = new History();
+    private void forEach(ObjIntConsumer<PolledHistory> action) {
+        PolledHistory history = new PolledHistory();
         for (int sensor = 0; sensor < sensors; sensor++) {
             world.history(sensor, history);
             action.accept(history, sensor);
         }
     }
 
-    private static long endOf(History history, int row) {
+    private static long endOf(PolledHistory history, int row) {
         return row + 1 < history.rows() ? history.timeMillis(row + 1) : history.endMillis();
     }
 

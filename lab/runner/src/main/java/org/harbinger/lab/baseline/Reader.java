@@ -9,7 +9,7 @@ import java.util.function.ToDoubleFunction;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
-import org.harbinger.field.world.History;
+import org.harbinger.field.world.PolledHistory;
 import org.harbinger.lab.harness.Surroundings;
 
 /**
@@ -18,7 +18,7 @@ import org.harbinger.lab.harness.Surroundings;
  */
 final class Reader {
     /** The steady gap between contacts that stays within the budget. */
-    static final long PACE_MILLIS = History.POLL_PERIOD_MILLIS;
+    static final long PACE_MILLIS = PolledHistory.POLL_PERIOD_MILLIS;
 
     private static final int BUDGET = Sensor.MAX_READS_PER_HOUR;
     private static final int GUARDED_HOUR_SECONDS = 3_605;
@@ -34,7 +34,7 @@ final class Reader {
     private final int[] misses;
     private final boolean[] inFlight;
     private final boolean[] arming;
-    private final Arms arms;
+    private final BelievedArms arms;
     private IntPredicate wantsArm = _ -> false;
     private long longestBackOffMillis = LONGEST_BACK_OFF_MILLIS;
     private final int[] contacts;
@@ -56,7 +56,7 @@ final class Reader {
         misses = new int[sensors];
         inFlight = new boolean[sensors];
         arming = new boolean[sensors];
-        arms = new Arms(world);
+        arms = new BelievedArms(world);
         contacts = new int[sensors];
         freeAtSeconds = new int[sensors * BUDGET];
         weakGapMillis = world.sensors().stream()
@@ -84,7 +84,7 @@ final class Reader {
         longestBackOffMillis = (long) (factor * LONGEST_BACK_OFF_MILLIS);
     }
 
-    Arms arms() {
+    BelievedArms arms() {
         return arms;
     }
 
@@ -124,7 +124,8 @@ final class Reader {
         if ((withArm || arms.sharesBudget(sensor))
                 && nowSecond
                         < freeAtSeconds[
-                                sensor * BUDGET + Math.floorMod(contacts[sensor] - Arms.READS_AN_HOUR, BUDGET)]) {
+                                sensor * BUDGET
+                                        + Math.floorMod(contacts[sensor] - BelievedArms.READS_AN_HOUR, BUDGET)]) {
             return false;
         }
         freeAtSeconds[oldest] = nowSecond + GUARDED_HOUR_SECONDS;

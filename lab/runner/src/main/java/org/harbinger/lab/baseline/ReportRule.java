@@ -11,14 +11,14 @@ final class ReportRule extends DemandCacheRule {
     private static final double PRICE_OF_A_RETRY = 0.1;
 
     private final float level;
-    private final Demand demand;
+    private final RecentRates demand;
 
     /** {@code level} is in queries a second, each counted by the sensor's share of it. At 0, every sensor is armed. */
     ReportRule(Reader reader, Past past, double price, double level) {
         super(reader, past, price);
         reader.stretchBackOff(Math.max(1, Math.sqrt(Math.sqrt(price / PRICE_OF_A_RETRY))));
         this.level = (float) level;
-        this.demand = new Demand(reader.world());
+        this.demand = new RecentRates(reader.world());
         reader.armWhere(this::wantsArm);
         Sweep.start(reader.world(), this::armIfWanted);
     }

@@ -6,7 +6,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.lab.harness.Policy;
-import org.harbinger.lab.harness.Reply;
+import org.harbinger.lab.harness.PolicyAnswer;
 
 /**
  * Answers queries by a {@link Rule}. A query that may wait does so while any sensor that it needs is being read, by
@@ -31,7 +31,7 @@ final class RulePolicy implements Policy {
     }
 
     @Override
-    public void ask(Query query, Reply reply) {
+    public void ask(Query query, PolicyAnswer reply) {
         if (rule.heedsQueries() || readsForAge || reply.isScored()) {
             Rule.Need need = need(query);
             rule.noteDemand(need);
@@ -59,7 +59,7 @@ final class RulePolicy implements Policy {
     }
 
     /** Expects {@link #needed} to hold this query's sensors. */
-    private void answerOrWait(Query query, Reply reply, long deadlineMillis) {
+    private void answerOrWait(Query query, PolicyAnswer reply, long deadlineMillis) {
         boolean top = query.mode() == Mode.TOP;
         long leftMillis = deadlineMillis - rule.nowMillis();
         // The wait of a listing changes no read, so it matters only if the answer is scored.

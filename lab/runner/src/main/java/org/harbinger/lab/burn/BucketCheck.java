@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.evidence.LoggedContact;
 
 /**
  * Holds each sensor's probes to the bucket behind the hourly limit: three at once, then one an interval. Probes and
@@ -26,14 +26,14 @@ final class BucketCheck {
     private final List<String> overdrafts = new ArrayList<>();
 
     /** Takes each sensor's contacts in order of time. */
-    void check(Contact contact) {
+    void check(LoggedContact contact) {
         if (!contact.isReport()) {
             charge(probes, PROBES_AT_ONCE, contact);
         }
         charge(contacts, CONTACTS_AT_ONCE, contact);
     }
 
-    private void charge(Map<Integer, Long> fullAtMillis, int atOnce, Contact contact) {
+    private void charge(Map<Integer, Long> fullAtMillis, int atOnce, LoggedContact contact) {
         long mostDebtMillis = (atOnce - 1) * INTERVAL_MILLIS;
         long nowMillis = contact.timeMillis();
         long debtMillis = Math.max(0, fullAtMillis.getOrDefault(contact.sensor(), nowMillis) - nowMillis);

@@ -10,8 +10,8 @@ import java.util.random.RandomGenerator;
 import org.harbinger.lab.replay.Rig;
 import org.harbinger.lab.replay.SimServer;
 import org.harbinger.lab.replay.Station;
-import org.harbinger.sim.Conditions;
 import org.harbinger.sim.Machine;
+import org.harbinger.sim.NetworkConditions;
 import org.harbinger.sim.SimClock;
 import org.harbinger.sim.SimDisk;
 import org.harbinger.sim.SimNetwork;
@@ -120,11 +120,11 @@ final class Chaos {
     }
 
     private Harm roughen(Machine machine) {
-        Conditions rough = new Conditions(
+        NetworkConditions rough = new NetworkConditions(
                 drawMillis(1, 200), drawMillis(1, 500), drawShare(), drawShare(), drawShare(), drawMillis(5, 20_000));
         if (random.nextBoolean()) {
             network.setConditions(rough);
-            return new Harm("all " + rough, () -> network.setConditions(Conditions.CALM));
+            return new Harm("all " + rough, () -> network.setConditions(NetworkConditions.CALM));
         }
         network.setConditions(machine, rough);
         return new Harm(machine + " " + rough, () -> network.setConditions(machine, null));

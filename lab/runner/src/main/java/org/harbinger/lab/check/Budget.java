@@ -1,7 +1,7 @@
 package org.harbinger.lab.check;
 
 import java.util.BitSet;
-import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Sensors;
 
@@ -22,7 +22,7 @@ final class Budget {
         this.recent = recent;
     }
 
-    void check(Contact contact) {
+    void check(LoggedContact contact) {
         findings.countCase();
         int inHour = recent.add(contact);
         mostInAnyHour = Math.max(mostInAnyHour, inHour);

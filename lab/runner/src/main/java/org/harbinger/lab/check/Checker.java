@@ -2,10 +2,10 @@ package org.harbinger.lab.check;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.harbinger.lab.evidence.Contact;
-import org.harbinger.lab.evidence.Exchange;
-import org.harbinger.lab.evidence.Page;
+import org.harbinger.lab.evidence.LoggedContact;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.ReadBack;
+import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
 
@@ -39,20 +39,20 @@ public final class Checker {
         monotonic = new Monotonic(roster.sensors(), readings, startMillis);
     }
 
-    public void contact(Contact contact) {
+    public void contact(LoggedContact contact) {
         readings.add(contact);
         budget.check(contact);
         monotonic.check(contact);
     }
 
-    public void exchange(Exchange exchange) {
+    public void exchange(QueryRecord exchange) {
         againstContacts(exchange);
         byItself(exchange);
     }
 
     /** The checks that join an answer's readings to the contact log. They look at no other row. */
-    public void againstContacts(Exchange exchange) {
-        for (Page page : exchange.pages()) {
+    public void againstContacts(QueryRecord exchange) {
+        for (ReceivedPage page : exchange.pages()) {
             int[] indexes = roster.resolve(page.answer().rows());
             freshness.check(exchange.request().query().range(), page, indexes);
             monotonic.checkReadings(page, indexes);
@@ -60,9 +60,9 @@ public final class Checker {
     }
 
     /** The checks that need only the writes, and the client's other answers. */
-    public void byItself(Exchange exchange) {
+    public void byItself(QueryRecord exchange) {
         List<int[]> sensors = new ArrayList<>();
-        for (Page page : exchange.pages()) {
+        for (ReceivedPage page : exchange.pages()) {
             sensors.add(roster.resolve(page.answer().rows()));
             if (exchange.request().sampled()) {
                 monotonic.checkOrder(exchange.request().client(), page, sensors.getLast());

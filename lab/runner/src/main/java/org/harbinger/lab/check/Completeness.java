@@ -7,8 +7,8 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.Members;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ final class Completeness {
     }
 
     /** {@code sensors} has the sensor of each row, for each page. */
-    void check(Exchange exchange, List<int[]> sensors) {
+    void check(QueryRecord exchange, List<int[]> sensors) {
         if (exchange.pages().isEmpty()) {
             return;
         }
@@ -49,7 +49,7 @@ final class Completeness {
         }
     }
 
-    private @Nullable String faultInRows(Exchange exchange, List<int[]> sensors) {
+    private @Nullable String faultInRows(QueryRecord exchange, List<int[]> sensors) {
         Members members = scope(exchange, 0);
         int[] certain = members.certain();
         allowed.clear();
@@ -82,7 +82,7 @@ final class Completeness {
         return null;
     }
 
-    private @Nullable String faultInTotals(Exchange exchange) {
+    private @Nullable String faultInTotals(QueryRecord exchange) {
         Answer first = exchange.pages().getFirst().answer();
         if (first.complete() && !first.missing().isEmpty()) {
             return "the answer calls itself complete, and names a missing area";
@@ -99,7 +99,7 @@ final class Completeness {
         return fits || !first.complete() ? null : "in_scope is " + counts.inScope() + ", not " + least + " to " + most;
     }
 
-    private BitSet inMissingAreas(Exchange exchange) {
+    private BitSet inMissingAreas(QueryRecord exchange) {
         BitSet inside = new BitSet();
         String kind = exchange.request().query().kind();
         exchange.pages().stream()
@@ -111,11 +111,11 @@ final class Completeness {
         return inside;
     }
 
-    private static boolean isComplete(Exchange exchange) {
+    private static boolean isComplete(QueryRecord exchange) {
         return exchange.pages().stream().allMatch(page -> page.answer().complete());
     }
 
-    private Members scope(Exchange exchange, long slackMillis) {
+    private Members scope(QueryRecord exchange, long slackMillis) {
         Query query = exchange.request().query();
         long fromMillis = exchange.askedMillis() - slackMillis;
         return roster.scope(query.kind(), query.area(), fromMillis, exchange.endedMillis());

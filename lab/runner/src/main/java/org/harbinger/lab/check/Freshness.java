@@ -3,8 +3,8 @@ package org.harbinger.lab.check;
 import org.harbinger.api.Label;
 import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
-import org.harbinger.lab.evidence.Contact;
-import org.harbinger.lab.evidence.Page;
+import org.harbinger.lab.evidence.LoggedContact;
+import org.harbinger.lab.evidence.ReceivedPage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +27,12 @@ final class Freshness {
         this.readings = readings;
     }
 
-    void check(Range range, Page page, int[] sensors) {
+    void check(Range range, ReceivedPage page, int[] sensors) {
         Rows rows = page.answer().rows();
         for (int row = 0; row < sensors.length; row++) {
             if (rows.label(row) == Label.VERIFIED_MATCH) {
                 findings.countCase();
-                Contact contact = sensors[row] < 0 ? null : readings.find(sensors[row], rows.seq(row));
+                LoggedContact contact = sensors[row] < 0 ? null : readings.find(sensors[row], rows.seq(row));
                 String fault = faultIn(range, page, row, contact);
                 if (fault != null) {
                     String entry = rows.id(row) + " #" + rows.seq(row);
@@ -42,7 +42,7 @@ final class Freshness {
         }
     }
 
-    private @Nullable String faultIn(Range range, Page page, int row, @Nullable Contact contact) {
+    private @Nullable String faultIn(Range range, ReceivedPage page, int row, @Nullable LoggedContact contact) {
         double shown = page.answer().rows().value(row);
         if (contact == null) {
             return "is not in the contact log";

@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import org.harbinger.api.Rows;
-import org.harbinger.lab.evidence.Contact;
-import org.harbinger.lab.evidence.Page;
+import org.harbinger.lab.evidence.LoggedContact;
+import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Sensors;
 
 /**
@@ -41,9 +41,9 @@ final class Monotonic {
         heard = new Order();
     }
 
-    void check(Contact contact) {
+    void check(LoggedContact contact) {
         boolean inOrder = contact.isReport() || probes.add(contact);
-        if (inOrder && contact.sort() != Contact.Sort.UNHEARD_PROBE) {
+        if (inOrder && contact.sort() != LoggedContact.Sort.UNHEARD_PROBE) {
             heard.add(contact);
         }
     }
@@ -55,7 +55,7 @@ final class Monotonic {
         private final BitSet reported = new BitSet();
 
         /** Returns whether the contact's number fits its time. */
-        boolean add(Contact contact) {
+        boolean add(LoggedContact contact) {
             int sensor = contact.sensor();
             long lastSeq = lastSeqs[sensor];
             long laterByMillis = contact.timeMillis() - lastMillis[sensor];
@@ -78,11 +78,11 @@ final class Monotonic {
     }
 
     /** Checks the readings of a page against the contact log. */
-    void checkReadings(Page page, int[] indexes) {
+    void checkReadings(ReceivedPage page, int[] indexes) {
         Rows rows = page.answer().rows();
         for (int row = 0; row < indexes.length; row++) {
             if (indexes[row] >= 0 && rows.hasReading(row)) {
-                Contact contact = readings.find(indexes[row], rows.seq(row));
+                LoggedContact contact = readings.find(indexes[row], rows.seq(row));
                 if (contact == null || !ReadingBook.agrees(contact, rows.value(row))) {
                     String shown = rows.id(row) + " shows " + rows.reading(row);
                     findings.violation(() -> shown + " at " + page.sentMillis() + ", and the log has " + contact);
@@ -92,7 +92,7 @@ final class Monotonic {
     }
 
     /** Checks a page against the client's marks, and raises them. */
-    void checkOrder(int client, Page page, int[] indexes) {
+    void checkOrder(int client, ReceivedPage page, int[] indexes) {
         Marks marks =
                 clients.computeIfAbsent(client, _ -> new Marks(new Int2LongOpenHashMap(), new Int2LongOpenHashMap()));
         Rows rows = page.answer().rows();
@@ -133,7 +133,7 @@ final class Monotonic {
         return seqs.getLong((int) (mark >>> 32));
     }
 
-    private boolean arrivedBefore(long mark, Page page) {
+    private boolean arrivedBefore(long mark, ReceivedPage page) {
         return originMillis + (int) mark < page.askedMillis();
     }
 

@@ -31,12 +31,12 @@ public final class Comparison {
         this.poll = Objects.requireNonNull(tuned.get(Baseline.POLL));
         tuned.forEach((baseline, runs) -> baselines.put(
                 baseline, standing(baseline.label(), baseline.knob().name(), runs.curves())));
-        Map<String, Curve> own = new LinkedHashMap<>();
+        Map<String, TuningCurve> own = new LinkedHashMap<>();
         for (String kind : poll.curves().keySet()) {
             double contacts = report.contacts().perSensorHourByKind().getOrDefault(kind, 0.0);
             own.put(
                     kind,
-                    new Curve(List.of(Point.of(
+                    new TuningCurve(List.of(Point.of(
                             0,
                             0,
                             contacts,
@@ -78,7 +78,7 @@ public final class Comparison {
 
     /** For each kind, the cheapest rival that passes the gate. {@code poll} always does. */
     private Standing bestBaseline() {
-        Map<String, Curve> best = new LinkedHashMap<>();
+        Map<String, TuningCurve> best = new LinkedHashMap<>();
         for (String kind : poll.curves().keySet()) {
             Point cheapest = baselines.entrySet().stream()
                     .filter(entry -> entry.getKey().isRival())
@@ -86,12 +86,12 @@ public final class Comparison {
                     .filter(Point::passes)
                     .min(Comparator.comparingDouble(Point::contacts))
                     .orElseThrow();
-            best.put(kind, new Curve(List.of(cheapest)));
+            best.put(kind, new TuningCurve(List.of(cheapest)));
         }
         return standing("best baseline", "none", best);
     }
 
-    private Standing standing(String name, String knob, Map<String, Curve> curves) {
+    private Standing standing(String name, String knob, Map<String, TuningCurve> curves) {
         return Standing.of(name, knob, curves, poll.result());
     }
 

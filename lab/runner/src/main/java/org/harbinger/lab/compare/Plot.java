@@ -101,7 +101,7 @@ final class Plot {
 
     private void curves(String kind) {
         for (int i = 0; i < policies.size(); i++) {
-            Curve curve = Objects.requireNonNull(policies.get(i).curves().get(kind));
+            TuningCurve curve = Objects.requireNonNull(policies.get(i).curves().get(kind));
             String line = curve.points().stream()
                     .sorted(Comparator.comparingDouble(Point::setting))
                     .map(point -> String.format(Locale.ROOT, "%.1f,%.1f", x(point.contacts()), y(point.strain())))

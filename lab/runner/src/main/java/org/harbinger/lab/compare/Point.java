@@ -1,7 +1,7 @@
 package org.harbinger.lab.compare;
 
 import java.util.List;
-import org.harbinger.lab.score.Errors;
+import org.harbinger.lab.score.ErrorSums;
 import org.harbinger.lab.score.Limit;
 
 /**
@@ -23,7 +23,7 @@ public record Point(
         boolean passes) {
 
     /** A run too short to judge can still be tuned; the gates of the report then say that it has not passed. */
-    static Point of(double setting, double level, double contacts, Errors errors, List<Limit> limits) {
+    static Point of(double setting, double level, double contacts, ErrorSums errors, List<Limit> limits) {
         return new Point(
                 setting,
                 level,

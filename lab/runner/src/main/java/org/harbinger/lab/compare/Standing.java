@@ -12,10 +12,10 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param contacts for each sensor-hour of the whole city, with each kind at its best run
  */
-record Standing(String name, String knob, Map<String, Curve> curves, double contacts) {
+record Standing(String name, String knob, Map<String, TuningCurve> curves, double contacts) {
 
     /** Weighs the kinds by their sensor-hours in {@code weights}. */
-    static Standing of(String name, String knob, Map<String, Curve> curves, Result weights) {
+    static Standing of(String name, String knob, Map<String, TuningCurve> curves, Result weights) {
         double contacts = 0;
         double sensorHours = 0;
         for (Map.Entry<String, Result.Cost> kind : weights.costs().entrySet()) {

@@ -22,7 +22,7 @@ final class Tuner {
 
     private Tuner() {}
 
-    static Curve tune(Knob knob, DoubleFunction<Point> run) {
+    static TuningCurve tune(Knob knob, DoubleFunction<Point> run) {
         List<Point> points = new ArrayList<>();
         Point passed = null;
         Point failed = null;
@@ -45,7 +45,7 @@ final class Tuner {
                 break;
             }
         }
-        return new Curve(points);
+        return new TuningCurve(points);
     }
 
     /** Steps a little past where the gate seems to be, by between a hundredth and a third of the knob's span. */

@@ -48,7 +48,7 @@ public final class Tuning {
      * @param curves its runs for each kind
      * @param result the best run of each kind, pooled
      */
-    public record Tuned(Map<String, Curve> curves, Result result) {}
+    public record Tuned(Map<String, TuningCurve> curves, Result result) {}
 
     /** Starts the runs of {@code poll}, which every other is judged by. {@code progress} gets a line for each run. */
     public Tuning(Baselines baselines, @Nullable Path cacheFolder, Executor executor, Consumer<String> progress) {
@@ -108,7 +108,7 @@ public final class Tuning {
     private Tuned tune(Baseline baseline, String kind, double level, Result poll) {
         Map<Point, Result> results = new HashMap<>();
         DoubleFunction<Result> runs = cache.runs(baseline, kind, level, poll);
-        Curve curve = Tuner.tune(baseline.knob(), setting -> {
+        TuningCurve curve = Tuner.tune(baseline.knob(), setting -> {
             Result result = runs.apply(setting);
             Point point = Point.of(
                     setting,
@@ -147,11 +147,11 @@ public final class Tuning {
     private static Tuned cheaper(String kind, Tuned first, Tuned second) {
         Point firsts = Objects.requireNonNull(first.curves().get(kind)).best();
         Point seconds = Objects.requireNonNull(second.curves().get(kind)).best();
-        return new Curve(List.of(firsts, seconds)).best().equals(firsts) ? first : second;
+        return new TuningCurve(List.of(firsts, seconds)).best().equals(firsts) ? first : second;
     }
 
     private static Tuned pool(Tuned first, Tuned second) {
-        Map<String, Curve> curves = new LinkedHashMap<>(first.curves());
+        Map<String, TuningCurve> curves = new LinkedHashMap<>(first.curves());
         curves.putAll(second.curves());
         return new Tuned(curves, first.result().plus(second.result()));
     }

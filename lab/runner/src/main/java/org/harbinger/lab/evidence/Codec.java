@@ -15,7 +15,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
-import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.PlannedQuery;
 import org.jspecify.annotations.Nullable;
 
 /** The stored form of each piece of evidence. Of a row it keeps only what is checked or scored. */
@@ -74,8 +74,8 @@ final class Codec {
         return new ReadBack(id, readSensor(in, id), readSensor(in, id), in.readLong(), in.readLong());
     }
 
-    static void write(DataOutput out, Exchange exchange) throws IOException {
-        Request request = exchange.request();
+    static void write(DataOutput out, QueryRecord exchange) throws IOException {
+        PlannedQuery request = exchange.request();
         out.writeLong(request.atNanos());
         out.writeInt(request.client());
         writeQuery(out, request.query());
@@ -85,7 +85,7 @@ final class Codec {
         out.writeLong(exchange.plannedMillis());
         out.writeLong(exchange.endedMillis());
         out.writeInt(exchange.pages().size());
-        for (Page page : exchange.pages()) {
+        for (ReceivedPage page : exchange.pages()) {
             writeAnswer(out, page.answer());
             out.writeLong(page.askedMillis());
             out.writeLong(page.receivedMillis());
@@ -94,21 +94,21 @@ final class Codec {
         out.writeBoolean(exchange.failed());
     }
 
-    static Exchange readExchange(DataInput in) throws IOException {
-        Request request = new Request(
+    static QueryRecord readExchange(DataInput in) throws IOException {
+        PlannedQuery request = new PlannedQuery(
                 in.readLong(),
                 in.readInt(),
                 readQuery(in),
-                Request.Origin.values()[in.readByte()],
+                PlannedQuery.Origin.values()[in.readByte()],
                 in.readBoolean(),
                 in.readBoolean());
         long plannedMillis = in.readLong();
         long endedMillis = in.readLong();
-        List<Page> pages = new ArrayList<>();
+        List<ReceivedPage> pages = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
-            pages.add(new Page(readAnswer(in), in.readLong(), in.readLong(), in.readLong()));
+            pages.add(new ReceivedPage(readAnswer(in), in.readLong(), in.readLong(), in.readLong()));
         }
-        return new Exchange(request, plannedMillis, endedMillis, pages, in.readBoolean());
+        return new QueryRecord(request, plannedMillis, endedMillis, pages, in.readBoolean());
     }
 
     private static void writeSensor(DataOutput out, @Nullable Sensor sensor) throws IOException {

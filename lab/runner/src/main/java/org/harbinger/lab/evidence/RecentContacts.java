@@ -25,7 +25,7 @@ public final class RecentContacts {
     }
 
     /** Adds a contact, and returns how many (64 at most) lie less than an hour before the sensor's latest. */
-    public int add(Contact contact) {
+    public int add(LoggedContact contact) {
         long[] old = entries[contact.sensor()];
         long entry = contact.timeMillis() << 1 | (contact.answered() ? 1 : 0);
         int first = Math.max(0, old.length + 1 - MOST_KEPT);

@@ -46,7 +46,7 @@ public final class Recorder implements Witness, Closeable {
     }
 
     @Override
-    public void exchange(Exchange exchange) {
+    public void exchange(QueryRecord exchange) {
         enqueue(answers, EvidenceFile.EXCHANGE, () -> Codec.write(answers, exchange));
     }
 

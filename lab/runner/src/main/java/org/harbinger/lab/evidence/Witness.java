@@ -8,7 +8,7 @@ public interface Witness {
     default void outcome(Outcome outcome) {}
 
     /** A judged request has ended. */
-    default void exchange(Exchange exchange) {}
+    default void exchange(QueryRecord exchange) {}
 
     /** A write has begun, or has been acknowledged. */
     default void write(Write write) {}

@@ -4,8 +4,8 @@ import org.harbinger.api.Query;
 
 /** Decides which sensors of one kind to read, and answers queries. The harness calls it from one thread. */
 public interface Policy {
-    /** A query arrives. Call {@link Reply#send} once, now or within the query's wait. */
-    void ask(Query query, Reply reply);
+    /** A query arrives. Call {@link PolicyAnswer#send} once, now or within the query's wait. */
+    void ask(Query query, PolicyAnswer reply);
 
     /** A read has ended. {@code value} is NaN if the sensor stayed silent or sent a fault code. */
     void onOutcome(int sensor, double value);

@@ -22,15 +22,15 @@ import org.harbinger.field.gateway.Transmission;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
-import org.harbinger.field.world.Contact.Outcome;
+import org.harbinger.field.world.ContactOutcome.Outcome;
 import org.harbinger.field.world.Device;
-import org.harbinger.field.world.History;
+import org.harbinger.field.world.PolledHistory;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.evidence.CitySensors;
-import org.harbinger.lab.evidence.Contact;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.LoggedContact;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.load.CityModels;
@@ -38,7 +38,7 @@ import org.harbinger.lab.load.Driver;
 import org.harbinger.lab.report.ContactBook;
 import org.harbinger.lab.score.FieldTruth;
 import org.harbinger.lab.score.Scorer;
-import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.lab.traffic.Traffic;
 import org.harbinger.protocol.wire.Arm;
 import org.jspecify.annotations.Nullable;
@@ -150,11 +150,11 @@ final class Run implements Surroundings {
         Traffic traffic = Traffic.of(scenario, field.city(), warmUpMillis, sampleShare);
         Driver.watchJumps(field, traffic);
         while (traffic.hasNext()) {
-            Request request = traffic.next();
+            PlannedQuery request = traffic.next();
             if (request.query().kind().equals(kind.name())) {
                 advanceTo(timeline.unixMillis(Math.floorDiv(request.atNanos(), 1_000_000)));
                 if (isDown()) {
-                    scorer.add(new Exchange(request, nowMillis, nowMillis, List.of(), true));
+                    scorer.add(new QueryRecord(request, nowMillis, nowMillis, List.of(), true));
                 } else {
                     policy.ask(request.query(), new Answering(request));
                 }
@@ -196,7 +196,7 @@ final class Run implements Surroundings {
         after(fate.delayMillis(), device::watch);
     }
 
-    private org.harbinger.field.world.Contact probe(int sensor) {
+    private org.harbinger.field.world.ContactOutcome probe(int sensor) {
         var fate = field.radio().contact(inCity[sensor], timeline.scenarioMillis(nowMillis));
         count(sensor, fate);
 
@@ -206,9 +206,9 @@ final class Run implements Surroundings {
         return fate;
     }
 
-    private void count(int sensor, org.harbinger.field.world.Contact fate) {
+    private void count(int sensor, org.harbinger.field.world.ContactOutcome fate) {
         int number = inCity[sensor];
-        Contact contact = Contact.of(
+        LoggedContact contact = LoggedContact.of(
                 new Transmission(nowMillis, field.city().gateway(number), number, fate.outcome(), 0, fate.value()));
         mostInAnyHour = Math.max(mostInAnyHour, recent.add(contact));
         contacts.add(contact);
@@ -220,7 +220,7 @@ final class Run implements Surroundings {
         return news;
     }
 
-    private double valueOf(org.harbinger.field.world.Contact fate) {
+    private double valueOf(org.harbinger.field.world.ContactOutcome fate) {
         return kind.accepts(fate.value()) ? fate.value() : Double.NaN;
     }
 
@@ -280,7 +280,7 @@ final class Run implements Surroundings {
     }
 
     @Override
-    public void history(int sensor, History out) {
+    public void history(int sensor, PolledHistory out) {
         field.truth().history(inCity[sensor], out);
     }
 
@@ -304,13 +304,13 @@ final class Run implements Surroundings {
         return field.truth().value(inCity[sensor], timeline.scenarioMillis(nowMillis));
     }
 
-    private final class Answering implements Reply {
-        private final Request request;
+    private final class Answering implements PolicyAnswer {
+        private final PlannedQuery request;
         private final long askedMillis = nowMillis;
 
         private double expectedMatches;
 
-        Answering(Request request) {
+        Answering(PlannedQuery request) {
             this.request = request;
         }
 
@@ -333,7 +333,7 @@ final class Run implements Surroundings {
 
             if (isScored()) {
                 Answer answer = new Answer(rows.counts(), expectedMatches, rows, true, List.of(), null, nowMillis);
-                scorer.add(Exchange.of(request, askedMillis, answer, nowMillis));
+                scorer.add(QueryRecord.of(request, askedMillis, answer, nowMillis));
                 rows = rows.recycle();
             }
         }

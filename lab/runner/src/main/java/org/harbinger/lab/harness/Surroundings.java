@@ -4,7 +4,7 @@ import java.util.List;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
-import org.harbinger.field.world.History;
+import org.harbinger.field.world.PolledHistory;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.protocol.wire.Arm;
 
@@ -21,7 +21,7 @@ public interface Surroundings {
     List<Gateway> gateways();
 
     /** Fills {@code out} with what a poll saw before the warm-up, in the scenario time of {@link #timeline}. */
-    void history(int sensor, History out);
+    void history(int sensor, PolledHistory out);
 
     Timeline timeline();
 

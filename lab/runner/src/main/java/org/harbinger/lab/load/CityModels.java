@@ -23,7 +23,7 @@ public final class CityModels {
     private static final double LEAST_VALUE = -900;
 
     private static final double MOST_VALUE = 1e9;
-    private static final long POLL_PERIOD_MILLIS = org.harbinger.field.world.History.POLL_PERIOD_MILLIS;
+    private static final long POLL_PERIOD_MILLIS = org.harbinger.field.world.PolledHistory.POLL_PERIOD_MILLIS;
 
     private final World world;
     private final Timeline timeline;
@@ -115,7 +115,7 @@ public final class CityModels {
     }
 
     private static History history(World world, Timeline timeline, int sensor) {
-        var polled = new org.harbinger.field.world.History();
+        var polled = new org.harbinger.field.world.PolledHistory();
         world.truth().history(sensor, polled);
         long[] timesMillis = new long[polled.rows()];
         double[] values = new double[polled.rows()];

@@ -10,7 +10,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.admin.ClusterStatus;
-import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 
@@ -49,7 +49,7 @@ public interface ClusterUnderTest {
      * Asks for one page of a request. For a judged request the answer is as the server sent it, and its verified rows
      * expire on {@link #clock}. For any other, the rows are not looked at.
      */
-    CompletableFuture<Answer> search(Request request, Query page);
+    CompletableFuture<Answer> search(PlannedQuery request, Query page);
 
     CompletableFuture<?> putKind(Kind kind);
 

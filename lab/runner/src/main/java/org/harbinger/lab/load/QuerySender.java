@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.Outcome;
-import org.harbinger.lab.evidence.Page;
+import org.harbinger.lab.evidence.QueryRecord;
+import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Witness;
-import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.lab.traffic.Traffic;
 import org.jspecify.annotations.Nullable;
 
@@ -68,13 +68,13 @@ public final class QuerySender {
 
     /** One request under way. */
     private final class Flight {
-        private final Request request;
-        private final List<Page> pages = new ArrayList<>(1);
+        private final PlannedQuery request;
+        private final List<ReceivedPage> pages = new ArrayList<>(1);
         private long slowestNanos;
         private boolean large;
         private boolean complete = true;
 
-        Flight(Request request) {
+        Flight(PlannedQuery request) {
             this.request = request;
         }
 
@@ -86,12 +86,13 @@ public final class QuerySender {
                 long receivedMillis = cluster.clock().wallMillis();
                 long receivedNanos = cluster.clock().monotonicNanos();
                 long tookNanos = schedule.nowNanos() - dueNanos;
-                Page page = failure == null ? new Page(answer, askedMillis, receivedMillis, receivedNanos) : null;
+                ReceivedPage page =
+                        failure == null ? new ReceivedPage(answer, askedMillis, receivedMillis, receivedNanos) : null;
                 cluster.loop().execute(() -> receive(page, tookNanos, receivedMillis));
             });
         }
 
-        private void receive(@Nullable Page page, long tookNanos, long receivedMillis) {
+        private void receive(@Nullable ReceivedPage page, long tookNanos, long receivedMillis) {
             slowestNanos = Math.max(slowestNanos, tookNanos);
             if (page == null) {
                 end(true, receivedMillis);
@@ -117,7 +118,7 @@ public final class QuerySender {
             witness.outcome(new Outcome(
                     plannedMillis, endedMillis, request.query().waitMillis(), latencyMicros, large, failed, complete));
             if (request.isJudged()) {
-                witness.exchange(new Exchange(request, plannedMillis, endedMillis, pages, failed));
+                witness.exchange(new QueryRecord(request, plannedMillis, endedMillis, pages, failed));
             }
             inFlight--;
             finishIfIdle();

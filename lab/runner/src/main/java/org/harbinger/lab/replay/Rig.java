@@ -7,12 +7,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.harbinger.cluster.ClusterConfig;
-import org.harbinger.field.gateway.Field;
+import org.harbinger.field.gateway.SensorField;
 import org.harbinger.field.gateway.Transmission;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.index.NodeConfig;
-import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.report.Judge;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Simulation;
@@ -27,7 +27,7 @@ public final class Rig {
 
     private final Simulation simulation;
     private final UnaryOperator<ClusterConfig> storage;
-    private final Field field;
+    private final SensorField field;
     private final List<SimServer> servers = new ArrayList<>();
     private final List<SimGateway> gateways = new ArrayList<>();
     private int serversEver;
@@ -42,7 +42,7 @@ public final class Rig {
             int serverCount) {
         this.simulation = simulation;
         this.storage = storage;
-        this.field = new Field(
+        this.field = new SensorField(
                 world,
                 timeline,
                 simulation::nowMillis,
@@ -51,7 +51,8 @@ public final class Rig {
         field.onOffer(judge::offered);
         for (int number = 0; number < world.city().gateways(); number++) {
             var machine = simulation.addMachine(world.city().gatewayId(number), Role.GATEWAY, 1);
-            gateways.add(new SimGateway(simulation, machine, field, number, sent -> judge.contact(Contact.of(sent))));
+            gateways.add(
+                    new SimGateway(simulation, machine, field, number, sent -> judge.contact(LoggedContact.of(sent))));
         }
         for (int number = 0; number < serverCount; number++) {
             addServer();
@@ -93,7 +94,7 @@ public final class Rig {
         server.retire();
     }
 
-    Field field() {
+    SensorField field() {
         return field;
     }
 

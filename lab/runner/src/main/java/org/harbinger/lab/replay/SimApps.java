@@ -12,7 +12,7 @@ import org.harbinger.api.Rows;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Session;
 import org.harbinger.lab.load.AsSent;
-import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.wire.Format;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ final class SimApps {
     }
 
     /** Gives the answer as its server sent it. The run breaks off if the client delivers an expired verification. */
-    CompletableFuture<Answer> search(Request request, Query page) {
+    CompletableFuture<Answer> search(PlannedQuery request, Query page) {
         if (!servers.equals(rig.servers())) {
             servers = List.copyOf(rig.servers());
             clients.clear();

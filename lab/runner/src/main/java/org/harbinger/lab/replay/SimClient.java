@@ -17,7 +17,7 @@ import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.lab.load.ClusterUnderTest;
-import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 
@@ -74,7 +74,7 @@ public final class SimClient implements ClusterUnderTest {
     }
 
     @Override
-    public CompletableFuture<Answer> search(Request request, Query page) {
+    public CompletableFuture<Answer> search(PlannedQuery request, Query page) {
         return apps.search(request, page).whenComplete((answer, failure) -> {
             if (failure != null || !answer.complete()) {
                 troubles.accept(

@@ -3,7 +3,7 @@ package org.harbinger.lab.replay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.harbinger.field.gateway.Field;
+import org.harbinger.field.gateway.SensorField;
 import org.harbinger.field.gateway.Transmission;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
@@ -12,7 +12,7 @@ import org.harbinger.sim.Simulation;
 final class SimGateway implements Station {
     private final Simulation simulation;
     private final Machine machine;
-    private final Field field;
+    private final SensorField field;
     private final int number;
     private final Consumer<Transmission> log;
 
@@ -21,7 +21,7 @@ final class SimGateway implements Station {
 
     private boolean pauseAtNextTransmission;
 
-    SimGateway(Simulation simulation, Machine machine, Field field, int number, Consumer<Transmission> log) {
+    SimGateway(Simulation simulation, Machine machine, SensorField field, int number, Consumer<Transmission> log) {
         this.simulation = simulation;
         this.machine = machine;
         this.field = field;

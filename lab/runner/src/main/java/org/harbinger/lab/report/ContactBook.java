@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
-import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.RecentContacts;
 
 /** Counts the contacts made while a run was measured. Not thread-safe. */
@@ -58,7 +58,7 @@ public final class ContactBook {
         lastAnsweredMillis = new long[world.city().sensors()];
     }
 
-    public void add(Contact contact) {
+    public void add(LoggedContact contact) {
         long millis = timeline.scenarioMillis(contact.timeMillis());
         if (millis >= 0 && millis < world.scenario().durationMillis()) {
             byKind[world.city().kind(contact.sensor())]++;

@@ -9,10 +9,10 @@ import org.harbinger.field.world.World;
 import org.harbinger.lab.check.Checker;
 import org.harbinger.lab.check.Promises;
 import org.harbinger.lab.evidence.CitySensors;
-import org.harbinger.lab.evidence.Contact;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.ReadBack;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
@@ -36,7 +36,7 @@ public final class Judge implements Witness {
     private final Scorer scorer;
     private final ContactBook contacts;
     private final Conveyor conveyor = new Conveyor();
-    private Consumer<Contact> contactWatcher = _ -> {};
+    private Consumer<LoggedContact> contactWatcher = _ -> {};
     private final QueryBook queries = new QueryBook(faults);
 
     private final List<SurgeBook> surges;
@@ -64,11 +64,11 @@ public final class Judge implements Witness {
     }
 
     /** Shows each later contact to {@code watcher} too. */
-    public void onContact(Consumer<Contact> watcher) {
+    public void onContact(Consumer<LoggedContact> watcher) {
         contactWatcher = watcher;
     }
 
-    public void contact(Contact contact) {
+    public void contact(LoggedContact contact) {
         contactWatcher.accept(contact);
         conveyor.add(() -> {
             checker.contact(contact);
@@ -94,7 +94,7 @@ public final class Judge implements Witness {
     }
 
     @Override
-    public void exchange(Exchange exchange) {
+    public void exchange(QueryRecord exchange) {
         conveyor.add(() -> checker.exchange(exchange));
         if (isMeasured(exchange.plannedMillis())) {
             conveyor.add(() -> scorer.add(exchange));
@@ -102,7 +102,7 @@ public final class Judge implements Witness {
     }
 
     /** The part of {@link #exchange} that needs no contacts, which a load's own machine can do. */
-    void exchangeByItself(Exchange exchange) {
+    void exchangeByItself(QueryRecord exchange) {
         conveyor.add(() -> checker.byItself(exchange));
         if (isMeasured(exchange.plannedMillis())) {
             conveyor.add(() -> scorer.addAnswer(exchange));
@@ -110,7 +110,7 @@ public final class Judge implements Witness {
     }
 
     /** The other part. */
-    void exchangeAgainstContacts(Exchange exchange) {
+    void exchangeAgainstContacts(QueryRecord exchange) {
         conveyor.add(() -> checker.againstContacts(exchange));
         if (isMeasured(exchange.plannedMillis())) {
             conveyor.add(() -> scorer.addVerification(exchange));

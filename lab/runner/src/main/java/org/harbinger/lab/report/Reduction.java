@@ -18,14 +18,14 @@ import org.harbinger.field.gateway.OfferLog;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.check.Promises;
 import org.harbinger.lab.evidence.EvidenceFile;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultFile;
 import org.harbinger.lab.evidence.Outcome;
-import org.harbinger.lab.evidence.Page;
+import org.harbinger.lab.evidence.QueryRecord;
+import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Recorder;
 import org.harbinger.lab.evidence.Witness;
 import org.harbinger.lab.score.Score;
-import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.PlannedQuery;
 
 /**
  * Shrinks one machine's logs to what {@link Review} still needs, so that many machines share the work and little travels.
@@ -110,16 +110,16 @@ public final class Reduction implements Witness {
     }
 
     @Override
-    public void exchange(Exchange exchange) {
+    public void exchange(QueryRecord exchange) {
         judge.exchangeByItself(exchange);
-        boolean whole = exchange.request().origin() == Request.Origin.VERIFICATION;
-        Exchange kept = whole ? exchange : exchange.withPages(this::sifted);
+        boolean whole = exchange.request().origin() == PlannedQuery.Origin.VERIFICATION;
+        QueryRecord kept = whole ? exchange : exchange.withPages(this::sifted);
         if (whole || kept.pages().stream().anyMatch(page -> page.answer().rows().size() > 0)) {
             recorder.exchange(kept);
         }
     }
 
-    private Page sifted(Page page) {
+    private ReceivedPage sifted(ReceivedPage page) {
         Rows rows = page.answer().rows();
         return page.withRows(row -> {
             Reading reading = new Reading(rows.seq(row), rows.value(row));

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import org.harbinger.api.WireNames;
-import org.harbinger.lab.score.Errors;
+import org.harbinger.lab.score.ErrorSums;
 import org.harbinger.lab.score.Gates;
 import org.harbinger.lab.score.JumpBook;
 import org.harbinger.lab.score.Score;
@@ -119,7 +119,7 @@ public final class ReportFiles {
         }
     }
 
-    private static ObjectNode putErrors(ObjectNode node, Errors errors) {
+    private static ObjectNode putErrors(ObjectNode node, ErrorSums errors) {
         return node.put("scored_queries", Math.round(errors.weight()))
                 .put("missed", errors.missedShare())
                 .put("false", errors.falseShare())

@@ -18,12 +18,12 @@ import org.harbinger.field.gateway.Transmission;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
-import org.harbinger.lab.evidence.Contact;
 import org.harbinger.lab.evidence.EvidenceFile;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultFile;
+import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.Outcome;
-import org.harbinger.lab.evidence.Page;
+import org.harbinger.lab.evidence.QueryRecord;
+import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Witness;
 
 /**
@@ -130,7 +130,7 @@ public final class Review {
         }
     }
 
-    private Page logged(Page page) {
+    private ReceivedPage logged(ReceivedPage page) {
         return page.withRows(row -> {
             int sensor = world.city().sensorOf(page.answer().rows().id(row));
             return sensor == City.UNKNOWN || !lostGateways.contains(world.city().gateway(sensor));
@@ -140,7 +140,7 @@ public final class Review {
     private void playContacts(long untilMillis, Judge judge) throws IOException {
         while (!contacts.isEmpty() && contacts.element().row().unixMillis() <= untilMillis) {
             Pending next = contacts.remove();
-            judge.contact(Contact.of(next.row()));
+            judge.contact(LoggedContact.of(next.row()));
             advance(next.reader());
         }
     }
@@ -183,7 +183,7 @@ public final class Review {
         }
 
         @Override
-        public void exchange(Exchange exchange) {
+        public void exchange(QueryRecord exchange) {
             reachedMillis = exchange.endedMillis();
             try {
                 playContacts(reachedMillis + LOOK_AHEAD_MILLIS, judge);

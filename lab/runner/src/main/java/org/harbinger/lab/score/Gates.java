@@ -22,7 +22,7 @@ public record Gates(Map<String, List<Limit>> limits) {
     private static final double LEAST_TAIL_ERRORS = 30;
 
     /** Our errors and poll's on the same slice, or pool of slices. */
-    private record Pair(String name, Errors ours, Errors poll) {
+    private record Pair(String name, ErrorSums ours, ErrorSums poll) {
         Pair plus(Pair other) {
             return new Pair(name + " + " + other.name, ours.plus(other.ours), poll.plus(other.poll));
         }
@@ -86,10 +86,10 @@ public record Gates(Map<String, List<Limit>> limits) {
 
     /** The {@code quality} gate for one kind. Baselines are tuned against this alone. */
     public static List<Limit> quality(String kind, Score ours, Score poll) {
-        Errors own = ours.errorsOf(kind);
-        Errors reference = poll.errorsOf(kind);
+        ErrorSums own = ours.errorsOf(kind);
+        ErrorSums reference = poll.errorsOf(kind);
         List<Limit> limits = new ArrayList<>();
-        for (Measure measure : Measure.values()) {
+        for (ErrorKind measure : ErrorKind.values()) {
             boolean judged = measure.canJudge(own) && measure.canJudge(reference);
             if (judged || (measure.isRequired() && measure.cases(own.plus(reference)) > 0)) {
                 limits.add(
@@ -108,7 +108,7 @@ public record Gates(Map<String, List<Limit>> limits) {
     /** The {@code slices} gate in one part. Small hours pool within their kind, other parts over kinds. */
     public static List<Limit> slices(Slice.Part part, Score ours, Score poll) {
         List<Limit> limits = new ArrayList<>();
-        for (Measure measure : Measure.values()) {
+        for (ErrorKind measure : ErrorKind.values()) {
             Map<String, List<Pair>> families = new LinkedHashMap<>();
             for (Slice slice : ours.slices()) {
                 if (slice.part() == part && measure.cases(slice.errors()) > 0) {
@@ -171,7 +171,7 @@ public record Gates(Map<String, List<Limit>> limits) {
     }
 
     /** Joins neighbours until each pool is large enough. Only a family that is too small even whole leaves a small one. */
-    private static List<Pair> pool(List<Pair> family, Measure measure) {
+    private static List<Pair> pool(List<Pair> family, ErrorKind measure) {
         List<Pair> pools = new ArrayList<>();
         for (Pair pair : family) {
             boolean joins =

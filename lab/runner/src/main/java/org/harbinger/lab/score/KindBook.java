@@ -15,8 +15,8 @@ final class KindBook {
     private static final double TAIL_RISK = 0.01;
 
     private final int sensorCount;
-    private final Map<Integer, Errors> hours = new TreeMap<>();
-    private final Map<Slice.Part, Errors> parts = new EnumMap<>(Slice.Part.class);
+    private final Map<Integer, ErrorSums> hours = new TreeMap<>();
+    private final Map<Slice.Part, ErrorSums> parts = new EnumMap<>(Slice.Part.class);
     private final Calibration.Builder[] calibrations = Stream.generate(Calibration.Builder::new)
             .limit(Score.Period.values().length)
             .toArray(Calibration.Builder[]::new);
@@ -31,13 +31,13 @@ final class KindBook {
         this.sensorCount = sensorCount;
     }
 
-    void addToHour(int hour, Errors errors) {
-        hours.merge(hour, errors, Errors::plus);
+    void addToHour(int hour, ErrorSums errors) {
+        hours.merge(hour, errors, ErrorSums::plus);
     }
 
-    void add(Slice.Part part, Errors errors) {
+    void add(Slice.Part part, ErrorSums errors) {
         if (errors.weight() > 0) {
-            parts.merge(part, errors, Errors::plus);
+            parts.merge(part, errors, ErrorSums::plus);
         }
     }
 
@@ -81,7 +81,7 @@ final class KindBook {
             errors.put(period, calibrations[period.ordinal()].build());
         }
 
-        Errors all = hours.values().stream().reduce(Errors.NONE, Errors::plus);
+        ErrorSums all = hours.values().stream().reduce(ErrorSums.NONE, ErrorSums::plus);
         return new Score.OfKind(all, unchecked, errors, new Share((double) tailErrors, statedTailErrors));
     }
 

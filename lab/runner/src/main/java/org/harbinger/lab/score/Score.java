@@ -31,7 +31,7 @@ public record Score(
      *
      * @param tail among forecasts that state under a 1% chance of being wrong, the wrong ones over the stated number
      */
-    public record OfKind(Errors errors, Share unchecked, Map<Period, Calibration> calibration, Share tail) {
+    public record OfKind(ErrorSums errors, Share unchecked, Map<Period, Calibration> calibration, Share tail) {
         /** NaN if there were too few cases. */
         public double calibrationError(Period period) {
             Calibration own = calibration.get(period);
@@ -50,18 +50,18 @@ public record Score(
         return kinds.values().stream().map(OfKind::unchecked).reduce(Share.NONE, Share::plus);
     }
 
-    public Errors errorsOf(String kind) {
+    public ErrorSums errorsOf(String kind) {
         OfKind own = kinds.get(kind);
-        return own == null ? Errors.NONE : own.errors();
+        return own == null ? ErrorSums.NONE : own.errors();
     }
 
     /** The errors here on a slice of another run. */
-    public Errors errorsOn(Slice slice) {
+    public ErrorSums errorsOn(Slice slice) {
         return slices.stream()
                 .filter(own ->
                         own.kind().equals(slice.kind()) && own.part() == slice.part() && own.hour() == slice.hour())
                 .map(Slice::errors)
-                .reduce(Errors.NONE, Errors::plus);
+                .reduce(ErrorSums.NONE, ErrorSums::plus);
     }
 
     /** Pools this with the score of other answers. */

@@ -10,13 +10,13 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.Members;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
-import org.harbinger.lab.traffic.Request;
-import org.harbinger.lab.traffic.Request.Origin;
+import org.harbinger.lab.traffic.PlannedQuery;
+import org.harbinger.lab.traffic.PlannedQuery.Origin;
 
 /**
  * Judges answers against the true values at the moment each was sent. Not thread-safe.
@@ -56,13 +56,13 @@ public final class Scorer {
     }
 
     /** Scores an exchange, unless it belongs to the warm-up or is outside the sample. */
-    public void add(Exchange exchange) {
+    public void add(QueryRecord exchange) {
         addAnswer(exchange);
         addVerification(exchange);
     }
 
     /** The part of {@link #add} that feeds the {@code verification} gate, for which the contacts must be known. */
-    public void addVerification(Exchange exchange) {
+    public void addVerification(QueryRecord exchange) {
         if (exchange.request().origin() == Origin.VERIFICATION
                 && exchange.plannedMillis() >= startMillis
                 && !faults.overlaps(exchange.plannedMillis(), exchange.endedMillis())) {
@@ -71,8 +71,8 @@ public final class Scorer {
     }
 
     /** The rest of {@link #add}. Without the contacts, it excuses no sensor that is back from a gap. */
-    public void addAnswer(Exchange exchange) {
-        Request request = exchange.request();
+    public void addAnswer(QueryRecord exchange) {
+        PlannedQuery request = exchange.request();
         if (!request.isJudged() || exchange.plannedMillis() < startMillis) {
             return;
         }
@@ -98,18 +98,18 @@ public final class Scorer {
 
     /** The marking of one answer. */
     private final class Marking {
-        private final Exchange exchange;
-        private final Request request;
+        private final QueryRecord exchange;
+        private final PlannedQuery request;
         private final Query query;
         private final Statement statement;
         private final double[] listedValues;
         private final KindBook book;
         private final boolean faultless;
-        private final Tally all = new Tally();
-        private final Tally storm = new Tally();
-        private final Tally settledStorm = new Tally();
+        private final AnswerTally all = new AnswerTally();
+        private final AnswerTally storm = new AnswerTally();
+        private final AnswerTally settledStorm = new AnswerTally();
 
-        Marking(Exchange exchange, Statement statement) {
+        Marking(QueryRecord exchange, Statement statement) {
             this.exchange = exchange;
             request = exchange.request();
             query = request.query();
@@ -209,7 +209,7 @@ public final class Scorer {
             if (spread == 0) {
                 return;
             }
-            Errors errors = all.weighted(spread);
+            ErrorSums errors = all.weighted(spread);
             book.addToHour(hour(), errors);
             book.add(Slice.Part.STORM, storm.weighted(spread));
             book.add(Slice.Part.SETTLED_STORM, settledStorm.weighted(spread));
@@ -290,7 +290,7 @@ public final class Scorer {
                 return;
             }
             if (query.mode() != Mode.COUNT) {
-                book.addToHour(hour(), Errors.ofListing(Math.abs(expected - matches) / scored));
+                book.addToHour(hour(), ErrorSums.ofListing(Math.abs(expected - matches) / scored));
                 return;
             }
             double total =
@@ -298,7 +298,7 @@ public final class Scorer {
             double error = Double.isNaN(total)
                     ? scored
                     : Math.abs(total - Math.clamp(total, matches, matches + scope.length - scored));
-            book.addToHour(hour(), Errors.ofTotal(error / scored));
+            book.addToHour(hour(), ErrorSums.ofTotal(error / scored));
         }
 
         private void markVerification() {

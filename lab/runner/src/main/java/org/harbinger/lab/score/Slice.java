@@ -7,7 +7,7 @@ import org.harbinger.api.WireNames;
  *
  * @param hour from the start of measuring, for {@link Part#HOUR}; otherwise 0
  */
-public record Slice(String kind, Part part, int hour, Errors errors) {
+public record Slice(String kind, Part part, int hour, ErrorSums errors) {
     /** Such as "bike-dock hour 3". */
     public String title() {
         return kind + " " + WireNames.of(part) + (part == Part.HOUR ? " " + hour : "");

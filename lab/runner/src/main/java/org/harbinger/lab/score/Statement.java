@@ -7,8 +7,8 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
-import org.harbinger.lab.evidence.Exchange;
-import org.harbinger.lab.evidence.Page;
+import org.harbinger.lab.evidence.QueryRecord;
+import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Roster;
 
 /** What one answer, over all its pages, says of each sensor. A failed or late answer says nothing. */
@@ -26,8 +26,8 @@ final class Statement {
     private final long firstSentMillis;
     private int size;
 
-    Statement(Exchange exchange, Roster roster) {
-        List<Page> pages = exchange.isAnswered() ? exchange.pages() : List.of();
+    Statement(QueryRecord exchange, Roster roster) {
+        List<ReceivedPage> pages = exchange.isAnswered() ? exchange.pages() : List.of();
         int rows = pages.stream().mapToInt(page -> page.answer().rows().size()).sum();
         entries = new Int2IntOpenHashMap(rows);
         entries.defaultReturnValue(ABSENT);
@@ -42,12 +42,12 @@ final class Statement {
         Query query = exchange.request().query();
         // Rows of a top answer are in rank order, and claiming more than were asked for earns nothing.
         int mostClaims = query.mode() == Mode.TOP ? query.limit() : Integer.MAX_VALUE;
-        for (Page page : pages) {
+        for (ReceivedPage page : pages) {
             add(page, roster.resolve(page.answer().rows()), mostClaims);
         }
     }
 
-    private void add(Page page, int[] indexes, int mostClaims) {
+    private void add(ReceivedPage page, int[] indexes, int mostClaims) {
         Rows rows = page.answer().rows();
         for (int row = 0; row < indexes.length; row++) {
             if (indexes[row] < 0 || entries.putIfAbsent(indexes[row], size) != ABSENT) {

@@ -3,7 +3,7 @@ package org.harbinger.lab.stress;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
-import org.harbinger.lab.score.Errors;
+import org.harbinger.lab.score.ErrorSums;
 import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
 
@@ -29,7 +29,7 @@ final class StressText {
         ours.kinds().forEach((kind, score) -> errors(kind + " in all", score.errors(), poll.errorsOf(kind)));
     }
 
-    private void errors(String title, Errors own, Errors polled) {
+    private void errors(String title, ErrorSums own, ErrorSums polled) {
         out.format(
                 "%-30s %,9.0f %8.2f %8.2f %8.2f %8.2f",
                 title,

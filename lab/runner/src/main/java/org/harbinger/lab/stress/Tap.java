@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.harbinger.field.world.City;
-import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.evidence.LoggedContact;
 
 /** Counts the contacts of some sensors over a span of time. Not thread-safe. */
 final class Tap {
@@ -33,7 +33,7 @@ final class Tap {
         byMinute = new int[(int) Math.ceilDiv(spanMillis, MINUTE_MILLIS)];
     }
 
-    void add(Contact contact) {
+    void add(LoggedContact contact) {
         long sinceMillis = contact.timeMillis() - fromMillis;
         if (sinceMillis >= 0 && sinceMillis < spanMillis && chosen.get(contact.sensor())) {
             contacted.set(contact.sensor());

@@ -18,9 +18,9 @@ final class Mix {
     private final List<QuerySpec> lines;
     private final List<Mode> modes;
     private final double[] cumulativeShares;
-    private final Places places;
+    private final QueryPlaces places;
 
-    Mix(List<QuerySpec> lines, Places places) {
+    Mix(List<QuerySpec> lines, QueryPlaces places) {
         this.lines = lines;
         this.places = places;
         modes = lines.stream()
@@ -36,7 +36,7 @@ final class Mix {
     record Drawn(Query query, @Nullable String app) {}
 
     Drawn draw(int place, RandomGenerator random) {
-        int index = Places.drawIndex(cumulativeShares, random);
+        int index = QueryPlaces.drawIndex(cumulativeShares, random);
         QuerySpec line = lines.get(index);
         Area area = line.radiusMeters().isEmpty()
                 ? Area.EVERYWHERE

@@ -18,7 +18,7 @@ import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.Jump;
-import org.harbinger.lab.traffic.Request.Origin;
+import org.harbinger.lab.traffic.PlannedQuery.Origin;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
  * depend on the seed alone, never on the answers. Each source has its own random numbers, so changing a herd leaves
  * the other queries as they were, and the length of the warm-up leaves the measured ones. Not thread-safe.
  */
-public final class Traffic implements Iterator<Request> {
+public final class Traffic implements Iterator<PlannedQuery> {
     private static final double VERIFICATION_SHARE = 0.001;
     private static final long CENSUS_GAP_NANOS = 20_000_000_000L;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     private final Scenario scenario;
-    private final Places places;
+    private final QueryPlaces places;
     private final Mix mix;
     private final JumpWatch jumps;
     private final Slot slot;
@@ -76,7 +76,7 @@ public final class Traffic implements Iterator<Request> {
         this.scenario = scenario;
         this.slot = slot;
         jumps = new JumpWatch(city);
-        places = new Places(city, scenario.traffic().placeSkew());
+        places = new QueryPlaces(city, scenario.traffic().placeSkew());
         mix = new Mix(scenario.traffic().queries(), places);
         sampledClients = (int) Math.ceil(sampleShare * scenario.traffic().clients());
         fromNanos = fromMillis * NANOS_PER_MILLI;
@@ -109,12 +109,12 @@ public final class Traffic implements Iterator<Request> {
     }
 
     @Override
-    public Request next() {
+    public PlannedQuery next() {
         Source source = sources.poll();
         if (source == null) {
             throw new NoSuchElementException("the traffic has ended");
         }
-        Request request = source.request();
+        PlannedQuery request = source.request();
         advance(source);
         return request;
     }
@@ -144,13 +144,13 @@ public final class Traffic implements Iterator<Request> {
         /** When the request after the one at {@link #dueNanos} is due. */
         abstract long following();
 
-        abstract Request request();
+        abstract PlannedQuery request();
 
-        Request from(Query query, Origin origin, int place, @Nullable String app) {
+        PlannedQuery from(Query query, Origin origin, int place, @Nullable String app) {
             int ownClients = Math.ceilDiv(scenario.traffic().clients() - slot.index(), slot.count());
             int client = slot.index() + slot.count() * random.nextInt(ownClients);
             boolean leastAsked = query.area() instanceof Area.Circle && places.isLeastAsked(place);
-            return new Request(dueNanos, client, query, origin, leastAsked, client < sampledClients, app);
+            return new PlannedQuery(dueNanos, client, query, origin, leastAsked, client < sampledClients, app);
         }
     }
 
@@ -192,7 +192,7 @@ public final class Traffic implements Iterator<Request> {
         }
 
         @Override
-        Request request() {
+        PlannedQuery request() {
             if (origin == Origin.VERIFICATION) {
                 int place = places.drawLeastAsked(random);
                 return from(Mix.verification(mix.draw(place, random).query()), origin, place, null);
@@ -242,7 +242,7 @@ public final class Traffic implements Iterator<Request> {
         }
 
         @Override
-        Request request() {
+        PlannedQuery request() {
             Area area = places.circleNear(place, herd.jitterMeters(), herd.radiusMeters(), random);
             Range range = new Range(
                     herd.min().orElse(Double.NEGATIVE_INFINITY), herd.max().orElse(Double.POSITIVE_INFINITY));

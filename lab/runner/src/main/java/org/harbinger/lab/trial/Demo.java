@@ -27,13 +27,13 @@ public final class Demo {
     /** What a later start must agree with. The city's clock runs on from {@code originUnixMillis}. */
     record Saved(int version, String city, int servers, long originUnixMillis, boolean loaded) {}
 
-    private final Layout layout;
+    private final ClusterLayout layout;
     private final Scenario scenario;
     private final Path savedFile;
     private final Saved saved;
 
     /** Refuses a folder that holds another city, or another number of servers. */
-    public Demo(Layout layout, Scenario scenario, boolean recorded) throws IOException {
+    public Demo(ClusterLayout layout, Scenario scenario, boolean recorded) throws IOException {
         this.layout = layout;
         this.scenario = scenario;
         savedFile = layout.folder().resolve("demo.json");

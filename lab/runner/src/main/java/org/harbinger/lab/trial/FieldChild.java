@@ -14,9 +14,9 @@ final class FieldChild {
     private final Iterator<String> replies;
     private final int basePort;
 
-    FieldChild(Layout layout, int sensors, int basePort, long originUnixMillis) throws IOException {
+    FieldChild(ClusterLayout layout, int sensors, int basePort, long originUnixMillis) throws IOException {
         this.basePort = basePort;
-        List<String> jvmOptions = sensors <= SMALL_CITY_SENSORS ? Layout.QUICK_START : List.of();
+        List<String> jvmOptions = sensors <= SMALL_CITY_SENSORS ? ClusterLayout.QUICK_START : List.of();
         List<String> command =
                 layout.harbinger("field", BASE_MEGABYTES + sensors * BYTES_PER_SENSOR / 1_000_000, jvmOptions);
         command.add("field");

@@ -24,7 +24,7 @@ import org.harbinger.client.transport.Transport;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.lab.load.ClusterUnderTest;
-import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.NettyLoop;
@@ -113,7 +113,7 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Answer> search(Request request, Query page) {
+    public CompletableFuture<Answer> search(PlannedQuery request, Query page) {
         return searchers
                 .computeIfAbsent(new App(request.app(), request.isJudged()), this::enrol)
                 .thenCompose(searcher -> searcher.search(request.client(), page))

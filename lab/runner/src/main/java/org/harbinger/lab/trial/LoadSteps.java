@@ -15,9 +15,9 @@ import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.lab.evidence.EvidenceFile;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultFile;
 import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.Recorder;
 import org.harbinger.lab.evidence.Witness;
 import org.harbinger.lab.evidence.Write;
@@ -179,7 +179,7 @@ public final class LoadSteps implements AutoCloseable {
             }
 
             @Override
-            public void exchange(Exchange exchange) {
+            public void exchange(QueryRecord exchange) {
                 recorder.exchange(exchange);
             }
 

@@ -37,7 +37,7 @@ public final class LocalCluster implements AutoCloseable {
         public record Centre(double lat, double lon) {}
     }
 
-    private final Layout layout;
+    private final ClusterLayout layout;
     private final String token;
     private final List<ServerProcess> servers = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> closing = new CompletableFuture<>();
@@ -50,7 +50,7 @@ public final class LocalCluster implements AutoCloseable {
      * @param onDeath hears of a process that ends unasked
      */
     public LocalCluster(
-            Layout layout,
+            ClusterLayout layout,
             Scenario scenario,
             String token,
             long originUnixMillis,

@@ -33,11 +33,11 @@ final class Meter {
     /** The heap that survives a full collection, for each server that is running. */
     record Memory(List<Long> liveBytes, double bytesPerSensorReplica) {}
 
-    private final Layout layout;
+    private final ClusterLayout layout;
     private final LocalCluster cluster;
     private final HttpCluster http;
 
-    Meter(Layout layout, LocalCluster cluster, HttpCluster http) {
+    Meter(ClusterLayout layout, LocalCluster cluster, HttpCluster http) {
         this.layout = layout;
         this.cluster = cluster;
         this.http = http;
@@ -64,7 +64,7 @@ final class Meter {
     }
 
     private static long liveBytes(long pid, Path histogram) throws IOException {
-        new ProcessBuilder(Layout.jdkTool("jcmd"), Long.toString(pid), "GC.class_histogram")
+        new ProcessBuilder(ClusterLayout.jdkTool("jcmd"), Long.toString(pid), "GC.class_histogram")
                 .redirectErrorStream(true)
                 .redirectOutput(histogram.toFile())
                 .start()

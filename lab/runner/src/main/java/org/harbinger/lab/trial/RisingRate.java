@@ -8,9 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.World;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.Witness;
 import org.harbinger.lab.load.QuerySender;
 import org.harbinger.lab.load.Schedule;
@@ -103,7 +103,7 @@ final class RisingRate {
             }
 
             @Override
-            public void exchange(Exchange exchange) {
+            public void exchange(QueryRecord exchange) {
                 recorder.exchange(exchange);
             }
         }));

@@ -10,8 +10,8 @@ import org.harbinger.api.WireNames;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.Witness;
 import org.harbinger.lab.load.QuerySender;
 import org.harbinger.lab.load.Schedule;
@@ -74,7 +74,7 @@ final class StagedTraffic implements AutoCloseable {
                         }
 
                         @Override
-                        public void exchange(Exchange exchange) {
+                        public void exchange(QueryRecord exchange) {
                             recorder.exchange(exchange);
                         }
                     }));

@@ -61,7 +61,7 @@ public final class Trial {
             boolean risingRate) {}
 
     private final World world;
-    private final Layout layout;
+    private final ClusterLayout layout;
     private final Options options;
     private final List<Spell> spells;
     private final Consumer<String> progress;
@@ -70,7 +70,7 @@ public final class Trial {
     private long stepBeganNanos = System.nanoTime();
     private double cpuSeconds;
 
-    public Trial(World world, Layout layout, Options options, List<Spell> spells, Consumer<String> progress) {
+    public Trial(World world, ClusterLayout layout, Options options, List<Spell> spells, Consumer<String> progress) {
         this.spells = spells;
         this.world = world;
         this.layout = layout;

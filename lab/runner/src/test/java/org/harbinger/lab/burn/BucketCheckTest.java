@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import org.harbinger.lab.evidence.Contact;
+import org.harbinger.lab.evidence.LoggedContact;
 import org.junit.jupiter.api.Test;
 
 class BucketCheckTest {
@@ -25,7 +25,7 @@ class BucketCheckTest {
 
     private static List<String> overdraftsAtSeconds(long... seconds) {
         BucketCheck pace = new BucketCheck();
-        LongStream.of(seconds).forEach(second -> pace.check(new Contact(second * 1_000, 0, 0, 0, 0, true)));
+        LongStream.of(seconds).forEach(second -> pace.check(new LoggedContact(second * 1_000, 0, 0, 0, 0, true)));
         return pace.overdrafts();
     }
 }

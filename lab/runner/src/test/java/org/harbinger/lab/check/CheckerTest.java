@@ -11,10 +11,10 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
-import org.harbinger.lab.evidence.Contact;
-import org.harbinger.lab.evidence.Exchange;
-import org.harbinger.lab.evidence.Page;
+import org.harbinger.lab.evidence.LoggedContact;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.ReadBack;
+import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.evidence.Street;
@@ -31,37 +31,37 @@ class CheckerTest {
     private final Checker checker = new Checker(roster, new RecentContacts(11), 0);
 
     private void read(long timeMillis, long seq, double value) {
-        checker.contact(new Contact(timeMillis, 0, 0, seq, value, true));
+        checker.contact(new LoggedContact(timeMillis, 0, 0, seq, value, true));
     }
 
-    private void contact(long timeMillis, long seq, Contact.Sort sort) {
-        checker.contact(new Contact(timeMillis, 0, 0, seq, 7, sort != Contact.Sort.UNHEARD_PROBE, sort));
+    private void contact(long timeMillis, long seq, LoggedContact.Sort sort) {
+        checker.contact(new LoggedContact(timeMillis, 0, 0, seq, 7, sort != LoggedContact.Sort.UNHEARD_PROBE, sort));
     }
 
     @Nested
     class OfReports {
         @Test
         void acceptsRepeatsAndAnArmThatOutlivesALostProbe() {
-            contact(1000, 1, Contact.Sort.PROBE);
-            contact(2000, 2, Contact.Sort.REPORT);
-            contact(3000, 2, Contact.Sort.REPORT);
-            contact(4000, 65, Contact.Sort.UNHEARD_PROBE);
-            contact(5000, 3, Contact.Sort.REPORT);
+            contact(1000, 1, LoggedContact.Sort.PROBE);
+            contact(2000, 2, LoggedContact.Sort.REPORT);
+            contact(3000, 2, LoggedContact.Sort.REPORT);
+            contact(4000, 65, LoggedContact.Sort.UNHEARD_PROBE);
+            contact(5000, 3, LoggedContact.Sort.REPORT);
             checker.exchange(exchange(ONE, 6000, Street.showing(0, 3, 7)));
             assertKept();
         }
 
         @Test
         void catchesAProbeNumberedAmongReports() {
-            contact(1000, 1, Contact.Sort.PROBE);
-            contact(2000, 2, Contact.Sort.REPORT);
-            contact(3000, 2, Contact.Sort.PROBE);
+            contact(1000, 1, LoggedContact.Sort.PROBE);
+            contact(2000, 2, LoggedContact.Sort.REPORT);
+            contact(3000, 2, LoggedContact.Sort.PROBE);
             assertBroken(checker.promises().monotonic(), "got probe #2");
         }
 
         @Test
         void catchesAnEntryVerifiedByAReport() {
-            contact(1000, 2, Contact.Sort.REPORT);
+            contact(1000, 2, LoggedContact.Sort.REPORT);
             checker.exchange(exchange(ONE, 2000, verified(0, 2, 7, 0)));
             assertBroken(checker.promises().freshness(), "rests on a report");
         }
@@ -69,7 +69,7 @@ class CheckerTest {
         @Test
         void countsRepeatsTowardTheBudget() {
             for (int i = 0; i < 31; i++) {
-                contact(i, 2, Contact.Sort.REPORT);
+                contact(i, 2, LoggedContact.Sort.REPORT);
             }
             assertBroken(checker.promises().budget(), "31 contacts");
         }
@@ -117,7 +117,7 @@ class CheckerTest {
 
         @Test
         void catchesAReadingThatWasNeverTaken() {
-            checker.contact(new Contact(1000, 0, 0, 1, Double.NaN, false));
+            checker.contact(new LoggedContact(1000, 0, 0, 1, Double.NaN, false));
             checker.exchange(exchange(ONE, 2000, verified(0, 1, 7, 6000)));
             assertBroken(checker.promises().freshness(), "not in the contact log");
         }
@@ -125,8 +125,9 @@ class CheckerTest {
         @Test
         void reportsALateArrivalApart() {
             read(1000, 1, 7);
-            Page page = new Page(answer(true, verified(0, 1, 7, 6000)).sentAt(2000), 1990, 9000, 9_000_000_000L);
-            checker.exchange(new Exchange(request(0, ONE), 1990, 9000, List.of(page), false));
+            ReceivedPage page =
+                    new ReceivedPage(answer(true, verified(0, 1, 7, 6000)).sentAt(2000), 1990, 9000, 9_000_000_000L);
+            checker.exchange(new QueryRecord(request(0, ONE), 1990, 9000, List.of(page), false));
             assertKept();
             assertThat(checker.promises().lateArrivals()).isEqualTo(1);
         }
@@ -160,17 +161,18 @@ class CheckerTest {
             assertBroken(checker.promises().completeness(), "d1 is missing");
         }
 
-        private static Exchange onlyTheFirst(List<Area.Box> missing) {
+        private static QueryRecord onlyTheFirst(List<Area.Box> missing) {
             Rows rows = answer(false, predicted(0)).rows();
-            return Exchange.of(request(0, THREE), 0, new Answer(rows.counts(), 1, rows, false, missing, null, 0), 10);
+            return QueryRecord.of(
+                    request(0, THREE), 0, new Answer(rows.counts(), 1, rows, false, missing, null, 0), 10);
         }
 
         @Test
         void catchesASensorListedOnTwoPages() {
-            List<Page> pages = List.of(
-                    new Page(answer(true, predicted(0), predicted(1)), 0, 10, 0),
-                    new Page(answer(true, predicted(1), predicted(2)), 10, 20, 0));
-            checker.exchange(new Exchange(request(0, THREE), 0, 20, pages, false));
+            List<ReceivedPage> pages = List.of(
+                    new ReceivedPage(answer(true, predicted(0), predicted(1)), 0, 10, 0),
+                    new ReceivedPage(answer(true, predicted(1), predicted(2)), 10, 20, 0));
+            checker.exchange(new QueryRecord(request(0, THREE), 0, 20, pages, false));
             assertBroken(checker.promises().completeness(), "d1 is listed twice");
         }
 
@@ -183,7 +185,7 @@ class CheckerTest {
         @Test
         void catchesAWrongTotal() {
             Answer answer = new Answer(new Counts(0, 1, 0, 1), 1, new Rows(0), true, List.of(), null, 0);
-            checker.exchange(Exchange.of(request(0, first(3, Mode.COUNT)), 0, answer, 10));
+            checker.exchange(QueryRecord.of(request(0, first(3, Mode.COUNT)), 0, answer, 10));
             assertBroken(checker.promises().completeness(), "in_scope is 2");
         }
 
@@ -230,7 +232,7 @@ class CheckerTest {
         @Test
         void catchesAThirtyFirstOneMillisecondEarlyThoughNoneWasAnswered() {
             for (int i = 0; i <= 30; i++) {
-                checker.contact(new Contact(Math.min(i * 120_000L, 3_599_999), 0, 0, i + 1, Double.NaN, false));
+                checker.contact(new LoggedContact(Math.min(i * 120_000L, 3_599_999), 0, 0, i + 1, Double.NaN, false));
             }
             assertBroken(checker.promises().budget(), "d0 had 31 contacts");
         }
@@ -286,7 +288,7 @@ class CheckerTest {
         @Test
         void keepsClientsApart() {
             checker.exchange(exchange(ONE, 1000, showing(0, 2, 8)));
-            checker.exchange(Exchange.of(request(1, ONE), 2000, answer(true, showing(0, 1, 7)), 2010));
+            checker.exchange(QueryRecord.of(request(1, ONE), 2000, answer(true, showing(0, 1, 7)), 2010));
             assertKept();
         }
 

@@ -19,7 +19,7 @@ class TunerTest {
     void comesWithinTwoPercentOfTheFewestContacts(
             @ForAll @DoubleRange(min = -5, max = 2) double logEdge, @ForAll @DoubleRange(max = 0.85) double floor) {
         double edge = Math.pow(10, logEdge);
-        Curve curve = Tuner.tune(PRICE, price -> point(price, floor + (1 - floor) * Math.sqrt(price / edge)));
+        TuningCurve curve = Tuner.tune(PRICE, price -> point(price, floor + (1 - floor) * Math.sqrt(price / edge)));
 
         assertThat(curve.best().passes()).isTrue();
         assertThat(curve.best().contacts()).isLessThan(1.02 / Math.sqrt(edge));

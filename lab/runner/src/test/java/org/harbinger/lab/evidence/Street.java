@@ -9,7 +9,7 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
-import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.PlannedQuery;
 
 /** Ten docks on a street that runs north from (0, 0), dock n at n times 111 m, and an eleventh not yet registered. */
 public final class Street implements Sensors {
@@ -43,8 +43,8 @@ public final class Street implements Sensors {
         return Query.of("bike-dock", new Area.Circle(0, 0, 111.2 * docks - 50), AT_LEAST_5, mode);
     }
 
-    public static Request request(int client, Query query) {
-        return new Request(0, client, query, Request.Origin.MIX, false, true);
+    public static PlannedQuery request(int client, Query query) {
+        return new PlannedQuery(0, client, query, PlannedQuery.Origin.MIX, false, true);
     }
 
     public static Answer answer(boolean complete, Row... listed) {
@@ -59,8 +59,8 @@ public final class Street implements Sensors {
     }
 
     /** Client 0 asks, and has a complete answer 10 ms later. */
-    public static Exchange exchange(Query query, long askedMillis, Row... listed) {
-        return Exchange.of(request(0, query), askedMillis, answer(true, listed), askedMillis + 10);
+    public static QueryRecord exchange(Query query, long askedMillis, Row... listed) {
+        return QueryRecord.of(request(0, query), askedMillis, answer(true, listed), askedMillis + 10);
     }
 
     @Override

@@ -20,7 +20,7 @@ import org.harbinger.lab.load.ClusterUnderTest.Model;
 import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.load.Schedule;
 import org.harbinger.lab.report.Report;
-import org.harbinger.lab.score.Errors;
+import org.harbinger.lab.score.ErrorSums;
 import org.junit.jupiter.api.Test;
 
 /** What the servers tell the operator about their answers, beside what the field knows. */
@@ -52,7 +52,7 @@ class EstimateTest {
     void theEstimateIsWithinAFifthOfTheScore() {
         Report report = replay.run();
 
-        Errors scored = report.score().errorsOf("bike-dock");
+        ErrorSums scored = report.score().errorsOf("bike-dock");
         Quality estimate = replay.estimates().getFirst();
         assertThat(estimate.day().missed()).isCloseTo(scored.missedShare(), withinPercentage(20));
         assertThat(estimate.day().wrong()).isCloseTo(scored.falseShare(), withinPercentage(20));

@@ -16,12 +16,12 @@ import org.harbinger.field.gateway.ContactLog;
 import org.harbinger.field.gateway.Transmission;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
-import org.harbinger.field.world.Contact;
+import org.harbinger.field.world.ContactOutcome;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.evidence.CitySensors;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.Recorder;
 import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.traffic.Slot;
@@ -54,7 +54,7 @@ final class MadeUpLogs {
                         timeline.unixMillis(millis),
                         gateway,
                         sensor,
-                        Contact.Outcome.READING,
+                        ContactOutcome.Outcome.READING,
                         FIRST_SEQ + millis,
                         valueAt(sensor, millis)));
             }
@@ -79,7 +79,7 @@ final class MadeUpLogs {
                             Rows rows = rows(request.query(), millis);
                             spoil.accept(rows);
                             Rows listed = request.query().mode() == Mode.COUNT ? new Rows(0) : rows;
-                            recorder.exchange(Exchange.of(
+                            recorder.exchange(QueryRecord.of(
                                     request,
                                     unixMillis,
                                     new Answer(

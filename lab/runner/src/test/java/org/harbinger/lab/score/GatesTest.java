@@ -22,9 +22,9 @@ class GatesTest {
     private static Score byHour(double weight, double... missed) {
         List<Slice> hours = IntStream.range(0, missed.length)
                 .mapToObj(hour -> new Slice(
-                        "bay", Slice.Part.HOUR, hour, new Errors(weight, weight, weight * missed[hour], weight, 0)))
+                        "bay", Slice.Part.HOUR, hour, new ErrorSums(weight, weight, weight * missed[hour], weight, 0)))
                 .toList();
-        Errors all = hours.stream().map(Slice::errors).reduce(Errors.NONE, Errors::plus);
+        ErrorSums all = hours.stream().map(Slice::errors).reduce(ErrorSums.NONE, ErrorSums::plus);
         return new Score(
                 Map.of("bay", new Score.OfKind(all, new Share(0, 1000), offBy(0), new Share(100, 100))),
                 hours,
@@ -69,7 +69,7 @@ class GatesTest {
 
     @Test
     void passesNothingWithoutEvidence() {
-        Errors few = new Errors(50, 50, 0, 50, 0);
+        ErrorSums few = new ErrorSums(50, 50, 0, 50, 0);
         Score.OfKind thin = new Score.OfKind(few, new Share(0, 50), Map.of(), new Share(0, 2));
         Score score = new Score(
                 Map.of("bay", thin),

@@ -13,13 +13,13 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.field.world.Jump;
-import org.harbinger.lab.evidence.Contact;
-import org.harbinger.lab.evidence.Exchange;
 import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.LoggedContact;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.evidence.Street;
-import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.PlannedQuery;
 import org.junit.jupiter.api.Test;
 
 class ScorerTest implements GroundTruth {
@@ -73,9 +73,9 @@ class ScorerTest implements GroundTruth {
 
     @Test
     void creditsNothingToAFailedOrLateAnswer() {
-        Request request = request(0, first(1, Mode.RELIABLE));
-        scorer.add(new Exchange(request, 0, 10, List.of(), true));
-        scorer.add(Exchange.of(request, 0, answer(true, predicted(0)), 2001));
+        PlannedQuery request = request(0, first(1, Mode.RELIABLE));
+        scorer.add(new QueryRecord(request, 0, 10, List.of(), true));
+        scorer.add(QueryRecord.of(request, 0, answer(true, predicted(0)), 2001));
         assertThat(docks().errors().missedShare()).isEqualTo(1);
         assertThat(scorer.score().answered()).isEqualTo(new Share(0, 2));
     }
@@ -83,10 +83,10 @@ class ScorerTest implements GroundTruth {
     @Test
     void leavesOutASensorWithNoValueAndASilentOneJustBackFromAGap() {
         values[0] = Double.NaN;
-        contacts.add(new Contact(0, 0, 1, 1, Double.NaN, false));
+        contacts.add(new LoggedContact(0, 0, 1, 1, Double.NaN, false));
         justBack = true;
         scorer.add(exchange(first(3, Mode.RELIABLE), 100, predicted(0), rejected(1), predicted(2)));
-        assertThat(docks().errors()).isEqualTo(new Errors(1, 1, 0, 1, 0));
+        assertThat(docks().errors()).isEqualTo(new ErrorSums(1, 1, 0, 1, 0));
         justBack = false;
         scorer.add(exchange(first(3, Mode.RELIABLE), 100, predicted(0), rejected(1), predicted(2)));
         assertThat(docks().errors().missedMatches()).isEqualTo(0.5);
@@ -104,9 +104,9 @@ class ScorerTest implements GroundTruth {
     void judgesTheTotalOfACountAllowingAnyTruthForSensorsLeftOut() {
         Arrays.fill(values, 0, 4, 0);
         Arrays.fill(values, 8, 10, Double.NaN);
-        Request request = request(0, Query.of("bike-dock", Area.EVERYWHERE, AT_LEAST_5, Mode.COUNT));
+        PlannedQuery request = request(0, Query.of("bike-dock", Area.EVERYWHERE, AT_LEAST_5, Mode.COUNT));
         for (double total : new double[] {4, 6, 7, 1}) {
-            scorer.add(Exchange.of(
+            scorer.add(QueryRecord.of(
                     request, 0, new Answer(new Counts(0, 5, 0, 5), total, new Rows(0), true, List.of(), null, 0), 10));
         }
         assertThat(docks().errors().totals()).isEqualTo(new Share((1 + 3) / 8.0, 4));
@@ -150,7 +150,7 @@ class ScorerTest implements GroundTruth {
             Answer answer = answer(true, predicted(0), unchecked(1, 0.8), unchecked(2, 0.4));
             answer.rows().setReading(1, 9, 1, at < 300_000 ? 9_999 : 250_000);
             answer.rows().setReading(2, 9, 1, 50_000);
-            timing.add(Exchange.of(request(0, query), at, answer, at + 10));
+            timing.add(QueryRecord.of(request(0, query), at, answer, at + 10));
         }
         assertThat(timing.score().jumps())
                 .extracting(JumpBook.Verdict::longestWrongS)
@@ -189,13 +189,14 @@ class ScorerTest implements GroundTruth {
     void expectsVerificationOnlyOfRestedTrueMatchesOutsideFaults() {
         values[2] = 0;
         for (int i = 0; i < 10; i++) {
-            contacts.add(new Contact(i, 0, 3, i + 1, 9, true));
+            contacts.add(new LoggedContact(i, 0, 3, i + 1, 9, true));
         }
         faults.add(new FaultLog.Entry("kill", "a", 5000, 6000));
-        Request request = new Request(0, 0, first(9, Mode.TOP), Request.Origin.VERIFICATION, true, false);
+        PlannedQuery request =
+                new PlannedQuery(0, 0, first(9, Mode.TOP), PlannedQuery.Origin.VERIFICATION, true, false);
         for (long at : new long[] {1000, 5500}) {
             var answer = answer(true, verified(0, 1, 9, 0), unchecked(1, 0.9), unchecked(2, 0.9), unchecked(3, 0.9));
-            scorer.add(Exchange.of(request, at, answer, at + 10));
+            scorer.add(QueryRecord.of(request, at, answer, at + 10));
         }
         assertThat(scorer.score().verified()).isEqualTo(new Share(1, 2));
     }

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import org.harbinger.api.Mode;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
-import org.harbinger.lab.traffic.Request.Origin;
+import org.harbinger.lab.traffic.PlannedQuery.Origin;
 import org.junit.jupiter.api.Test;
 
 class TrafficTest {
@@ -34,22 +34,22 @@ class TrafficTest {
               - {at: 50s, surge: {times: 3, lasts: 10s}}
             """, "test");
     private static final City CITY = new City(SCENARIO);
-    private static final List<Request> ALL = drain(Traffic.of(SCENARIO, CITY, 0, 0.2));
+    private static final List<PlannedQuery> ALL = drain(Traffic.of(SCENARIO, CITY, 0, 0.2));
 
-    private static List<Request> drain(Traffic traffic) {
-        List<Request> requests = new ArrayList<>();
+    private static List<PlannedQuery> drain(Traffic traffic) {
+        List<PlannedQuery> requests = new ArrayList<>();
         traffic.forEachRemaining(requests::add);
         return requests;
     }
 
-    private static double count(Predicate<Request> test) {
+    private static double count(Predicate<PlannedQuery> test) {
         return (double) ALL.stream().filter(test).count();
     }
 
     @Test
     void repeatsExactlyAndInOrder() {
         assertThat(drain(Traffic.of(SCENARIO, CITY, 0, 0.2)).equals(ALL)).isTrue();
-        assertThat(ALL.stream().mapToLong(Request::atNanos).toArray()).isSorted();
+        assertThat(ALL.stream().mapToLong(PlannedQuery::atNanos).toArray()).isSorted();
     }
 
     @Test
@@ -58,7 +58,7 @@ class TrafficTest {
         assertThat(count(r -> r.atNanos() / (10 * SECOND) == 5)).isCloseTo(30_000, withinPercentage(3));
         assertThat(count(r -> r.query().mode() == Mode.TOP) / ALL.size()).isCloseTo(0.25, withinPercentage(3));
         // Of 20 places, the last ten draw (H(20) - H(10)) / H(20) of the queries.
-        assertThat(count(Request::leastAsked) / ALL.size()).isCloseTo(0.186, withinPercentage(4));
+        assertThat(count(PlannedQuery::leastAsked) / ALL.size()).isCloseTo(0.186, withinPercentage(4));
         assertThat(ALL).allMatch(r -> r.sampled() == (r.client() < 2));
     }
 
@@ -75,14 +75,15 @@ class TrafficTest {
     void sendsEachBurstWholeAndLeavesTheRestAsItWas() {
         assertThat(count(r -> r.origin() == Origin.HERD)).isEqualTo(3 * 51);
         Scenario calm = SCENARIO.withEvents(SCENARIO.events().subList(1, 2));
-        List<Request> rest = ALL.stream().filter(r -> r.origin() != Origin.HERD).toList();
+        List<PlannedQuery> rest =
+                ALL.stream().filter(r -> r.origin() != Origin.HERD).toList();
         assertThat(drain(Traffic.of(calm, CITY, 0, 0.2)).equals(rest)).isTrue();
     }
 
     @Test
     void dividesQueriesAndClientsAmongProcesses() {
-        List<Request> even = drain(new Traffic(SCENARIO, CITY, 0, 100_000, 1, new Slot(0, 2)));
-        List<Request> odd = drain(new Traffic(SCENARIO, CITY, 0, 100_000, 1, new Slot(1, 2)));
+        List<PlannedQuery> even = drain(new Traffic(SCENARIO, CITY, 0, 100_000, 1, new Slot(0, 2)));
+        List<PlannedQuery> odd = drain(new Traffic(SCENARIO, CITY, 0, 100_000, 1, new Slot(1, 2)));
         assertThat(even).allMatch(r -> r.client() % 2 == 0);
         assertThat(odd).allMatch(r -> r.client() % 2 == 1 && r.client() < 10);
         assertThat(even.size() + odd.size()).isCloseTo(ALL.size(), withinPercentage(2));

@@ -10,17 +10,17 @@ import org.harbinger.api.Rows;
  *
  * @param receivedNanos the moment of {@code receivedMillis}, on the clock of the rows' {@code verifiedUntilNanos}
  */
-public record Page(Answer answer, long askedMillis, long receivedMillis, long receivedNanos) {
+public record ReceivedPage(Answer answer, long askedMillis, long receivedMillis, long receivedNanos) {
     /** When the answer was sent. A server's word counts only as far as the lab's own clock allows. */
     public long sentMillis() {
         return Math.clamp(answer.sentAtMillis(), askedMillis, Math.max(askedMillis, receivedMillis));
     }
 
     /** This page with only the rows that {@code keep} accepts, and its totals as they were. */
-    public Page withRows(IntPredicate keep) {
+    public ReceivedPage withRows(IntPredicate keep) {
         Rows kept = new Rows(0);
         IntStream.range(0, answer.rows().size()).filter(keep).forEach(row -> kept.add(answer.rows(), row));
-        return new Page(
+        return new ReceivedPage(
                 new Answer(
                         answer.counts(),
                         answer.expectedMatches(),

@@ -12,7 +12,7 @@ import org.harbinger.core.plan.wire.Bulletin;
 import org.junit.jupiter.api.Test;
 
 /** Counts of the whole town are few beside the listings of one street, which set the price. */
-class CountsTest {
+class CountErrorsTest {
     private static final Query COUNT = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.COUNT);
     private static final Query LISTING = Town.near(50, Mode.RELIABLE);
 

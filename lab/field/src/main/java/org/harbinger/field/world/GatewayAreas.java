@@ -4,7 +4,7 @@ package org.harbinger.field.world;
  * Divides points among gateways, equally and compactly, by cutting each group across its longer side (a k-d tree). The
  * points are reordered so that each gateway's are consecutive.
  */
-final class Districts {
+final class GatewayAreas {
     private final int points;
     private final int gateways;
 
@@ -12,7 +12,7 @@ final class Districts {
     private final float[] cutMeters;
     private final boolean[] cutsEastWest;
 
-    Districts(float[] east, float[] north, int points, int gateways) {
+    GatewayAreas(float[] east, float[] north, int points, int gateways) {
         this.points = points;
         this.gateways = gateways;
         this.cutMeters = new float[gateways];

@@ -49,7 +49,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 @Command(name = "measure")
 @SuppressWarnings("NullAway.Init") // Set by picocli.
-final class Measure implements Callable<Integer> {
+final class PeerRun implements Callable<Integer> {
     /** As many as a trial is given. */
     private static final int CLIENT_THREADS = 14;
 
@@ -90,7 +90,7 @@ final class Measure implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Readings readings = city.readings();
+        ReadingStream readings = city.readings();
         Scenario scenario = Traffic.atRate(readings.world().scenario(), queriesPerSecond);
         City sensors = readings.world().city();
         ObjectNode report;
@@ -112,14 +112,14 @@ final class Measure implements Callable<Integer> {
         return 0;
     }
 
-    private ObjectNode play(HttpCluster http, Readings readings, double rate, long warmSeconds, long seconds) {
+    private ObjectNode play(HttpCluster http, ReadingStream readings, double rate, long warmSeconds, long seconds) {
         Scenario scenario = Traffic.atRate(readings.world().scenario(), rate);
         Traffic traffic =
                 new Traffic(scenario, readings.world().city(), -warmSeconds * 1000, seconds * 1000, 0, Slot.ONLY);
         Timeline timeline = new Timeline(System.currentTimeMillis() + (1 + warmSeconds) * 1000);
         Schedule schedule = new Schedule(http, timeline);
         Supplier<Use> meter =
-                () -> new Use(pids.stream().map(Measure::cpuSeconds).toList(), http.answerBytes());
+                () -> new Use(pids.stream().map(PeerRun::cpuSeconds).toList(), http.answerBytes());
         CompletableFuture<Use> atStart = schedule.at(0).thenApplyAsync(_ -> meter.get());
         CompletableFuture<Use> atEnd = schedule.at(seconds * 1000).thenApplyAsync(_ -> meter.get());
         QueryBook book = new QueryBook(new FaultLog());
@@ -194,7 +194,7 @@ final class Measure implements Callable<Integer> {
     private static double cpuSeconds(long pid) {
         ProcessHandle root = ProcessHandle.of(pid).orElseThrow();
         return Stream.concat(Stream.of(root), root.descendants())
-                        .mapToLong(Measure::clockTicks)
+                        .mapToLong(PeerRun::clockTicks)
                         .sum()
                 / CLOCK_TICKS_PER_SECOND;
     }

@@ -3,7 +3,7 @@ package org.harbinger.lab.evidence;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Answer;
-import org.harbinger.lab.traffic.Request;
+import org.harbinger.lab.traffic.PlannedQuery;
 
 /**
  * A request and all that came back for it.
@@ -12,18 +12,20 @@ import org.harbinger.lab.traffic.Request;
  * @param endedMillis when its last page arrived, or when it failed
  * @param failed whether some page never came; the earlier ones are kept
  */
-public record Exchange(Request request, long plannedMillis, long endedMillis, List<Page> pages, boolean failed) {
+public record QueryRecord(
+        PlannedQuery request, long plannedMillis, long endedMillis, List<ReceivedPage> pages, boolean failed) {
     /** A first page that takes this much longer than its {@code wait_ms} is late, and claims nothing. */
     public static final long LATE_MILLIS = 1000;
 
     /** A one-page exchange for a harness with a single clock, whose nanoseconds are its milliseconds times 10^6. */
-    public static Exchange of(Request request, long askedMillis, Answer answer, long answeredMillis) {
-        Page page = new Page(answer.sentAt(answeredMillis), askedMillis, answeredMillis, answeredMillis * 1_000_000);
-        return new Exchange(request, askedMillis, answeredMillis, List.of(page), false);
+    public static QueryRecord of(PlannedQuery request, long askedMillis, Answer answer, long answeredMillis) {
+        ReceivedPage page = new ReceivedPage(
+                answer.sentAt(answeredMillis), askedMillis, answeredMillis, answeredMillis * 1_000_000);
+        return new QueryRecord(request, askedMillis, answeredMillis, List.of(page), false);
     }
 
-    public Exchange withPages(UnaryOperator<Page> change) {
-        return new Exchange(
+    public QueryRecord withPages(UnaryOperator<ReceivedPage> change) {
+        return new QueryRecord(
                 request, plannedMillis, endedMillis, pages.stream().map(change).toList(), failed);
     }
 

@@ -11,7 +11,7 @@ import org.harbinger.protocol.wire.Arm;
  * What a baseline believes of its sensors' arms. They are for every edge that the scenario asks, which it is told, and
  * share the budget as the product's do: half for reads, and half for reports.
  */
-final class Arms {
+final class BelievedArms {
     static final int READS_AN_HOUR = SharedBudget.readsPerHour(Sensor.MAX_READS_PER_HOUR);
 
     private static final int MOST_REPORTS = 63;
@@ -27,7 +27,7 @@ final class Arms {
     private final long[] mayReportUntilMillis;
     private final int[] reports;
 
-    Arms(Surroundings world) {
+    BelievedArms(Surroundings world) {
         this.world = world;
         arm = Arm.newBuilder()
                 .addAllEdges(world.askedEdges())

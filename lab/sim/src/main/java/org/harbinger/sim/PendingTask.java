@@ -4,7 +4,7 @@ import org.harbinger.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /** A task waiting for its turn on a loop. */
-final class Event implements Cancellable {
+final class PendingTask implements Cancellable {
     /** What made the task, which decides its place in the backlog of a paused process. */
     enum Cause {
         TASK,
@@ -25,7 +25,7 @@ final class Event implements Cancellable {
     /** For a timer, when it is due on {@link SimClock#awakeNanos}. */
     long dueAwakeNanos;
 
-    Event(SimLoop loop, Cause cause, Runnable task) {
+    PendingTask(SimLoop loop, Cause cause, Runnable task) {
         this.loop = loop;
         this.cause = cause;
         this.task = task;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param isWhole whether a reply is as good as any server could give
  * @param place what it is about, if some servers can answer that more cheaply than others
  */
-record Request<T>(
+record ApiRequest<T>(
         Kind kind,
         IntFunction<Line.Message> message,
         long waitNanos,

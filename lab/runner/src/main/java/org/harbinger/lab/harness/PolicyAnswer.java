@@ -3,7 +3,7 @@ package org.harbinger.lab.harness;
 import org.harbinger.api.Label;
 
 /** The answer to one query, as a policy builds it. */
-public interface Reply {
+public interface PolicyAnswer {
     /** Only a sample of the answers is scored. The others need no rows, but must cause the same reads. */
     boolean isScored();
 

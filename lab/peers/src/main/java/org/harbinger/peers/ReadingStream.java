@@ -12,7 +12,7 @@ import org.harbinger.field.world.World;
  * The stream of readings that a peer is given. It visits every sensor once a round, with true values from the
  * scenario, so the state after any number of updates can be worked out by a process that saw none of them.
  */
-record Readings(World world) {
+record ReadingStream(World world) {
     private static final long ROUND_MILLIS = 200_000;
     /** A fixed date, so that both processes work out the same times. */
     private static final long EPOCH_MILLIS = 1_800_000_000_123L;

@@ -6,7 +6,7 @@ import java.util.Arrays;
  * What a poll saw of one sensor: one row for each poll whose outcome differed from the last. A value holds until the
  * next row or {@link #endMillis()}, and NaN starts a gap. A buffer for one thread, refilled by {@link Truth#history}.
  */
-public final class History {
+public final class PolledHistory {
     /** The shortest whole-second period that keeps within 30 contacts an hour. */
     public static final long POLL_PERIOD_MILLIS = 121_000;
 

@@ -7,13 +7,13 @@ import org.harbinger.api.Area;
 import org.harbinger.field.world.City;
 
 /** A city's places, and the Zipf law by which queries choose among them. */
-public final class Places {
+public final class QueryPlaces {
     private static final double METERS_PER_DEGREE = Math.toRadians(Area.EARTH_RADIUS_METERS);
 
     private final List<City.Spot> spots;
     private final double[] cumulativeWeights;
 
-    public Places(City city, double skew) {
+    public QueryPlaces(City city, double skew) {
         spots = city.places();
         cumulativeWeights = new double[spots.size()];
         double total = 0;

@@ -1,7 +1,7 @@
 package org.harbinger.lab.score;
 
 /** The errors in which a policy is compared with the poller. */
-enum Measure {
+enum ErrorKind {
     MISSED("missed"),
     FALSE("false"),
     COUNT("count error"),
@@ -12,11 +12,11 @@ enum Measure {
 
     final String title;
 
-    Measure(String title) {
+    ErrorKind(String title) {
         this.title = title;
     }
 
-    double of(Errors errors) {
+    double of(ErrorSums errors) {
         return switch (this) {
             case MISSED -> errors.missedShare();
             case FALSE -> errors.falseShare();
@@ -26,7 +26,7 @@ enum Measure {
     }
 
     /** How many answers stand behind the figure. */
-    double cases(Errors errors) {
+    double cases(ErrorSums errors) {
         return switch (this) {
             case MISSED, FALSE -> errors.weight();
             case COUNT -> errors.totals().whole();
@@ -34,7 +34,7 @@ enum Measure {
         };
     }
 
-    boolean canJudge(Errors errors) {
+    boolean canJudge(ErrorSums errors) {
         return cases(errors) >= (isOfCounts() ? LEAST_COUNTS : LEAST_QUERIES);
     }
 
@@ -43,11 +43,11 @@ enum Measure {
         return this != LISTING;
     }
 
-    double qualityAllowance(Errors poll) {
+    double qualityAllowance(ErrorSums poll) {
         return 1.1 * of(poll) + 0.002;
     }
 
-    double sliceAllowance(Errors poll) {
+    double sliceAllowance(ErrorSums poll) {
         return 1.2 * of(poll) + (isOfCounts() ? 0.02 : 0.004);
     }
 

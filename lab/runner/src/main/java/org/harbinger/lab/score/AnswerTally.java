@@ -1,7 +1,7 @@
 package org.harbinger.lab.score;
 
 /** Counts the scored sensors of one answer. */
-final class Tally {
+final class AnswerTally {
     private int sensors;
     private int matches;
     private int missed;
@@ -26,8 +26,8 @@ final class Tally {
     }
 
     /** These counts, where the whole query's weight of 1 is spread over {@code spread} sensors. */
-    Errors weighted(int spread) {
+    ErrorSums weighted(int spread) {
         double each = 1.0 / spread;
-        return new Errors(Math.min(1, sensors * each), matches * each, missed * each, claims * each, wrong * each);
+        return new ErrorSums(Math.min(1, sensors * each), matches * each, missed * each, claims * each, wrong * each);
     }
 }

@@ -3,14 +3,14 @@ package org.harbinger.lab.baseline;
 import org.harbinger.lab.harness.Surroundings;
 
 /** For each sensor, the rate a second at which something has been added, averaged over about the last quarter hour. */
-final class Demand {
+final class RecentRates {
     private static final long STEP_MILLIS = 60_000;
     private static final float KEPT_EACH_STEP = 1 - 1f / 15;
 
     private final float[] sums;
     private float seconds = STEP_MILLIS / 2000f;
 
-    Demand(Surroundings world) {
+    RecentRates(Surroundings world) {
         sums = new float[world.sensors().size()];
         world.every(STEP_MILLIS, () -> {
             seconds = seconds * KEPT_EACH_STEP + STEP_MILLIS / 1000f;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sampled whether its client is in the seeded sample that is checked and scored in full
  * @param app the app whose key it carries; null for none
  */
-public record Request(
+public record PlannedQuery(
         long atNanos,
         int client,
         Query query,
@@ -20,7 +20,7 @@ public record Request(
         boolean sampled,
         @Nullable String app) {
     /** A request without a key. */
-    public Request(long atNanos, int client, Query query, Origin origin, boolean leastAsked, boolean sampled) {
+    public PlannedQuery(long atNanos, int client, Query query, Origin origin, boolean leastAsked, boolean sampled) {
         this(atNanos, client, query, origin, leastAsked, sampled, null);
     }
 

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Every run of one policy on one kind. There is at least one. */
-public record Curve(List<Point> points) {
+public record TuningCurve(List<Point> points) {
 
     /** The run with the fewest contacts that passes the gate, or failing that the one that comes closest. */
     public Point best() {

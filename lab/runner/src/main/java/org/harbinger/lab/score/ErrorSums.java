@@ -7,7 +7,7 @@ package org.harbinger.lab.score;
  * @param totals the errors of {@code count} answers, each as a share of its scope, and their number
  * @param listings the same for the summed probabilities of city-wide listings
  */
-public record Errors(
+public record ErrorSums(
         double weight,
         double matches,
         double missedMatches,
@@ -15,22 +15,22 @@ public record Errors(
         double falseClaims,
         Share totals,
         Share listings) {
-    public static final Errors NONE = new Errors(0, 0, 0, 0, 0);
+    public static final ErrorSums NONE = new ErrorSums(0, 0, 0, 0, 0);
 
-    public Errors(double weight, double matches, double missedMatches, double claims, double falseClaims) {
+    public ErrorSums(double weight, double matches, double missedMatches, double claims, double falseClaims) {
         this(weight, matches, missedMatches, claims, falseClaims, Share.NONE, Share.NONE);
     }
 
-    static Errors ofTotal(double error) {
-        return new Errors(0, 0, 0, 0, 0, new Share(error, 1), Share.NONE);
+    static ErrorSums ofTotal(double error) {
+        return new ErrorSums(0, 0, 0, 0, 0, new Share(error, 1), Share.NONE);
     }
 
-    static Errors ofListing(double error) {
-        return new Errors(0, 0, 0, 0, 0, Share.NONE, new Share(error, 1));
+    static ErrorSums ofListing(double error) {
+        return new ErrorSums(0, 0, 0, 0, 0, Share.NONE, new Share(error, 1));
     }
 
-    public Errors plus(Errors other) {
-        return new Errors(
+    public ErrorSums plus(ErrorSums other) {
+        return new ErrorSums(
                 weight + other.weight,
                 matches + other.matches,
                 missedMatches + other.missedMatches,

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * change between two readings was missing from a poller's total for half a period. So one recent count is followed for
  * a few minutes at a time, and both are summed, with their signs, over the readings in its scope.
  */
-final class Counts {
+final class CountErrors {
     /** Long enough for many readings, and short enough that errors of opposite signs seldom share a window. */
     private static final double WINDOW_SECONDS = 120;
     /** A count is followed this long if no other comes. */
@@ -62,7 +62,7 @@ final class Counts {
     private double windowSeconds;
     private double followedSeconds;
 
-    Counts(SensorTable table, ShardSearch search, Errors errors) {
+    CountErrors(SensorTable table, ShardSearch search, Errors errors) {
         this.table = table;
         this.search = search;
         this.errors = errors;

@@ -9,7 +9,8 @@ import org.harbinger.field.gateway.Transmission;
  * @param value what the reply or report carried, or NaN if none came
  * @param answered whether that was a true reading
  */
-public record Contact(long timeMillis, int gateway, int sensor, long seq, double value, boolean answered, Sort sort) {
+public record LoggedContact(
+        long timeMillis, int gateway, int sensor, long seq, double value, boolean answered, Sort sort) {
     public enum Sort {
         PROBE,
         /** A probe that the sensor never heard, so that its earlier arm goes on. */
@@ -19,15 +20,15 @@ public record Contact(long timeMillis, int gateway, int sensor, long seq, double
     }
 
     /** A probe. */
-    public Contact(long timeMillis, int gateway, int sensor, long seq, double value, boolean answered) {
+    public LoggedContact(long timeMillis, int gateway, int sensor, long seq, double value, boolean answered) {
         this(timeMillis, gateway, sensor, seq, value, answered, Sort.PROBE);
     }
 
-    public static Contact of(Transmission row) {
+    public static LoggedContact of(Transmission row) {
         Sort sort = row.outcome().isReport()
                 ? Sort.REPORT
                 : row.outcome().reachedSensor() ? Sort.PROBE : Sort.UNHEARD_PROBE;
-        return new Contact(
+        return new LoggedContact(
                 row.unixMillis(),
                 row.gateway(),
                 row.sensor(),

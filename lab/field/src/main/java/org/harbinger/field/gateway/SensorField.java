@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.harbinger.field.scenario.Event;
-import org.harbinger.field.world.Contact;
+import org.harbinger.field.world.ContactOutcome;
 import org.harbinger.field.world.Device;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The city's sensors as gateways see them. It counts and logs every contact and prevents none: any gateway reaches any
  * sensor, as often as it is asked. Any thread may use it.
  */
-public final class Field {
+public final class SensorField {
     private final World world;
     private final LongSupplier trueUnixMillis;
     private final Consumer<Transmission> listener;
@@ -46,7 +46,7 @@ public final class Field {
      * @param listener hears of each transmission as it leaves, from any thread
      * @param sensorsLoop runs the timers of armed sensors; no injected fault stops it
      */
-    public Field(
+    public SensorField(
             World world,
             Timeline timeline,
             LongSupplier trueUnixMillis,
@@ -55,7 +55,7 @@ public final class Field {
         this.timers = new Device.Timers() {
             @Override
             public long nowMillis() {
-                return Field.this.nowMillis();
+                return SensorField.this.nowMillis();
             }
 
             @Override
@@ -120,9 +120,9 @@ public final class Field {
     }
 
     /** Transmits to a sensor, and logs it. */
-    Contact probe(int gateway, int sensor, long seq) {
+    ContactOutcome probe(int gateway, int sensor, long seq) {
         long unixMillis = trueUnixMillis.getAsLong();
-        Contact contact = world.radio().contact(sensor, timeline.scenarioMillis(unixMillis));
+        ContactOutcome contact = world.radio().contact(sensor, timeline.scenarioMillis(unixMillis));
         log(new Transmission(unixMillis, gateway, sensor, contact.outcome(), seq, contact.value()));
         return contact;
     }
@@ -141,12 +141,12 @@ public final class Field {
             if (radioOn) {
                 Mast mast = Objects.requireNonNull(masts.get(gateway));
                 noteOffer(gateway);
-                boolean heard = report.outcome() != Contact.Outcome.REPORT_LOST && mast.hasRoomForReport();
+                boolean heard = report.outcome() != ContactOutcome.Outcome.REPORT_LOST && mast.hasRoomForReport();
                 log(new Transmission(
                         trueUnixMillis.getAsLong(),
                         gateway,
                         sensor,
-                        heard ? report.outcome() : Contact.Outcome.REPORT_LOST,
+                        heard ? report.outcome() : ContactOutcome.Outcome.REPORT_LOST,
                         seq,
                         heard ? report.value() : Double.NaN));
                 if (heard) {

@@ -13,7 +13,7 @@ import org.harbinger.wire.SensorState;
 import org.jspecify.annotations.Nullable;
 
 /** What a transfer needs of a cluster. Calls block, are thread-safe, and are safe to repeat. */
-public interface Registry {
+public interface ClusterRegistry {
     /** Those of {@code ids} that are registered, by id. */
     Map<String, Sensor> find(List<String> ids);
 

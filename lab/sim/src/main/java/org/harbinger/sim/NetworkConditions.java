@@ -12,9 +12,9 @@ import java.time.Duration;
  * @param reordering the share of frames held back while later ones pass
  * @param holdBack the longest that a duplicate or a reordered frame is held back
  */
-public record Conditions(
+public record NetworkConditions(
         Duration delay, Duration jitter, double loss, double duplication, double reordering, Duration holdBack) {
     /** One data centre on a good day. */
-    public static final Conditions CALM =
-            new Conditions(Duration.ofNanos(100_000), Duration.ofNanos(100_000), 0, 0, 0, Duration.ZERO);
+    public static final NetworkConditions CALM =
+            new NetworkConditions(Duration.ofNanos(100_000), Duration.ofNanos(100_000), 0, 0, 0, Duration.ZERO);
 }

@@ -15,7 +15,7 @@ import org.harbinger.api.Refusal;
  * @param serverJvmOptions come last, so they can override the heap
  * @param indexOptions further options for every {@code index} command
  */
-public record Layout(
+public record ClusterLayout(
         Path folder,
         String mainClass,
         List<String> worldArguments,
@@ -29,7 +29,7 @@ public record Layout(
 
     private static final Path JAVA_HOME = Path.of(System.getProperty("java.home"));
 
-    public Layout {
+    public ClusterLayout {
         Refusal.require(servers >= 1 && servers <= 1000, "--servers", "must be from 1 to 1000");
         Refusal.require(pins.isEmpty() || pins.size() == servers, "--pin", "needs one range of cores for each server");
         folder = folder.toAbsolutePath();

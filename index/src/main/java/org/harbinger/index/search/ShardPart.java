@@ -17,7 +17,7 @@ import org.harbinger.index.shard.wire.Successor;
  * @param wants the reads that the query should wait for; if there are any, its demand has not been counted
  * @param leader whom to ask for them, or empty
  */
-record Part(
+record ShardPart(
         Standing standing,
         long fromCell,
         long toCell,
@@ -43,8 +43,8 @@ record Part(
         EXPIRED
     }
 
-    static Part without(Standing standing, long fromCell, long toCell) {
-        return new Part(
+    static ShardPart without(Standing standing, long fromCell, long toCell) {
+        return new ShardPart(
                 standing,
                 fromCell,
                 toCell,

@@ -8,7 +8,7 @@ import org.harbinger.field.scenario.Event;
  * @param value what the reply carries, or NaN if none arrives
  * @param delayMillis how long until the gateway has the reply, or gives up on one
  */
-public record Contact(Outcome outcome, double value, int delayMillis) {
+public record ContactOutcome(Outcome outcome, double value, int delayMillis) {
     /** What a faulty sensor sends in place of a value. */
     public static final double GARBLED_VALUE = -999;
 

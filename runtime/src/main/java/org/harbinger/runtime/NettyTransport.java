@@ -16,11 +16,11 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Netty's epoll transport where Netty offers it, and its portable one elsewhere. The two do not mix. */
-public final class Transport {
+public final class NettyTransport {
     /** A loop that read thousands of sockets between its tasks would refuse them all, for having done no work. */
     private static final int SOCKETS_A_LOOK = 128;
 
-    private Transport() {}
+    private NettyTransport() {}
 
     /** Starts event loops on daemon threads named after {@code name}. */
     public static EventLoopGroup newEventLoops(String name, int threads) {
