@@ -128,3 +128,85 @@ each small shard's pace holds 512 reads in hand. A storm with a surge was not ru
 The tests of `Trust`, `Upsets`, `Lumpiness`, `Payment` and `ErrorTally` went with them; `MultiplierTest`, `DoubtTest`, `QualityTest` and `EstimateTest` cover what replaced them.
 That the weight of counts falls again is now tested over ten hours, not five, since its window is a day. No test expects audits in an idle town. The test town keeps a ration of 8,
 which its greedy app can exceed by a wide gap.
+
+## Winning the cost back
+
+That controller made 3.53, against 3.22 for the stack before it. Below, each figure is one day of one kind on one server (`stress --kinds`), on seeds 12 and 31 to 35 with
+all sources. Hours are against the mean of two pollers. Two runs of one seed differ by 0.01 to 0.03 in use, so smaller steps mean little.
+
+### Where the contacts went
+
+`harborline-day`, seed 12:
+
+| | Contacts | Waiting | Ahead | Renew | Retry | Verify | Use: missed, false | Worst hour | Least-asked | Unchecked |
+|---|--:|--:|--:|--:|--:|--:|---|--:|--:|--:|
+| Bays | 2.92 | 2.15 | 0.53 | 0.06 | 0.13 | 0.03 | 0.95, 0.85 | 0.92 | 0.94 | 2.2% |
+| Docks | 4.83 | 1.40 | 2.80 | 0.27 | 0.17 | 0.18 | 0.88, 0.86 | 0.80 | 0.76 | 2.4% |
+| Air | 5.16 | 0 | 3.40 | 0.93 | 0.78 | 0.04 | 0.75, 0.76; listings 0.78 | 0.75 | 0.66 | 2.3% |
+| Rivers | 4.55 | 0.13 | 0.29 | 3.65 | 0.21 | 0.25 | 0.73, 0.75 | 0.80 | 0.73 | 0.3% |
+
+Docks and air were nowhere near a gate. One margin of 16% served all, and the docks' payment took half of the day to fall from its first guess. Renewals were not early (20 s in 900)
+and go only to listed sensors. Rivers are their `max_age_s`, plus what the radio loses and the lab's own `confidence=1` queries: no price moves them by more than 0.2.
+
+### What paid
+
+| Change | Evidence |
+|---|---|
+| The poller's `top` answers are judged whole, by the code that judges ours | A closed form for matches pushed out was 1.6% high. The bays' poller went from 1.03 of the truth to 1.01, on three seeds. |
+| A margin for each constraint, from its estimate's measured error | Docks 4.83 to 4.34, air 5.16 to 4.40 |
+| Payments in contacts a sensor-hour for a share of errors | In wrong answers the four kinds settled between 10 and 60, and thin demand hit the ceiling of 500. In these units all settle between 100 and 400. With thin demand rivers now pass. |
+| A floor under the payment | In a calm, neighbours' air let it fall to 1, and a boost of 5 then bought nothing: an hour used 1.39, and 0.76 with a floor |
+| A reading may carry a fifth of an hour's tolerance, not 15 answers | Docks 4.30 to 4.00, with the new units |
+| Quiet places are held over a day | Their four-hour window chased each night's false claims with a boost of 4 |
+| Silent sensors are tried about once in `max_age_s`, not twice | Air's retries 0.78 to 0.54 |
+| A level that drifts across an edge catches the poller once | Its risk just before the crossing had been booked until the next reading. The poller's missed over the truth: cold stores 1.23 to 0.98, the flood's rivers 1.21 to 1.06 and 1.15. |
+| A herd counts once, though it lies across cells | Below |
+
+The doubt of sure forecasts went when the forecaster gained a quick calibrator: air cost 3.82 with it and 3.88 without, rivers 4.68 and 4.80, cold stores the same.
+
+### What did not
+
+| Idea | Result |
+|---|---|
+| Quiet by the demand on a query's sensors, not by its cell | It picks remote listings, the dearest to mend: bays 2.95 against 2.77, and docks 4.09 against 3.94 |
+| Cells of 70 m for quiet places | No better than 140 m |
+| A weight of counts that follows the last minutes' error | Air 4.61 at a use of 0.86 and 4.71 at 0.82, against 4.22 at 0.93: about the curve of a steady weight |
+| Settling in two hours | The same for bays; air's listings used 1.05 |
+| Correcting by the sensor's own curve, half and half | It mends air's worst hour as a wider margin does, but the flood's rivers cost 7.5 against 5.9 |
+| A smaller margin for herds | It met the herd's cost, and failed its quality |
+
+### Why not 2.7
+
+- **Bays** pass `quality` near 2.5. The least-asked half then uses 1.07 to 1.09. The planner cannot know which places a scorer will call least asked, and its own quiet
+  cells look about a tenth better than those do. Holding that slice costs about 0.15, and a margin for five seeds in a row as much again.
+- **Air** is held by the error of city-wide listings, which comes in lumps that only readings reveal: 3.58 contacts used 1.05 of it, and 4.22 used 0.93.
+- **Rivers** cannot go under about 4.3.
+
+We first landed thinner margins, near 3.2 for the city. Over fifteen tuning days of bays, one used 1.00 of the day's allowance and failed an hour, and four failed the least-asked half or
+came within 0.02. Five clean seeds in a row would have been a coin toss, so we gave some back.
+
+### A failure that no estimate could see
+
+On `day-neighbours`, seed 33, bays used 1.04 of `quality`. Our estimate of the poller's missed matches was right in number. But the busiest place was in an outage for seven hours. We listed its
+silent bays as unchecked, which the score leaves out; the poller listed bays farther off, and gained a fifth more answers with no error in them.
+
+### The herd
+
+With a higher ceiling for a herd's boost, 5,000 queries cost 1.27 times what 50 did, and 1.23 at a ceiling of 12. We blamed the boost. A trace showed the herd lying across two cells: the great
+one was a herd in both and counted twice, and the small one was a herd only in the fuller. Queries near the latest rush now join its cell, and the docks alone cost 1.01 with their gates passed.
+The same trace of multipliers showed steady places being taken for herds by chance, with boosts of up to 100, so a rush must now exceed what the place's usual rate explains.
+
+### Warnings
+
+None had been up at the end of days that failed, since those failed by an hour or by calibration, and neither was watched. Both are now, with counts. Contradicted forecasts are counted against the
+sensor's own curve, and only where it was sure, because the calibrator hides a wrong model within a minute. That warning was up for 7% of a passing day of air, during its lumps.
+
+### Constants
+
+The aim was about 60, and `core.plan` still names about 130, array offsets and table sizes included. The controller's are few; the rest belong to demand, rations, verification and retries.
+We found one mechanism that earned nothing, and did not inline numbers to lower the count.
+
+### Tests
+
+The weight of counts falls within five hours again, the town has the default ration of 12, and habits that turn wrong are again noticed with the estimate within bounds. A greedy app's
+spell may cost 9.75 over the calm town's, the share of the ration first allowed; it had been 10.5 and 10 in between. `DoubtTest` gave way to a test that unforeseen changes buy reads while they last.
