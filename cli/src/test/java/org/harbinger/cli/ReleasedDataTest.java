@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.FieldSource;
  */
 @Timeout(120)
 class ReleasedDataTest {
-    static final List<Path> RELEASES = List.of(Path.of("src/test/resources/released/47b4fe5"));
+    static final List<Path> RELEASES =
+            List.of(Path.of("src/test/resources/released/47b4fe5"), Path.of("src/test/resources/released/5afd523"));
 
     private static final String TOKEN = "hbo_the-token-of-the-sample-data-folder";
     private static final List<Sensor> SENSORS = List.of(
