@@ -1,7 +1,7 @@
 # Every interface: assumptions, memory and timings
 
 All of this was measured on a shared 32-core machine at a load average of 35 to 75, so CPU times say more than wall times.
-[docs/timings.md](../docs/results.md#loading-memory-and-commands) has the present figures.
+[The results](../docs/results.md#each-interface) has the present figures.
 
 ## What we assumed of libraries and formats
 
@@ -25,7 +25,7 @@ All of this was measured on a shared 32-core machine at a load average of 35 to 
 | A station's own `id` or `_id`, an extension, beat `station_id` | `station_id` wins |
 | A valet station has no limit, but we gave more than its `capacity` a probability of 0 | Its capacity counts as unknown |
 
-We still send no `Date` header and ask for no `Host`.
+We still ask for no `Host`.
 
 ## Imports
 
@@ -116,3 +116,13 @@ The same goes for an import of two million rows, which took 87 to 123 s and abou
 isolated. A profile of a restore was flat: the collector took 28%, snapshots and splits 18%, and placing the sensors 9%.
 
 A class-data archive took `--version` from 1.25 to 1.0 s of CPU. It needs a writable file that runs share, and was left out.
+
+## After the query path's rebuild
+
+`lab/timings` ran once at 200,000 and at two million sensors, just after 1465be7, on one eight-core machine. Nothing grew faster than its input but all pages of
+a city, by a little: 0.84 and 9.9 s, of which `curl` and `sed` took half. Two things stand out, and neither was changed.
+
+- **A city-wide count with an edge that nobody has asked** takes 20 and 126 ms, over the bound of 50. Each of its 300,000 forecasts is made afresh, at 0.4 µs. Sampling
+  would be quicker, but the label counts would no longer be exact.
+- **Cold code is most of a small job.** Importing 200,000 rows cost the servers 99 s of CPU and two million 225, so about 85 s is the same at any size. Restarting
+  all three cost 66 and 151. We take that fixed part for the compiler, without a profile to show it.
