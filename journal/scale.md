@@ -136,3 +136,49 @@ drained about 1,000 a second, and a line that stood for 0.75 s counted as an ove
 We had guessed that the third would win, since it is what the first release did. Parts cost a holder as much as whole answers do, and the fronts were cold.
 The overflow had been the first release's cure. With relaying it saves a holder only the encoding, and costs it a TLS record of bulkier rows. The client now takes the
 least busy holder, and overflows only for JSON or gzip, which we did not measure. In the second and third rows every failure was in the first herd, on cold code.
+
+## The curve, and the region
+
+We could get no more than about 150 machines, 37 of them with four cores. So the curve to 48 servers is on one core each, and the region stayed at 20 servers.
+Each step lasted 10 to 20 s and ran once. A cell is the rate offered and the share answered whole.
+
+| Servers | Java client | Plain HTTP |
+|---|---|---|
+| 3 of four cores, 2 million sensors | 9,000: 100%; 12,000: 89%; 24,000: 39% | 6,000: 100%; 9,000: 98%; 16,500: 73% |
+| 6 | 18,000: 100%; 24,000: 92%; 48,000: 64% | 12,000: 100%; 18,000: 79%; 33,000: 58% |
+| 12 | 36,000: 96.7%; 48,000: 78%; 96,000: 60% | 24,000: 97.7%; 36,000: 79%; 66,000: 47% |
+| 3 of one core, 200,000 sensors | 780: 100% | 450: 100% |
+| 12 | 720: 100%; 1,080: 99.8%; 1,560: 99.6% | 900: 100% |
+| 24 | 2,160: 100%; 3,120: 99.1% | 1,200: 100%; 1,800: 96.6% |
+| 48 | 4,320: 100%; 6,240: 94.7% | 1,440: 99.6%; 2,400: 100%; 3,600: 98.9% |
+| 20 of four cores, 20 million sensors | 40,000: 100%; 50,000: 99.94%; 65,000: 97%; 100,000: 77% | 15,000: 99.8%; 25,000: 98%; 50,000: 73% |
+
+- **Packets set the limit.** A region server sent and took 18,500 packets a second, and the tunnel that carries them used 1.4 of its 4 cores. The servers got at most about
+  half of their machines. Their profile is flat, so the next gain is fewer packets: answers to one client, and messages to one peer, that share a write.
+  The first release was seen at 110,000 a second on 12 such servers, on another day. We did not run it beside this one, so we cannot say how much of the gap is the machines.
+- **The busiest server caps a large cluster.** With 48 servers the mean machine was 57% busy while one was at 100%. A place has three holders however many servers
+  there are, and the balancer takes machines to be equally fast, which these are not. That is the case for read-only replicas. They are not built.
+- **Growth is not free.** In the stages that added servers, and the next ones that first sent to them, 94% to 100% were whole. A new server gets replicas and queries at once, and its compiler
+  needs about a minute of CPU that it gets only when queries leave some. Holding replicas back would not warm it; only queries do. A rehearsal of made-up queries at start-up is what we would try next.
+- **The balancer moves too much:** 298 moves among 97 groups from 3 to 12 servers, 764 from 3 to 48, and 645 among the region's 826, its first spreading and faults included.
+- **Leaders.** Under first traffic `status` showed up to 4 of the region's 826 groups without a leader, and twice a server was too slow to answer it at all. A leader that is being handed over looks
+  the same, and we did not tell the two apart.
+- **A paused server cost the region 11,531 queries,** against none for a kill or a cut. We did not trace them; nearly every failure of that run was a refusal for overload.
+
+Our first curve on one-core servers began at 300 queries a second for each, with 400,000 sensors, and was overloaded throughout: 16% to 92% whole. The machines were at 100% from the start, which probably left the
+compiler too little to get them out of it. It broke no promise, and its whole answers still grew with the servers, from about 480 a second on 3 to 8,400 on 48. It also showed that a server that
+joins was marked as down until its first heartbeat, which is mended.
+
+## At ten times the size
+
+This is reasoned from the design, for 10,000 machines or 200 million sensors.
+
+| What | Why it would break |
+|---|---|
+| Hot places, first | The most asked place draws over a tenth of all queries, and has three servers for each kind. |
+| The map's leader | It holds a connection from every server and one to each, takes a heartbeat a second from all, and plans on one thread. An endpoint accepts 4,096 connections. |
+| A change to the map | Every server copies an index of all groups for it. Polls are paced, so at 5,600 servers a change takes over 2 s to spread. |
+| `status` | It lists every group, and allows 10 ms a server for a silent one: about a minute. |
+| The directory | Its partitions are fixed at creation, and each one's leader comes to know every shard's. |
+| A count or listing with no area | It asks every shard of its kind. |
+| The check | Its last step holds every contact on one machine: 49 s for the region's 20 million. |
