@@ -76,7 +76,26 @@ and a takeover took a survivor that was slow to answer for one without a log.
 
 Each new replica went to the lightest server. So nearly every pair of servers in a small cluster shared a group, any two failures
 stranded one, and adjacent shards were seldom on one server. `ModelCity` runs the balancer alone over a clumped city, with circles of about
-280 sensors; [the results](../docs/results.md#placement) have its figures.
+280 sensors.
+
+The figures are for ten million sensors of one kind, five seeds, and moves that finish within a round.
+A query crosses if a holder of its centre lacks a shard that it touches. Real servers were not measured.
+
+| | Lightest server first | Copysets |
+|---|--:|--:|
+| Crossing on 20 servers, against a target of 10%: loaded at random | 24% to 29% | 6% to 10% |
+| Loaded district by district, in three zones | 28% to 31% | **13% to 14%** |
+| After growing to 31 servers, either way | 26% to 31% | **9% to 14%** |
+| Replicas copied in that growth | 281 to 316 | **429 to 519** |
+| Rounds to repair a death and even out, each a second or more | 2 to 3 | **6 to 16** |
+| On 1,000 servers with 12 replicas each, one seed: servers that share a group with each | 20.7 | 2.7 |
+| The chance that two deaths within a repair time strand a group | 2.1% | 0.27% |
+| Such incidents a year, if each server dies twice a year at random and repair takes 32 and 36 s | 0.084 | 0.012 |
+| Replicas copied after loading, of 12,243 | 133 | **1,912** |
+
+Three real servers with a core each, 150,000 sensors and 1,000 queries a second were joined by three new ones. All 55,239 answers were whole, with a no-wait
+p99 of 24 ms, through the first 98 moves. With 400,000 sensors, 3,000 a second, no warm-up and every process sharing the eight cores, **77%** were. That run had no
+control without growth. Each ran once, and neither broke a promise.
 
 | Option | Why, or why not |
 |---|---|

@@ -169,6 +169,15 @@ Our first curve on one-core servers began at 300 queries a second for each, with
 compiler too little to get them out of it. It broke no promise, and its whole answers still grew with the servers, from about 480 a second on 3 to 8,400 on 48. It also showed that a server that
 joins was marked as down until its first heartbeat, which is mended.
 
+## A verdict on 150 machines
+
+`harborline-spread` ran unchanged, on 5afd523, and passed; [the results](../docs/results.md#scale) have it. Three things make it easier than the run we wanted. It had 90 servers and not 560. They sat three
+to a four-core machine, so a hot one could borrow cores, and a fault hit a process and not its machine. And its two minutes of warm-up are not counted, in which one load of seven had 1,185 searches fail.
+The six herds lost nothing. One `status` in the whole run showed a group without a leader. The balancer made 685 moves. The loads' and fields' logs came to 70 MB, reduced.
+
+For the number of servers we have only a simulation, from before relaying and leases: 560 servers and 400 gateways, the scenario's events, 300,000 sensors in shards of 375, and 1,000 queries a second.
+It broke no promise, and of 511,101 queries none failed and 39 were incomplete, all within a second of the pause or the cut. The whole city on 560 simulated servers needs 14 GB and well over an hour, and we stopped it unfinished.
+
 ## At ten times the size
 
 This is reasoned from the design, for 10,000 machines or 200 million sensors.
