@@ -210,3 +210,18 @@ We found one mechanism that earned nothing, and did not inline numbers to lower 
 
 The weight of counts falls within five hours again, the town has the default ration of 12, and habits that turn wrong are again noticed with the estimate within bounds. A greedy app's
 spell may cost 9.75 over the calm town's, the share of the ration first allowed; it had been 10.5 and 10 in between. `DoubtTest` gave way to a test that unforeseen changes buy reads while they last.
+
+### The unseen seeds
+
+At c7e90fb, drawn from its hash, each run once:
+
+| `harborline-day` | Bays | Docks | Air | Rivers | City |
+|---|--:|--:|--:|--:|--:|
+| 551338 | 2.71 | 4.16 | 4.11 | 4.56 | 3.16 |
+| 521319 | 2.75 | 3.71 | 3.83 | 4.55 | 3.10 |
+| 932047 | 2.86 | 3.96 | 4.25 | 4.49 | 3.26 |
+| 593470 | 2.85 | 3.78 | 3.96 | 4.66 | 3.20 |
+| 25618 | 3.03 | 4.07 | 4.35 | 4.60 | 3.41 |
+
+The mean is 3.23, which only draws level with the old stack's 3.22 on seed 12. On the last seed our estimate for bays was 8% low, so the wider margin was needed. Rivers on `day-neighbours` now cost 6.2
+where they cost 5.0, on other seeds, and still fail hours. Three of 1,350 jumps were late by 26 to 303 s. We suspect silent sensors, which are now tried less often, and did not check.
