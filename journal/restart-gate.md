@@ -179,6 +179,17 @@ and dropping at once would buy that with a reload after every stall. Witnesses i
 target at best. Only five disks get well under it. We built neither: both add a protocol to the one place where a mistake loses data, for
 clusters of five or more, against two failures within seconds. The burn's share says how hard the burn is, more than how often a city would call its operator.
 
+The count predicts each batch well, which says that nearly nothing else needs the operator:
+
+| Seeds | Build | Pass | Counted from the plans, within 6 s | Measured |
+|---|---|--:|--:|--:|
+| 5100001..5100080 | The first with leases | 80 | | 29% |
+| 5200001..5200300 | With the rebuilt query path | 300 | 37% | 36% |
+| 5300001..5300350 | Near 87e73b7 | 350 | 37% | 37% |
+| 5400001..5400700 | The same | 698 | 35% | 34% |
+| 5500001..5500570 | 1cc25db, which mends those two | 570 | 32% | 33% |
+| 5600001..5600500 | 5afd523 | 500 | 40% | 39% |
+
 ## What the later seeds found
 
 | Seeds | Fault |

@@ -39,3 +39,15 @@ is then killed, and would need a training run at each install. An operator can d
 
 - A snapshot's ids were hashed nearly four times as their index grew, and a directory looked each up besides. Both now make room first.
 - A query that may wait compared each sensor in its scope with all 256 that it already wanted. Among sensors with no model, that was a third of all query time.
+
+## At full size
+
+Two million sensors under 3,000 queries a second, on three servers of four cores (bcdb074), one run each: 63 s with the defaults, 57 s with the limit and 46 s with less inlining everywhere. The
+no-wait p99s were 267, 140 and 161 ms. The first 6 s alone, in which both the servers and the load are cold, hold more than 1% of the queries.
+
+With the three servers, the field and the load sharing eight cores, at 1,000 queries a second, the finished version (5afd523) loaded no faster than a399916: 85 and 56 s against 70, 71 and 58. One more run lost a port
+and did not start. Its median query took 2 to 3 ms against 8 to 11, but its p99 was 231 and 296 ms against 119, 118 and 300. Commits now wait for the slowest holder, and there are half as many loops; either may have
+eaten the gain, and we did not separate them. Each run has a spell of about 10 s near its end with a p99 of 300 to 480 ms, probably as the kinds with large scopes arrive without models. We did not trace it.
+
+A query that a registration touches takes a round, and every registration touches its whole shard, so during a load queries still wait for the loops. The cure that we can see is to let them pass an entry of new
+sensors for 100 ms, and to hold its acknowledgement that long. A repeat of the write would have to wait too. Not built.
