@@ -198,3 +198,28 @@ were as far off in `day-neighbours`, with no arms at all (0.096 at d937591).
 
 Earlier storms, with an hour of warm-up, made 31,999 and 31,532 contacts above calm and offered 3.4 times capacity; they missed calibration from 2 minutes for two and three kinds.
 An earlier lost server made 1.095 times the contacts. Of 200 burn seeds with arms, 199 passed; the other found a fault in moving replicas, since mended.
+
+## The second published runs
+
+All are of a92d474. The seeds come from the hash of a commit just before it, and each ran once. The five-poller rule for hours was not run.
+
+| Seed | `day-armed` | `day-half-armed` | Its air | What it fails |
+|---|--:|--:|--:|---|
+| 337299 | 0.748 | 1.63 | 1.78 | Four measures of river hours, an air hour, air's calibration (0.050) |
+| 962303 | 0.687 | 2.24 | 5.95 | Five measures of river hours, a bay hour |
+| 811214 | 0.702 | 1.66 | 1.81 | An air hour, air's calibration (0.047) |
+| 746601 | 0.694 | 1.56 | 1.74 | An air hour |
+| 708155 | 0.710 | 1.66 | 1.88 | Two river hours |
+| 12, tuned on, at a commit 20 minutes older | 0.698 | 2.21 | 5.67 | Two river hours |
+
+`day-armed` passes every gate on all six. In the mixed fleet the least-asked half now passes, but **it costs more than before** (1.75 against 1.56, on other seeds; bays 1.32 against 1.11).
+Periods spend errors that reads of the unarmed half must win back, and the controller changed too; we did not separate the two. Our trials of the mixed day, a kind or two at a time, had all passed.
+They misled us: `--kinds` draws another week, and none of them had restless air. Stock CoAP fell from 1.90 to 1.52 on seed 12, and its jumps right in 10 s from 64% to 16%, which is the price of its bound in storms.
+
+Small storms on four seeds offered a gateway 0.68 to 0.75 of its capacity, and one with stock devices 0.70. In the larger city the scenario's seed gave 0.73, and seed 337299 gave 1.02; we guess at leaps, and did not look.
+Calibration from 2 minutes got worse there, for all four kinds on the scenario's seed (0.032 to 0.073), where only docks had missed. The small storm that we fitted on probably had too few cases to fill the middle bins.
+
+The lost server went from 1.08 to 1.30 times its twin's contacts, and its bays' calibration is 0.052 against the twin's 0.009. We suspected a false rush at the new leader, but a small
+copy showed none. There the unarmed bays were as far off before the kill (0.059). The cause is not found.
+
+Two runs of 40 burn seeds with arms passed, the second on a92d474.
