@@ -47,6 +47,15 @@ Rig figures, before and after, on seeds used in tuning:
 
 The rivers' 0.002 flattered: under 1,000 cases lay in the middle bins, so only the outer two counted. They still understate a rise in its first two minutes.
 
+Then five new seeds or start times, each run once, before and after:
+
+| Case | Calibration | Small risks, wrong over stated | Reads |
+|---|---|---|---|
+| Air, three minutes from hour-old history | 0.047, 0.037, 0.036, 0.030, 0.030; 0.022, 0.010, 0.015, 0.020, 0.012 | Under 0.3 in both | The pace's |
+| Docks, the same | 0.012 to 0.020; 0.010 to 0.018 | Under 0.7 in both | The pace's |
+| Air with real neighbours, 12 hours | 0.025, 0.006, 0.005, 0.036, 0.042; 0.017, 0.005, 0.002, 0.029, 0.027 | 1.1 to 1.4; 0.55 to 0.96 | 1% to 5% more, for 4% to 25% fewer errors |
+| Cold stores, 8 hours | 0.076 to 0.127; 0.009 to 0.019 | 1.7 to 3.3; 0.7 to 0.9 | 12% to 28% fewer, for half the errors |
+
 **A clean week of air cannot be passed reliably.** Its middle bins hold about 10,000 cases of four million, and most come from five or six spikes, each copied to
 hundreds of sensors. Whether a spike lasts is one draw, made before any reading can test it.
 
