@@ -99,3 +99,29 @@ the luck of a planner's test, and at 2,000 readings a second the whole is under 
 
 Two of the planner's tests were widened for this change. A relaxed town stated 0.74 to 0.86 of its real errors and now states 0.85 to 0.94, so it needs up to 0.6 of a strict one's reads, not
 a half. A rationed spell took 10.1 reads over calm where 10.5 was the least, and we did not find why.
+
+## The whole product
+
+Each ran once, with 20 minutes of warm-up after hour-old history. Slow, small and `storm-front` are of c0a37b0; `storm-fifth` has the planner's last margin too.
+
+`storm-front`, a kind at a time, which gives each kind the gateways to itself and a storm of its own:
+
+| Kind | Costliest minute above calm | Calibration from 2 minutes; whole run | `tails` | Unchecked |
+|---|--:|--:|--:|--:|
+| Bays | 43,035 | 0.019; 0.009 | 1.11 | 1.9% |
+| Docks | 11,851 | 0.019; 0.005 | 0.63 | 4.8% |
+| Air | 29,632 | **0.063**; 0.012 | 0.58 | 3.5% |
+| Rivers | 760 | 0.014; 0.012 | 0.21 | 0.1% |
+
+Summed, the front's worst minute is 57,432 above calm, and **the storm's end 83,444**. The minute before that end was already 47,687 above. Some of it is the evening, since
+the calm minutes were rising too, but no twin ran, so we cannot say how much. Air's sensors cost 29,632 for 45,000 hit, far over their share. We did not find why air is miscalibrated there.
+
+**The slices from five minutes got worse.** They passed on four seeds of `storm-fifth` before, and fail on all three new ones: false claims of docks (1.61% where the poller has 0.98%), of air (2.65%
+and 1.53%; 2.00% and 1.33%) and of bays (2.17% and 1.10%). Docks fail on `storm-front` too. The seeds, the forecaster and the controller's margins all changed between the two sets.
+
+In a city of 120,000, a front that takes ten minutes now passes `tails` (at most 1.39) and calibration (0.029; 0.019 from two minutes). From five minutes it fails rivers' missed (1.41%, the poller 0.42%) and docks' false
+claims (1.86% and 0.57%). A storm over 4,000 sensors passes `quality`, `calibration` and `tails`, which it had failed, and its costliest minute is 3,351 above calm where 800 is the proportion.
+
+`abstaining` fails in every storm and for the lost server, mostly for docks, and passes for the herd, which had twice the warm-up. So it may be the catching up from old history.
+
+On `rough-day` air's first minute went from 0.062 to 0.050. Only the top bin has 1,000 cases in that minute, so the rest pool their absolute errors, luck included.

@@ -114,7 +114,7 @@ We aimed at a third of the alarm's constants, and have 61 named ones for its 93,
 
 ## Storms under the new planner
 
-The figures in [the results](../docs/results.md#storm) are of e9e7c8f, before the patrol came back, which acts only in districts that nobody reads. Seed 13 was used in tuning.
+The figures of that time (42,000 to 50,000 above calm, `tails` of 1.6 to 15) were of e9e7c8f, before the patrol came back, which acts only in districts that nobody reads. Seed 13 was used in tuning.
 
 - The planner first gave a disturbed sensor 9 more reads an hour. On two seeds, docks and air then failed or nearly failed their slices and calibration, and with 30 they
   were far better. But 30 would pass the limit of 60,000 a minute, so levels have 18.
