@@ -346,6 +346,82 @@ forced recovery, HTTPS, real CoAP devices, the order of `top`, the quality of fo
 | `QualityTest`'s warning, new since the release | **Loosened** after it failed: another workload, and no comparison with the true error |
 | `ArmsTest`'s crowd, `LearningTest`'s spikes, both new | Their workloads changed: a fresh read is added, and the town is three times as large. Their limits stay. |
 
+## A sixth check, up to 5afd523
+
+A sixth model that had written none of the product took over the fifth's driver and checker, and added what they lacked: an hour, separate machines, cuts and clocks.
+The city and the clients are the fifth's. Three more clients keep eight districts at their budget with `confidence=1`. After a write or a new reading, every server is asked
+at once, a paused or cut-off one too. Sequence numbers are now compared across all clients: an answer asked for after any other arrived may not show a lower one.
+An incomplete answer may differ from the registrations only inside the areas that it names.
+
+On one machine each server has a network namespace, where a filter drops packets one way or both, and a wall clock that can be moved. Settings are the defaults.
+Runs marked * used only the JVM's quick compiler, to fit two cores.
+
+| Run | Commit, seed | Faults | Verified | Listings | Contacts | Writes | Numbers | Not whole outside faults |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 68 minutes | a399916, 9101 | 80 | 176,386 | 150,652 | 135,545 | 45,847 | 8,239,606 | 16 of 101,008 |
+| 61 minutes, with cuts and clocks* | f90d33b, 9601 | 42 | 135,469 | 104,983 | 122,351 | 17,755 | 4,733,166 | **106 of 79,116** |
+| Six machines | 2a364f5, 9401 | 15 | 79,847 | 50,670 | 29,550 | 8,380 | 2,412,981 | **170 of 24,555** |
+| Six machines, short faults | e7e4bfb, 9403 | 13 | 49,999 | 35,910 | 22,464 | 5,569 | 1,528,880 | 1 of 9,265 |
+| Six machines | 87e73b7, 9404 | 15 | 111,699 | 52,897 | 32,562 | 8,406 | 3,527,984 | **341 of 25,307** |
+| Upgrade from 47b4fe5 | 2bc942c, 9701 | 8 | 36,845 | 23,456 | 23,040 | 1,904 | 678,646 | 2 of 5,198 |
+| One machine* | 5afd523, 9801 | 30 | 52,485 | 50,494 | 34,883 | 5,782 | 2,249,377 | 2 of 7,868 |
+| One machine | 5afd523, 9802 | 30 | 58,075 | 46,868 | 29,548 | 7,351 | 1,884,524 | 0 of 6,603 |
+| Upgrade from 47b4fe5 | 5afd523, 9803 | 16 | 66,941 | 29,075 | 26,629 | 3,534 | 1,515,272 | 2 of 5,612 |
+
+**None of the five promises was broken in any run.** The last column aims at 99.9%, and the bold runs miss it. Upgrades keep the release's gateways and Java client.
+The six machines, whose servers had one core each, saw partitions (one-way too), power loss of one and of all, pauses, clock jumps of an hour, old and empty disks, delay, loss and a slow disk.
+The jumps left their clocks up to 0.3 s apart, so `sent_at` could not be used there; but every verified entry had reached its client within 5 s.
+
+In the first long run 2,699 sensors had 25 contacts or more in an hour, 956 of them with reports. The most was 28, and the shortest of 961 spans of 31 contacts took 3,871 s.
+In the second the figures were 2,112, 677 and 29, and no sensor had 31 contacts in all. No sensor reached 30, so the buckets stay the sharper check. In these runs four raw HTTP entries arrived past 5 s, at most by 0.4 s; `verified_for_ms` exposed each.
+
+### Can the check fail?
+
+All 35 doctored parts of the last upgrade's record were caught. We also built servers with real bugs, and **the general run missed both bugs in leases**: few writes fall in the 300 ms
+after a cut. So an aimed run cuts, pauses or loses the packets of one holder, and at once writes or reads a sensor elsewhere and asks the holder.
+
+| Build | General run | Aimed run |
+|---|---|---|
+| A relay forgets its hop | Caught: 801 entries | |
+| A leader commits without its holders | Missed | Caught: 7 falls in 60 faults |
+| No entry touches any place | Missed | Missed in 61 mixed faults; caught by packet loss alone, 21 falls in 139 |
+| 5afd523 | Passes | Passes: 151 faults, 70 of them packet loss, and 99,604 numbers |
+
+### The query path against brute force
+
+On e1eb4b0, e7e4bfb and 5afd523, 45,000 sensors stood at the poles, the antimeridian and one dense point. Each time 110 listings, in all four forms and half with moves and splits between
+pages, had exactly their scope, in order. In a calm city, `top`, `count` and listings agreed in 500 queries. Servers' probabilities differed by over 0.02 in 50 of 308,300 rows, which nothing forbids.
+The JDK inflated 14,412 fuzzed streams from our own gzip rightly.
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| A relay's repeat, sent after the wait was spent, had `wait_ms=0`, so `confidence=1` rejected on forecasts: 199 of 6,050 rows. Both clients had the same fault. | Fixed in 06e48b5 |
+| Under a lease, freshness was judged as of its stamp, so `confidence=1` rejected on readings 5.1 s old: 7 of 13,011 rows on 5afd523. | A fix is being checked |
+| A report was dated when heard, which the manual excused. That broke `max_age_s` by up to 6 s, in 15 of 599,289 rows of the long runs. | Fixed in a96e96c; none in 295,193 since. Seven came on starved cores, and were not traced. |
+| After a forced recovery that lost a shard, its empty successor answered as complete. Found in the manual. | Fixed in 5156b3b; not run from outside |
+| Four HTTP/2 streams with no window stalled their whole connection, and replies had no `Date`. | Fixed in 68829bc |
+| After all five one-core servers lost power, answers were incomplete until 35 s and 30 s after the start. | **Open** |
+| In the second long run one repair missed the 90 s. A build at a higher priority had just taken its two cores, and a server needed 29 s to start. It healed unaided. | Not repeated |
+| We guessed that a server started an hour fast or slow would break `max_age_s`. | It did not, in 100 s each way |
+
+Four checks were wrong, and were replaced. One counted a verified row as 1 in `expected_matches`. One compared servers' probabilities during storms, and now does so in a calm.
+One forgot that with `reject_below=0` a fresh miss is a predicted match. One held a later page's names to that page's time, and now allows the first page's, which is looser and excuses 5 rows.
+
+Not covered: an hour or separate machines on the final code, suspends, full disks, forced recovery, HTTPS, real devices, the quality of forecasts, and a large city.
+
+### Tests changed from a399916 to 5afd523
+
+| Test | Verdict |
+|---|---|
+| The replication burn, the lab's checker, `SearchTest`, `RecoveryTest`, `RestartGateTest` | Stricter, or as strict |
+| `StormTest`'s patrol and habits, `ReleasedModelsTest`'s storm, the counts' five hours, `RationingTest` at the default | Restored. The ration's lower bound was moved twice, and is again the share that it first was. |
+| `PlannerTest`'s relaxed poll, `MultiplierTest`'s range, `HttpFrontTest`'s abandoned write, the deleted `DoubtTest` | Were weaker for a while; restored, or given an heir |
+| `ServerHealthTest` | Two cases moved to `CallTest`. That of a slow server went with the behaviour. |
+| `ArmPolicyTest`'s quiet sensor | Its workload changed with the design |
+| The lab's score of jumps | **Looser** than it was, after a miss, but not than the benchmark's rule. The stricter figure is kept beside it. One right answer still ends a spell of wrong ones. |
+
 ## Were the fault tests weakened?
 
 **The burn was too weak, and is now stricter (015cab4).** It had gone from 100 sensors at 25 contacts an hour in every seed
