@@ -117,7 +117,8 @@ Summed, the front's worst minute is 57,432 above calm, and **the storm's end 83,
 the calm minutes were rising too, but no twin ran, so we cannot say how much. Air's sensors cost 29,632 for 45,000 hit, far over their share. We did not find why air is miscalibrated there.
 
 **The slices from five minutes got worse.** They passed on four seeds of `storm-fifth` before, and fail on all three new ones: false claims of docks (1.61% where the poller has 0.98%), of air (2.65%
-and 1.53%; 2.00% and 1.33%) and of bays (2.17% and 1.10%). Docks fail on `storm-front` too. The seeds, the forecaster and the controller's margins all changed between the two sets.
+and 1.53%; 2.00% and 1.33%) and of bays (2.17% and 1.10%). Docks fail on `storm-front` too. Seed 53 passed them before this work, and with nearly this
+forecaster under the controller of 4303b44. With the final controller it fails one (air, 1.54% and 0.88%). That points to the controller's later changes, on one run each. Its worst `tails` went from 15 to 0.9.
 
 In a city of 120,000, a front that takes ten minutes now passes `tails` (at most 1.39) and calibration (0.029; 0.019 from two minutes). From five minutes it fails rivers' missed (1.41%, the poller 0.42%) and docks' false
 claims (1.86% and 0.57%). A storm over 4,000 sensors passes `quality`, `calibration` and `tails`, which it had failed, and its costliest minute is 3,351 above calm where 800 is the proportion.
