@@ -8,14 +8,27 @@ import org.harbinger.api.Reading;
  * @param tickMillis shard time, read by the leader
  * @param termStartMillis readings sent before this tick were another process's, and have no known age
  * @param askedAtNanos this process's monotonic clock, no later than when the tick was read
+ * @param heldMillis how long after that the search began, under a lease
  */
-public record Vouch(long tickMillis, long termStartMillis, long askedAtNanos) {
+public record Vouch(long tickMillis, long termStartMillis, long askedAtNanos, long heldMillis) {
     /** Five seconds, less slack for two clocks that may each be 0.1% off, and for rounding. */
     private static final long LIFE_MILLIS = Reading.VERIFIED_NANOS / 1_000_000 - 50;
 
-    /** Whether a reading sent at this tick was still fresh when the leader was asked. */
+    /** For a search that began before the leader was asked. */
+    public Vouch(long tickMillis, long termStartMillis, long askedAtNanos) {
+        this(tickMillis, termStartMillis, askedAtNanos, 0);
+    }
+
+    /** The same word, for a search that begins later. */
+    public Vouch heldUntil(long nowNanos) {
+        return new Vouch(tickMillis, termStartMillis, askedAtNanos, Math.ceilDiv(nowNanos - askedAtNanos, 1_000_000));
+    }
+
+    /** Whether a reading sent at this tick was still fresh when the search began. */
     public boolean covers(long sentTickMillis) {
-        return sentTickMillis >= termStartMillis && sentTickMillis > 0 && tickMillis - sentTickMillis < LIFE_MILLIS;
+        return sentTickMillis >= termStartMillis
+                && sentTickMillis > 0
+                && tickMillis + heldMillis - sentTickMillis < LIFE_MILLIS;
     }
 
     /** When a reading that this {@link #covers} runs out, on this process's monotonic clock. */

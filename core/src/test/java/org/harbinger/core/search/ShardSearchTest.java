@@ -119,6 +119,15 @@ class ShardSearchTest {
     }
 
     @Test
+    void aSearchThatTakesOnlyReadingsRejectsOnNoneThatRanOutUnderALease() {
+        table.setReading(add(0, 0, 0.01f), 4, 1, 0, 95_200);
+        Query onlyReadings = LISTING.withThresholds(1, 0.1).withWaitMillis(1000);
+
+        assertThat(labels(onlyReadings, VOUCH.heldUntil(100_000_000))).containsExactly(Label.REJECTED);
+        assertThat(labels(onlyReadings, VOUCH.heldUntil(250_000_000))).containsExactly(Label.UNCHECKED);
+    }
+
+    @Test
     void anUnconfirmedReplicaShowsEstimatesButNoReading() {
         table.setReading(add(0, 0, 0.01f), 5, 1, 0, 99_000);
 

@@ -149,7 +149,7 @@ final class LocalParts {
 
         void start() {
             Vouch leased = group.machine() instanceof ShardMachine shard
-                    ? shard.vouchNow(request.query().area())
+                    ? shard.vouchNow(request.query().area(), clock.monotonicNanos())
                     : null;
             if (leased != null) {
                 answer(leased);

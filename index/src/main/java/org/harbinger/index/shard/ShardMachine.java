@@ -409,12 +409,12 @@ public final class ShardMachine implements StateMachine {
     }
 
     /**
-     * The leader's word for a search of {@code area} that begins now, or null if the group has to confirm the read. It
-     * may be 300 ms old, so a reading that it covers may have run out. Any thread.
+     * The leader's word for a search of {@code area} that begins now, or null if the group has to confirm the read. Any
+     * thread.
      */
-    public @Nullable Vouch vouchNow(Area area) {
+    public @Nullable Vouch vouchNow(Area area, long nowNanos) {
         ReadPoint point = group.readNow(new TouchedPlaces(area));
-        return point == null ? null : vouch(point);
+        return point == null ? null : vouch(point).heldUntil(nowNanos);
     }
 
     /** Decodes {@link #readStamp}. */
