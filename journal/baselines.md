@@ -116,3 +116,9 @@ do better, but that is no longer the stated baseline.
 is good to a few percent. Both `band` rows in the results were measured with the forecasts of 377a048, the first with the shared model.
 
 The plot in the manual joins the separate runs above to one replay of 743e5d7 on one server, with the same seed and queries (3.50 contacts).
+
+## The plot
+
+`harbinger compare` draws error against contacts. In this one, of `harborline-day`, Harbinger is the planner of a399916, which made 3.50.
+
+![Error against contacts for each kind and policy](contacts.svg)
