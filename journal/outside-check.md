@@ -367,6 +367,7 @@ Runs marked * used only the JVM's quick compiler, to fit two cores.
 | One machine* | 5afd523, 9801 | 30 | 52,485 | 50,494 | 34,883 | 5,782 | 2,249,377 | 2 of 7,868 |
 | One machine | 5afd523, 9802 | 30 | 58,075 | 46,868 | 29,548 | 7,351 | 1,884,524 | 0 of 6,603 |
 | Upgrade from 47b4fe5 | 5afd523, 9803 | 16 | 66,941 | 29,075 | 26,629 | 3,534 | 1,515,272 | 2 of 5,612 |
+| One machine* | 375a034, 9901 | 8 | 36,038 | 15,246 | 14,328 | 1,675 | 789,774 | 1 of 3,119 |
 
 **None of the five promises was broken in any run.** The last column aims at 99.9%, and the bold runs miss it. Upgrades keep the release's gateways and Java client.
 The six machines, whose servers had one core each, saw partitions (one-way too), power loss of one and of all, pauses, clock jumps of an hour, old and empty disks, delay, loss and a slow disk.
@@ -386,6 +387,7 @@ after a cut. So an aimed run cuts, pauses or loses the packets of one holder, an
 | A leader commits without its holders | Missed | Caught: 7 falls in 60 faults |
 | No entry touches any place | Missed | Missed in 61 mixed faults; caught by packet loss alone, 21 falls in 139 |
 | 5afd523 | Passes | Passes: 151 faults, 70 of them packet loss, and 99,604 numbers |
+| 375a034 | Passes | Passes: 129 faults |
 
 ### The query path against brute force
 
@@ -398,7 +400,7 @@ The JDK inflated 14,412 fuzzed streams from our own gzip rightly.
 | Finding | Outcome |
 |---|---|
 | A relay's repeat, sent after the wait was spent, had `wait_ms=0`, so `confidence=1` rejected on forecasts: 199 of 6,050 rows. Both clients had the same fault. | Fixed in 06e48b5 |
-| Under a lease, freshness was judged as of its stamp, so `confidence=1` rejected on readings 5.1 s old: 7 of 13,011 rows on 5afd523. | A fix is being checked |
+| Under a lease, freshness was judged as of its stamp, so `confidence=1` rejected on readings 5.1 s old: 7 of 13,011 rows on 5afd523. | Fixed in 375a034. None in 1,767 since, which is too few to prove it; a unit test has the case. |
 | A report was dated when heard, which the manual excused. That broke `max_age_s` by up to 6 s, in 15 of 599,289 rows of the long runs. | Fixed in a96e96c; none in 295,193 since. Seven came on starved cores, and were not traced. |
 | After a forced recovery that lost a shard, its empty successor answered as complete. Found in the manual. | Fixed in 5156b3b; not run from outside |
 | Four HTTP/2 streams with no window stalled their whole connection, and replies had no `Date`. | Fixed in 68829bc |
