@@ -1,6 +1,6 @@
 # Speed peers
 
-The goal was twice the best peer's queries per core, JSON against JSON. It is missed: Lucene does about three times
+The goal was twice the best peer's queries per core, JSON against JSON. It is missed. At first Lucene did about three times
 ours. The table is in [the results](../docs/results.md#throughput).
 
 ## Making the peers strong
@@ -34,3 +34,5 @@ At full size and 20,000 a second it did narrow, to a little over half: docs/peer
 
 The load process is still the weak part. Decoding JSON is 59% of its CPU, and against one peer at 20,000 a second it fell behind
 for good. We guessed that a cold start was the cause, but 15 s at a quarter of the rate did not cure it, on a host that was busier.
+
+After the [second rebuild](query-path.md#the-figures) we do 0.8 times Lucene's queries for each core, each at its best rate. Lucene shares the quicker encoder and HTTP layer.

@@ -273,6 +273,9 @@ The way out was to merge the messages and not the waits: a beat's asks share a r
 Queries that want the same reads share a ticket, even one already under way, unless they offer twice as much or have less time. The leader's rules
 are untouched, so contacts should be. Waiting on the local replica for the reading to be applied would have saved the reply, but a query does not always have one.
 
+Replays of `threshold-herd` on seeds 1 to 3, just before and after 1465be7, made 4.20, 4.21 and 4.18 contacts against 4.23, 4.11 and 4.12. Bays' misses were
+2.48%, 2.27% and 2.36% against 2.58%, 2.26% and 2.48%, and docks' 1.15%, 0.95% and 1.09% against 1.12%, 0.96% and 1.07%. `calibration` failed twice before and once after.
+
 ## Stalls
 
 | Seen | Cause | Change |
@@ -291,7 +294,28 @@ Two million sensors on one server at 6,000 a second, in µs a query:
 |--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | 24 | 18 | 17 | 39 | 24 | 43 | 40 | 25 | 120 |
 
-The prototype's 130 µs stood beside 230 for the first release. Here that release costs about 700, so this machine is the larger part of the
-gap to 60,000 a second, and an answer is 63 kB where it had 46. Encoding, writing and HTTP are shared with Lucene and are over a quarter of its cost,
-so twice Lucene would leave nothing for forecasts or replicas. The one large step left is to keep a busy tile's text for a second, which
+The prototype's 130 µs stood beside 230 for the first release. Here that release costs about 650, so this machine is the larger part of the
+gap to 60,000 a second. Encoding, writing and HTTP are shared with Lucene and are about 40% of its cost,
+so twice Lucene would leave almost nothing for the search, forecasts or replicas. The one large step left is to keep a busy tile's text for a second, which
 would skip forecasting, labelling and most of encoding. It must be dropped on every reading, or sequence numbers could go back, and was not built.
+
+## The figures
+
+Of a96e96c, on seeds 31, 32 and 33, in turn with the first release and Lucene. The load is plain HTTP, but the release's is its Java client. Each step is 10 s, or 15 for ours at 8,000.
+
+| A second | Ours: a core-second | No-wait p99, ms | Lucene: a core-second | No-wait p99, ms |
+|--:|--:|--:|--:|--:|
+| 8,000 | 1,965, 2,110, 2,059 | 4.1, 5.0, 4.5 | 3,358, 3,542, 3,598 | 8.7, 7.4, 10.4 |
+| 12,000 | 2,306, 2,557, 2,414 | 6.4, 7.6, 8.5 | 3,886, 3,762, 3,852 | 11, 13, 14 |
+| 16,000 | 2,690, 2,707, 2,640 | 5.1, 11, 17 | | |
+| 22,000 | 3,336, 3,140, 3,066 | 6.0, 16, 20 | 3,873, 3,948, 3,884 | 16, 26, 20 |
+| 30,000 | | | 4,173, 3,887, 3,913 | 22, 42, 34 |
+| 40,000 | | | 4,092, 3,921, 3,836 | 41, 47, 56 |
+
+Seed 31 then ran once more, on 5cd3fab, on a host that was busier. It held 20,000 for 60 s with a p99 of 7.9 ms, and answered all of 28,000 with one of 75 ms. Offered 36,000
+and 44,000 it answered 31,100 and 37,600; at 28,000 in gzip 659 queries failed. Seed 21, with answers of 63 kB, had shed queries from 25,000 on an earlier build.
+
+The slowest 0.1% at 12,000 took 42 to 55 ms, worse than the release's 26 to 40, and the slowest took 82 to 103. We did not trace those: the collector's cycle and the compiler, which is
+still at work after 60 s, are the suspects. In two overloaded spells the trial read no CPU time at all, and printed an infinite rate.
+
+JMH, on a busy machine, for 1,074 rows: JSON 57 µs, JSON in gzip 278, binary 24 and packed 24. Finding 1,000 sensors takes 11 µs, with forecasts 14, and with labels 43.
