@@ -319,3 +319,8 @@ The slowest 0.1% at 12,000 took 42 to 55 ms, worse than the release's 26 to 40, 
 still at work after 60 s, are the suspects. In two overloaded spells the trial read no CPU time at all, and printed an infinite rate.
 
 JMH, on a busy machine, for 1,074 rows: JSON 57 µs, JSON in gzip 278, binary 24 and packed 24. Finding 1,000 sensors takes 11 µs, with forecasts 14, and with labels 43.
+
+**Faults at 20,000 a second** ran once, on 102ee1b and seed 34, with the machine's cores waiting 481 s for its host in 439 s; the runs above waited 4 to 52 s. The servers used 10.2 of their 12 cores, through the Java client,
+so there was no room for a split or a lost server. Before the rebuild, on generated traces, the no-wait p99 was 543 ms after a pause, 450 after a cut-off, 383 after a kill, 466 in a split and 425 in a bulk load,
+with 84,264, 94,095 and 35,934 queries failed in the faults. Now it is 1,803, 849, 96, 657 and 949, with 59,469, 6,920 and none. We cannot say how much of the longer tail is the host, and how much the
+queue's longer patience with a burst. The stalls were not traced. Two earlier tries, at 20,000 and 12,000, were stopped by too short a time limit before they reported.
