@@ -132,6 +132,21 @@ public final class Topology {
         return cluster;
     }
 
+    /** Rises with each forced recovery; 0 if there has been none. */
+    public long epoch() {
+        return cluster.getEpoch();
+    }
+
+    /** The epoch that last wrote a server off, or 0. What it stored in an earlier one belongs to a lost history. */
+    public long writtenOffAt(String server) {
+        return cluster.getWrittenOffOrDefault(server, 0);
+    }
+
+    /** Whether a forced recovery is under way, so that groups may disagree with each other. */
+    public boolean isRecovering() {
+        return cluster.getRecovering();
+    }
+
     /** In order of name, as are the gateways, kinds and keys. */
     public Collection<Server> servers() {
         return servers.values();
