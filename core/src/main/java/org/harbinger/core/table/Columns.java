@@ -59,7 +59,7 @@ record Columns(
     }
 
     /** Fills a new slot with its place and no reading. */
-    void place(int slot, double lat, double lon, int change) {
+    void place(int slot, double lat, double lon, long change) {
         placedChange.set(slot, change);
         lastSeq.set(slot, 0);
         hot[slot * STRIDE + LAT] = Double.doubleToRawLongBits(lat);

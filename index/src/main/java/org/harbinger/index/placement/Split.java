@@ -74,7 +74,7 @@ public final class Split {
                                 .addAllServers(child.getMembersList())));
     }
 
-    public static Command.Builder activate(int parentChange) {
+    public static Command.Builder activate(long parentChange) {
         return Command.newBuilder().setActivate(Activate.newBuilder().setParentChange(parentChange));
     }
 

@@ -92,7 +92,7 @@ final class LeaderTerm {
     }
 
     /** Commits an entry with a tick read now, and gives the number of each of its charges. */
-    CompletableFuture<List<Long>> commit(Contacts.Builder entry, int seenChange) {
+    CompletableFuture<List<Long>> commit(Contacts.Builder entry, long seenChange) {
         return propose(entry.setTickMs(tickMillis()).setSeenChange(seenChange));
     }
 

@@ -25,7 +25,7 @@ record PartRequest(
         long fromCell,
         long toCell,
         int rowLimit,
-        int asOfChange,
+        long asOfChange,
         @Nullable PagePosition after,
         int waitLeftMillis,
         float demandShare,

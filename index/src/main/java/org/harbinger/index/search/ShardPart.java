@@ -21,7 +21,7 @@ record ShardPart(
         Standing standing,
         long fromCell,
         long toCell,
-        int change,
+        long change,
         Counts counts,
         double expectedMatches,
         Rows rows,

@@ -73,7 +73,7 @@ public final class Accounts {
         }
     }
 
-    private static void anchor(ShardState state, int seenChange) {
+    private static void anchor(ShardState state, long seenChange) {
         state.unanchored.entrySet().removeIf(waiting -> {
             boolean seen = waiting.getValue().change() <= seenChange;
             if (seen) {

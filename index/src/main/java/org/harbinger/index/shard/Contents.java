@@ -20,7 +20,7 @@ public record Contents(
         long fromCell,
         long toCell,
         List<Successor> successors,
-        int oldestChange,
+        long oldestChange,
         SensorTable table,
         Forecaster forecaster,
         Planner planner,

@@ -37,7 +37,7 @@ final class Registrar {
     private final SensorTable table;
     private final long nowNanos;
     /** The number under which this command's adds and removes are published. */
-    private final int change;
+    private final long change;
 
     /** For one command. */
     Registrar(ShardState state, long nowNanos) {

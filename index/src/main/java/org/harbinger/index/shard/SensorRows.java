@@ -77,7 +77,7 @@ record SensorRows(
      * The sensors in a range, in cell order, with the departure records that listings since a change still need. Each
      * is made as it is read, so a snapshot never holds them all.
      */
-    List<StoredSensor> stored(long fromCell, long toCell, int oldestChange) {
+    List<StoredSensor> stored(long fromCell, long toCell, long oldestChange) {
         int[] slots = table.slotsInCellOrder();
         int[] kept = Arrays.stream(slots, firstFrom(fromCell, slots), firstFrom(toCell, slots))
                 .filter(slot -> table.isLive(slot) || table.removedChange(slot) > oldestChange)

@@ -55,7 +55,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
      * Captures the sensors in {@code range}, and the departure records that listings since a change still need. This is
      * quick; the supplier does the work, on any thread.
      */
-    static Supplier<ShardImage> capture(ShardState state, ShardInfo range, int oldestChange) {
+    static Supplier<ShardImage> capture(ShardState state, ShardInfo range, long oldestChange) {
         SensorRows frozen = state.frozenRows();
         StateHeader.Builder header = StateHeader.newBuilder()
                 .setFormat(FORMAT)
@@ -90,7 +90,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
                 .setWritableToCell(atCell)
                 .build();
         Supplier<ShardImage> captured = capture(parent, range, parent.contents.oldestChange());
-        int change = parent.table.change() + CHANGES_LEFT_TO_PARENT;
+        long change = parent.table.change() + CHANGES_LEFT_TO_PARENT;
         return () -> {
             ShardImage image = captured.get();
             return image.with(image.header.toBuilder().setAwaitsActivation(true).setChange(change));

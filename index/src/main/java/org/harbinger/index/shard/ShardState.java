@@ -47,7 +47,7 @@ public final class ShardState {
      * A debt that came from elsewhere. The last tick in the log may be hours old, so counting from it would forgive
      * the debt; it starts at the first tick that the leader read after seeing {@code change}.
      */
-    record Unanchored(long debtMillis, int change) {}
+    record Unanchored(long debtMillis, long change) {}
 
     Contents contents;
     final SensorTable table;
@@ -178,7 +178,7 @@ public final class ShardState {
     }
 
     /** Gives a sensor a slot, with all that it carries but its ledger, and returns the slot. */
-    int install(Registration row, int placedChange, long sentTickMillis) {
+    int install(Registration row, long placedChange, long sentTickMillis) {
         int slot = table.add(sensorOf(row), row.getVersion(), placedChange);
         Carried carried = row.getCarried();
         boolean sameKind = carried.getKind().equals(kindSpec.getName());
@@ -228,7 +228,7 @@ public final class ShardState {
     }
 
     /** Assumes the worst of a sensor whose past is not known: that it is armed if it can be, and has spent everything. */
-    void loseLedger(int slot, long leastDebtMillis, int afterChange) {
+    void loseLedger(int slot, long leastDebtMillis, long afterChange) {
         if (table.has(slot, SensorTable.REPORTS)) {
             table.setFlag(slot, SensorTable.REPORTING, true);
         }
@@ -242,13 +242,13 @@ public final class ShardState {
     }
 
     /** Leaves a departure record in the slot. */
-    void retire(int slot, int change) {
+    void retire(int slot, long change) {
         table.remove(slot, change);
         contents.forecaster().remove(slot);
     }
 
     /** Sets a ledger to a debt that starts now, or, if {@code afterChange} is not 0, once that has been seen. */
-    void owe(int slot, long debtMillis, int afterChange) {
+    void owe(int slot, long debtMillis, long afterChange) {
         if (afterChange == 0) {
             table.setFullAtMillis(slot, time.getTickMs() + debtMillis);
         } else {

@@ -25,9 +25,9 @@ final class Tidying {
     private int slotsWhenBuilt;
     private long changedNanos;
     private long ageingSinceNanos;
-    private int ageingChange;
+    private long ageingChange;
     /** Departure records up to this change have outlived every cursor. */
-    private int expiredChange;
+    private long expiredChange;
 
     Tidying(Shards shards, Loop loop, Consumer<ShardState> takeOver) {
         this.shards = shards;
@@ -73,7 +73,7 @@ final class Tidying {
     }
 
     private void start(ShardState state) {
-        int oldestChange = Math.max(expiredChange, state.contents.oldestChange());
+        long oldestChange = Math.max(expiredChange, state.contents.oldestChange());
         rebuild = new Rebuild(shards, loop, ShardImage.capture(state, state.info(), oldestChange), done -> {
             ShardState tidy = done.built();
             if (done.equals(rebuild) && tidy != null) {

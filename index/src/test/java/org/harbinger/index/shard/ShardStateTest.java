@@ -146,7 +146,7 @@ class ShardStateTest {
         place(1, null);
         ShardState child = ShardImage.childOf(state, CELL).get().toState(new SplittableRandom(1), 0);
         new Registrar(state, 0).place(Place.getDefaultInstance());
-        int pinned = state.table.change();
+        long pinned = state.table.change();
         assertThat(child.table.change()).isGreaterThanOrEqualTo(pinned);
 
         child.writableToCell = Cells.END;
