@@ -57,7 +57,7 @@ class RpcTest {
     }
 
     @Test
-    void aServerOfTheFirstReleaseIsNotHeard() {
+    void aServerOfTheReleaseBeforeIsNotHeard() {
         List<String> heard = new ArrayList<>();
         cluster.rpc("a").register(SERVICE, (from, request) -> {
             heard.add(from);
@@ -69,9 +69,9 @@ class RpcTest {
         Endpoint endpoint = cluster.host("b").network().dial((_, _) -> {});
 
         endpoint.send(
-                "a:1", frame.setFrom("old").setCluster(firstMark + 1).build().toByteArray());
+                "a:1", frame.setFrom("old").setCluster(firstMark + 2).build().toByteArray());
         endpoint.send(
-                "a:1", frame.setFrom("new").setCluster(firstMark + 2).build().toByteArray());
+                "a:1", frame.setFrom("new").setCluster(firstMark + 3).build().toByteArray());
         cluster.simulation.runFor(TIMEOUT);
 
         assertThat(heard).containsExactly("new");

@@ -16,7 +16,9 @@ final class Blocks {
     static final int INVALID = -1;
 
     private static final short MAGIC = 0x4842;
-    private static final short VERSION = 1;
+    /** Raise it when the release before would misread a folder. Every earlier format is still read. */
+    private static final short VERSION = 2;
+
     private static final int CHECKED_HEADER_BYTES = 12;
 
     private Blocks() {}
@@ -52,8 +54,8 @@ final class Blocks {
     }
 
     private static void requireVersion(int version) throws IOException {
-        if (version != VERSION) {
-            throw new IOException("the data folder has format " + version + ", and this release reads only format "
+        if (version < 1 || version > VERSION) {
+            throw new IOException("the data folder has format " + version + ", and this release reads only up to "
                     + VERSION + "; start the release that wrote it");
         }
     }
