@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param tailBytes the heap that the log since the last snapshot takes
  * @param waiting why this replica cannot serve, in words for the operator; null when it can
  * @param lostData whether it waits because most voters have lost their data, which only the operator can get over
+ * @param incomplete whether it is new or damaged, and has not caught up since
  */
 public record GroupStatus(
         long groupId,
@@ -25,4 +26,5 @@ public record GroupStatus(
         long tailBytes,
         long snapshotBytes,
         @Nullable String waiting,
-        boolean lostData) {}
+        boolean lostData,
+        boolean incomplete) {}

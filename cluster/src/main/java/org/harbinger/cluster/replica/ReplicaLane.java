@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.harbinger.cluster.store.Checkpoints;
 import org.harbinger.cluster.wire.Charter;
@@ -96,6 +97,23 @@ final class ReplicaLane {
     void replace(Replica replica, Checkpoint contents) {
         remove(replica);
         start(contents, true, true);
+    }
+
+    /** Starts each replica again behind its gate, since another process may have used its seat. */
+    void restartAll() {
+        for (Replica replica : List.copyOf(replicas.values())) {
+            Checkpoint contents = replica.store.contents();
+            remove(replica);
+            start(contents, true, false);
+        }
+    }
+
+    /** Deletes every replica, and completes once that is durable. */
+    CompletableFuture<Void> deleteAll(String why) {
+        List.copyOf(replicas.values()).forEach(replica -> delete(replica, why));
+        CompletableFuture<Void> durable = new CompletableFuture<>();
+        whenDurable(server.log().lastTicket(), () -> durable.complete(null));
+        return durable;
     }
 
     void delete(Replica replica, String why) {

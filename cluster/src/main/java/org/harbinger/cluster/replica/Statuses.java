@@ -40,7 +40,8 @@ final class Statuses {
                 replica.store.tailBytes(),
                 replica.store.snapshot().getSizeBytes(),
                 waiting(replica),
-                replica.gate.findsDataLost());
+                replica.gate.findsDataLost(),
+                replica.store.isIncomplete());
     }
 
     private static @Nullable String waiting(Replica replica) {

@@ -102,6 +102,11 @@ public final class SharedLog {
         }
     }
 
+    /** The ticket of the last record that was queued. */
+    public synchronized long lastTicket() {
+        return lastTicket;
+    }
+
     public long durableTicket() {
         return durableTicket;
     }

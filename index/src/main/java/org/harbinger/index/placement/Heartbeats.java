@@ -51,7 +51,7 @@ final class Heartbeats {
     }
 
     PlacementDraft layout(Topology topology) {
-        return new PlacementDraft(topology, loads(), this::canTakeReplicas);
+        return new PlacementDraft(topology, loads(), this::canTakeReplicas, this::hasFullDisk);
     }
 
     /** The entry that lists the servers whose heap is full, if that has changed. */
@@ -96,6 +96,11 @@ final class Heartbeats {
                 && isAlive(server)
                 && !last.heartbeat().getDiskFull()
                 && !HeapBudget.isFull(last.heartbeat());
+    }
+
+    private boolean hasFullDisk(String server) {
+        Heard last = heard.get(server);
+        return last != null && isAlive(server) && last.heartbeat().getDiskFull();
     }
 
     boolean isAlive(String server) {

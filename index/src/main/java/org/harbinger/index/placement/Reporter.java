@@ -148,6 +148,7 @@ public final class Reporter {
                 .setGroup(group.id())
                 .setSound(group.isSound())
                 .setLostData(status.lostData())
+                .setIncomplete(status.incomplete())
                 .setWaiting(Objects.requireNonNullElse(status.waiting(), ""));
         if (group.isLeading()) {
             report.setLeading(true).addAllVoters(status.voters()).addAllLagging(status.lagging());
