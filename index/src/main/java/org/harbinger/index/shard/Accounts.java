@@ -17,9 +17,6 @@ import org.harbinger.index.shard.wire.ShardTime;
  * it applies it, so no mistake by a leader or its planner can break the budget.
  */
 public final class Accounts {
-    /** More charges than a sensor could have had in entries that were lost: four years' worth, or six weeks' with arms. */
-    private static final long LOST_CHARGES = 1 << 20;
-
     /** Hears of each charge as it closes, on the group's loop. */
     public interface Listener {
         void closed(Close close, OpenCharge charge);
@@ -42,7 +39,9 @@ public final class Accounts {
         }
         state.time =
                 time.setTickMs(Math.max(time.getTickMs(), entry.getTickMs())).build();
-        anchor(state, entry.getSeenChange());
+        if (!state.time.getRecovering()) {
+            anchor(state, entry.getSeenChange());
+        }
         entry.getClosesList().forEach(close -> close(state, close, listener));
         entry.getCrossingsList().forEach(crossing -> listener.crossed(crossing, Arming.cross(state, crossing)));
         entry.getGatewaysList().forEach(news -> Arming.follow(state, news));
@@ -51,25 +50,13 @@ public final class Accounts {
                 .toList();
     }
 
+    /** A {@code Distrust} that is not cautious. Every replica must get from an older log what its author got. */
     static void distrust(ShardState state, long seqFloor, boolean keepsReadings) {
-        if (seqFloor == state.time.getSeqFloor()) {
-            return;
-        }
-        SensorTable table = state.table;
-        table.publish();
-        state.time = state.time.toBuilder().setSeqFloor(seqFloor).build();
-        state.openCharges.clear();
-        for (int slot = 0; slot < table.slots(); slot++) {
-            if (table.isLive(slot)) {
-                state.loseLedger(slot, 0, table.change());
-                table.setLastSeq(slot, Math.max(table.lastSeq(slot) + LOST_CHARGES, seqFloor));
-                if (keepsReadings && table.seq(slot) != 0) {
-                    table.setReading(slot, table.value(slot), table.lastSeq(slot), table.takenAtMillis(slot), 0);
-                } else {
-                    table.setReading(slot, Double.NaN, 0, 0, 0);
-                }
-                table.setFlag(slot, SensorTable.CHARGED, false);
-            }
+        if (seqFloor != state.time.getSeqFloor()) {
+            LostLedgers.begin(state, seqFloor).forEach(slot -> {
+                state.loseLedger(slot, 0, state.table.change());
+                LostLedgers.renumber(state, slot, seqFloor, keepsReadings);
+            });
         }
     }
 

@@ -29,6 +29,7 @@ final class Registrar {
     private static final RowResult OK = RowResult.getDefaultInstance();
     private static final RowResult WRONG_SHARD = status(RowStatus.ROW_STATUS_WRONG_SHARD);
     private static final RowResult NOT_FOUND = status(RowStatus.ROW_STATUS_NOT_FOUND);
+    private static final RowResult OUTDATED = status(RowStatus.ROW_STATUS_OUTDATED);
 
     /** A place that changes by less was only measured again. */
     private static final double SAME_PLACE_METERS = 10;
@@ -89,14 +90,23 @@ final class Registrar {
         } catch (Refusal problem) {
             return invalid(problem);
         }
+        if (isOutdated(row.getVersion())) {
+            return OUTDATED;
+        }
         if (!state.isWritable(Cells.of(row.getLat(), row.getLon()))) {
             return WRONG_SHARD;
         }
         int slot = table.slotOf(row.getId());
-        Leaver fence = state.fences.get(row.getId());
-        if ((fence != null && row.getVersion() <= fence.getVersion())
-                || (slot != SensorTable.NO_SLOT && row.getVersion() <= table.version(slot))) {
-            return OK;
+        long held = slot == SensorTable.NO_SLOT ? 0 : table.version(slot);
+        long highest = Math.max(
+                held,
+                state.fences
+                        .getOrDefault(row.getId(), Leaver.getDefaultInstance())
+                        .getVersion());
+        if (row.getVersion() <= highest) {
+            return row.getVersion() == held
+                    ? OK
+                    : RowResult.newBuilder().setOvertakenBy(highest).build();
         }
         if (slot == SensorTable.NO_SLOT) {
             arrive(row);
@@ -134,7 +144,12 @@ final class Registrar {
         return OK;
     }
 
+    private boolean isOutdated(long version) {
+        return version <= state.time.getVersionFloor();
+    }
+
     private void arrive(Registration row) {
+        state.partings.forget(row.getId());
         Registration.Builder arriving = row.toBuilder();
         if (row.getCarried().hasOpenCharge()) {
             arriving.getCarriedBuilder().getOpenChargeBuilder().clearTickMs();
@@ -192,6 +207,9 @@ final class Registrar {
     }
 
     private RowResult freeze(Leaver leaver) {
+        if (isOutdated(leaver.getVersion())) {
+            return OUTDATED;
+        }
         int slot = table.slotOf(leaver.getId());
         if (!isWritable(leaver, slot)) {
             return WRONG_SHARD;
@@ -205,6 +223,9 @@ final class Registrar {
     }
 
     private RowResult depart(Leaver leaver) {
+        if (isOutdated(leaver.getVersion())) {
+            return OUTDATED;
+        }
         String id = leaver.getId();
         int slot = table.slotOf(id);
         if (!isWritable(leaver, slot)) {
@@ -218,13 +239,20 @@ final class Registrar {
                     Step.STEP_DEPARTED,
                     place,
                     leaver.hasDestination() ? leaver.getDestination() : null);
+            // What a recovery sends away is stale, and must not crowd out what it may yet need.
+            if (leaver.getMoves() && !state.time.getRecovering()) {
+                state.partings.keep(state.rows().registration(slot, true).build());
+            }
             state.retire(slot, change);
             state.openCharges.remove(id);
             state.unanchored.remove(id);
         }
         // A move within this shard needs its fence too, since a split may yet come between the two places.
-        Leaver fence =
-                Leaver.newBuilder().setId(id).setVersion(leaver.getVersion()).build();
+        Leaver fence = Leaver.newBuilder()
+                .setId(id)
+                .setVersion(leaver.getVersion())
+                .setMoves(leaver.getMoves())
+                .build();
         state.fences.merge(id, fence, (old, fresh) -> old.getVersion() > fresh.getVersion() ? old : fresh);
         return OK;
     }

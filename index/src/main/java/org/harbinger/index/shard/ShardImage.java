@@ -76,6 +76,9 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
                         range,
                         Cells.of(mover.getPlace().getLat(), mover.getPlace().getLon())))
                 .forEach(header::addMovers);
+        state.partings.all().stream()
+                .filter(left -> holds(range, Cells.of(left.getLat(), left.getLon())))
+                .forEach(header::addPartings);
         return () -> {
             List<StoredSensor> rows = frozen.stored(range.getFromCell(), range.getToCell(), oldestChange);
             return new ShardImage(header.setRows(rows.size()).build(), rows);

@@ -58,6 +58,8 @@ public final class ShardState {
     /** For each id that has departed, the highest version that may not be placed here again. */
     final Map<String, Leaver> fences = new LinkedHashMap<>();
 
+    final Partings partings = new Partings();
+
     final Arms arms = new Arms();
     final ArmedOdds armedOdds;
     /** Not stored, so replicas may differ. Only the leader acts on it, and through the log. */
@@ -101,6 +103,7 @@ public final class ShardState {
             forecaster.importShared(header.getForecaster().toByteArray());
         }
         header.getFencesList().forEach(fence -> fences.put(fence.getId(), fence));
+        header.getPartingsList().forEach(partings::keep);
         header.getMoversList().forEach(mover -> contents.movers().note(mover, nowNanos));
         header.getGatewaysList().forEach(news -> gateways.put(news.getId(), news));
         writableToCell = info.getWritableToCell();
@@ -146,7 +149,7 @@ public final class ShardState {
 
     /** Whether some ledger is waiting for a fresh tick. */
     public boolean needsTick() {
-        return !unanchored.isEmpty();
+        return !unanchored.isEmpty() && !time.getRecovering();
     }
 
     /** Whether the slot's ledger and reading may change here: it is live, and neither leaving nor being split off. */
@@ -174,6 +177,7 @@ public final class ShardState {
                 .addAllSuccessors(contents.successors())
                 .setSensors(table.size())
                 .setChange(table.change())
+                .setVersionFloor(time.getVersionFloor())
                 .build();
     }
 

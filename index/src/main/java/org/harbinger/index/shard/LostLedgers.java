@@ -1,0 +1,86 @@
+package org.harbinger.index.shard;
+
+import java.util.stream.IntStream;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.ledger.SharedBudget;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.Distrust;
+import org.harbinger.index.shard.wire.Registration;
+
+/**
+ * What is assumed of a sensor whose recent past is not known: it has spent its budget, it may hold an arm, and clients
+ * have seen later numbers. Its registration may be out of date too, so {@code reports} being off proves nothing.
+ */
+public final class LostLedgers {
+    /** More charges than a sensor could have had in entries that were lost: four years' worth, or six weeks' with arms. */
+    public static final long LOST_CHARGES = 1 << 20;
+
+    private LostLedgers() {}
+
+    /** {@code known}, with the ledger and arm that {@code sensor} must be assumed to have. */
+    public static Carried.Builder assumed(Carried known, Registration sensor) {
+        Carried.Builder carried = known.toBuilder()
+                .clearLedgerLost()
+                .clearMissingEpoch()
+                .setDebtMs(Math.max(known.getDebtMs(), debtMillis(sensor.getReadsPerHour(), sensor.getReports())));
+        carried.getReportingBuilder().setMayHoldArm(true).clearArm();
+        return carried;
+    }
+
+    static void distrust(ShardState state, Distrust command) {
+        long floor = command.getSeqFloor();
+        if (!command.getCautious()) {
+            Accounts.distrust(state, floor, command.getKeepsReadings());
+        } else if (floor > state.time.getSeqFloor() && state.writableToCell == state.contents.toCell()) {
+            distrustAll(state, floor, command.getKeepsReadings());
+        }
+    }
+
+    static void distrustAll(ShardState state, long seqFloor, boolean keepsReadings) {
+        begin(state, seqFloor).forEach(slot -> distrust(state, slot, seqFloor, keepsReadings));
+    }
+
+    /** The debt starts once the leader has seen the table's current change. */
+    static void distrust(ShardState state, int slot, long seqFloor, boolean keepsReadings) {
+        SensorTable table = state.table;
+        long knownMillis = state.rows().registration(slot, false).getCarried().getDebtMs();
+        long assumedMillis = debtMillis(table.readsPerHour(slot), table.has(slot, SensorTable.REPORTS));
+        state.owe(slot, Math.max(knownMillis, assumedMillis), table.change());
+        table.setFlag(slot, SensorTable.REPORTING, true);
+        state.arms.set(slot, null);
+        renumber(state, slot, seqFloor, keepsReadings);
+    }
+
+    /**
+     * A sensor that may hold an arm is read on half its budget, and pays for the arm's savings when its first read cancels
+     * that. So an empty bucket of that half is enough, though a ledger owes more just after a cancel. One that is known to
+     * report is given that larger debt, as slack.
+     */
+    private static long debtMillis(int budget, boolean reports) {
+        int half = SharedBudget.readsPerHour(budget);
+        long emptyMillis = Ledger.spentMillis(half) - Ledger.afterContact(0, 0, half);
+        return reports
+                ? Math.max(Ledger.spentMillis(half), SharedBudget.afterCancel(emptyMillis, 0, budget))
+                : Math.max(Ledger.spentMillis(budget), emptyMillis);
+    }
+
+    /** Sets the floor, and gives the live slots. */
+    static IntStream begin(ShardState state, long seqFloor) {
+        state.table.publish();
+        state.time = state.time.toBuilder().setSeqFloor(seqFloor).build();
+        return IntStream.range(0, state.table.slots()).filter(state.table::isLive);
+    }
+
+    static void renumber(ShardState state, int slot, long seqFloor, boolean keepsReadings) {
+        SensorTable table = state.table;
+        state.openCharges.remove(table.id(slot));
+        table.setFlag(slot, SensorTable.CHARGED, false);
+        table.setLastSeq(slot, Math.max(table.lastSeq(slot) + LOST_CHARGES, seqFloor));
+        if (keepsReadings && table.seq(slot) != 0) {
+            table.setReading(slot, table.value(slot), table.lastSeq(slot), table.takenAtMillis(slot), 0);
+        } else {
+            table.setReading(slot, Double.NaN, 0, 0, 0);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package org.harbinger.index.shard;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Hold;
+import org.harbinger.index.shard.wire.Place;
+import org.harbinger.index.shard.wire.Recover;
+import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.RowResult;
+import org.harbinger.index.shard.wire.ShardTime;
+
+/** Applies one step of a forced recovery. A step of an earlier recovery, or one that comes late, does nothing. */
+record Mending(ShardState state, Registrar registrar, Splitting splitting, Consumer<ShardImage> rebuild) {
+    /** Gives a result for each row that it mends. */
+    List<RowResult> apply(Recover step) {
+        ShardTime time = state.time;
+        if (step.hasHold()) {
+            hold(step.getVersionFloor(), step.getHold());
+        } else if (time.getRecovering() && step.getVersionFloor() == time.getVersionFloor()) {
+            if (step.hasMend()) {
+                return mend(step.getMend());
+            } else if (step.hasFitToCell()) {
+                fit(step.getFitToCell());
+            } else {
+                state.time = time.toBuilder().setRecovering(false).build();
+            }
+        }
+        return List.of();
+    }
+
+    private void hold(long versionFloor, Hold hold) {
+        if (versionFloor > state.time.getVersionFloor()) {
+            state.time = state.time.toBuilder()
+                    .setVersionFloor(versionFloor)
+                    .setRecovering(true)
+                    .build();
+        }
+        if (hold.getSeqFloor() > state.time.getSeqFloor() && versionFloor == state.time.getVersionFloor()) {
+            state.table.publish(Math.max(state.table.change(), versionFloor));
+            LostLedgers.distrustAll(state, hold.getSeqFloor(), false);
+            rebuild.accept(ShardImage.capture(state, state.info(), state.table.change())
+                    .get());
+        }
+    }
+
+    private void fit(long toCell) {
+        if (state.contents.fromCell() < toCell && toCell <= state.contents.toCell()) {
+            splitting.abandon();
+            state.awaitsActivation = false;
+            state.writableToCell = toCell;
+        }
+    }
+
+    private List<RowResult> mend(Place command) {
+        List<Registration> fresh =
+                command.getRowsList().stream().filter(row -> !holds(row)).toList();
+        List<RowResult> results = registrar.place(command);
+        fresh.stream()
+                .filter(this::holds)
+                .forEach(row -> LostLedgers.distrust(
+                        state, state.table.slotOf(row.getId()), row.getCarried().getLastSeq(), false));
+        return results;
+    }
+
+    private boolean holds(Registration row) {
+        int slot = state.table.slotOf(row.getId());
+        return slot != SensorTable.NO_SLOT && state.table.version(slot) == row.getVersion();
+    }
+}

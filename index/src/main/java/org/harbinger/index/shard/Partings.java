@@ -1,0 +1,42 @@
+package org.harbinger.index.shard;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.harbinger.index.shard.wire.Registration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last sensors that moved out of a shard, each whole, as it was when it left. Only a forced recovery reads them: the
+ * shard that took a sensor may go on from a replica that never saw it arrive.
+ */
+final class Partings {
+    private static final int MOST_BYTES = 1 << 20;
+
+    private final SequencedMap<String, Registration> byId = new LinkedHashMap<>();
+    private int bytes;
+
+    void keep(Registration left) {
+        forget(left.getId());
+        byId.put(left.getId(), left);
+        bytes += left.getSerializedSize();
+        while (bytes > MOST_BYTES) {
+            forget(byId.firstEntry().getKey());
+        }
+    }
+
+    void forget(String id) {
+        Registration old = byId.remove(id);
+        bytes -= old == null ? 0 : old.getSerializedSize();
+    }
+
+    @Nullable
+    Registration get(String id) {
+        return byId.get(id);
+    }
+
+    /** Oldest first. */
+    Collection<Registration> all() {
+        return byId.values();
+    }
+}
