@@ -58,12 +58,17 @@ public final class History {
         return values[row];
     }
 
-    /** What a poll would have seen, up to {@code lastPollMillis}, if each row's value held until the next row. */
-    History held(long pollMillis, long lastPollMillis) {
+    /** What a poll would have seen, up to the last reading, if each row's value held until the next row. */
+    History held(long pollMillis) {
+        int last = values.length - 1;
+        while (last >= 0 && Double.isNaN(values[last])) {
+            last--;
+        }
+        long lastPollMillis = last < 0 ? endMillis : timesMillis[last];
         long[] seenMillis = new long[values.length];
         double[] seen = new double[values.length];
         int rows = 0;
-        for (int row = 0; row < values.length; row++) {
+        for (int row = 0; row <= last; row++) {
             long atMillis = lastPollMillis - (lastPollMillis - timesMillis[row]) / pollMillis * pollMillis;
             rows -= rows > 0 && seenMillis[rows - 1] == atMillis ? 1 : 0;
             seenMillis[rows] = atMillis;

@@ -1,6 +1,7 @@
 package org.harbinger.core.forecast;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Works out how one kind's history was recorded, from the rows alone. Rows may be samples, taken whatever the value
@@ -28,12 +29,10 @@ public final class Sampling {
     }
 
     private Early all = new Early(0, 0, 0);
-    private long endMillis;
 
     /** Takes in one sensor's rows, from {@link History#ofSamples}. Every sensor is noted before any is interpreted. */
     public void note(History rows) {
         all = all.plus(earlyOf(rows));
-        endMillis = Math.max(endMillis, rows.endMillis());
     }
 
     /** Whether the kind's rows as a whole are a log of changes. */
@@ -41,11 +40,14 @@ public final class Sampling {
         return all.rows >= ENOUGH_ROWS && all.showsLog();
     }
 
-    /** Samples as they are. A log's values hold until the next row or gap, or the kind's last row. Any thread. */
+    /**
+     * Samples as they are. A log's values hold until the next row, but the last does not: a sensor that has died writes
+     * no more rows than one that has not changed. Any thread.
+     */
     public History interpret(History rows) {
         Early own = earlyOf(rows);
         boolean log = own.rows >= ENOUGH_ROWS ? own.showsLog() : isLog();
-        return log ? rows.held(HELD_PERIOD_MILLIS, endMillis) : rows;
+        return log ? rows.held(HELD_PERIOD_MILLIS) : rows;
     }
 
     private static Early earlyOf(History history) {
@@ -58,18 +60,22 @@ public final class Sampling {
             pairs += Double.isNaN(steps[pairs]) ? 0 : 1;
         }
         long[] sorted = Arrays.stream(gapsMillis, 0, pairs).sorted().toArray();
+        long usualMillis = pairs == 0 ? 0 : sorted[pairs * 9 / 10];
         double least =
                 Arrays.stream(steps, 0, pairs).filter(step -> step > 0).min().orElse(0);
         long rows = 0;
         long repeats = 0;
         long leastSteps = 0;
         for (int pair = 0; pair < pairs; pair++) {
-            if (2 * gapsMillis[pair] < sorted[pairs * 9 / 10]) {
+            if (2 * gapsMillis[pair] < usualMillis) {
                 rows++;
                 repeats += steps[pair] == 0 ? 1 : 0;
                 leastSteps += steps[pair] > 0 && steps[pair] < 1.5 * least ? 1 : 0;
             }
         }
-        return new Early(rows, repeats, leastSteps);
+        // One step is the least whatever the rows are, so it shows nothing.
+        boolean leastCameEarly =
+                IntStream.range(0, pairs).anyMatch(pair -> steps[pair] == least && 2 * gapsMillis[pair] < usualMillis);
+        return new Early(rows, repeats, leastSteps - (least > 0 && leastCameEarly ? 1 : 0));
     }
 }

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.harbinger.api.Kind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,13 +38,30 @@ class SamplingTest {
     }
 
     @Test
-    void aLoggedValueHoldsUntilAGapOrTheEndOfTheFile() {
+    void aLoggedValueHoldsUntilTheNextRowAndTheLastIsNoYoungerThanItsRow() {
         Sampling sampling = new Sampling();
         record(Kind.PARKING_BAY, (_, changed) -> changed).forEach(sampling::note);
         History quiet = History.ofSamples(new long[] {START}, new double[] {1});
         History lost = History.ofSamples(new long[] {START, START + HOUR}, new double[] {1, Double.NaN});
-        assertThat(sampling.interpret(quiet).lastSampleMillis()).isBetween(START + 3 * DAY - HOUR, START + 3 * DAY);
-        assertThat(sampling.interpret(lost).lastSampleMillis()).isEqualTo(START + HOUR - MINUTE);
+        History changed = History.ofSamples(new long[] {START, START + HOUR}, new double[] {1, 0});
+        assertThat(sampling.interpret(quiet).lastSampleMillis()).isEqualTo(START);
+        assertThat(sampling.interpret(lost).lastSampleMillis()).isEqualTo(START);
+        assertThat(sampling.interpret(changed).lastSampleMillis()).isEqualTo(START + HOUR);
+        assertThat(sampling.interpret(changed).cursor(START).seek(START + 1)).isEqualTo(START + MINUTE);
+    }
+
+    @Test
+    void aFewSamplesWithADropoutAreNoLog() {
+        Sampling sampling = new Sampling();
+        SplittableRandom random = new SplittableRandom(1);
+        long[] timesMillis = LongStream.of(0, 1, 2, 3, 4, 7, 8, 9, 10, 11)
+                .map(quarter -> START + quarter * 15 * MINUTE)
+                .toArray();
+        for (int monitor = 0; monitor < 50; monitor++) {
+            sampling.note(
+                    History.ofSamples(timesMillis, random.doubles(10, 27, 33).toArray()));
+        }
+        assertThat(sampling.isLog()).isFalse();
     }
 
     private static boolean isLog(Kind kind, Recorder recorder) {
