@@ -66,6 +66,12 @@ public final class Main {
     /** Runs the command, with {@code added} subcommands before its own, and ends the process. */
     public static void run(List<Class<?>> added, String[] args) {
         System.setProperty("io.netty.leakDetection.level", "disabled"); // It takes stack traces all day.
+        if (Stream.of(args).anyMatch(argument -> argument.contains("\uFFFD"))) {
+            // Java has already lost the letters, so two ids could become one.
+            System.err.println("harbinger: an argument is not text in this locale's encoding, "
+                    + System.getProperty("native.encoding") + "; write it in UTF-8, and set LC_ALL=C.UTF-8");
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
         // Building every subcommand would take longer than most of them run.
         List<Class<?>> named = withOwn(added).stream()
                 .filter(type -> args.length > 0

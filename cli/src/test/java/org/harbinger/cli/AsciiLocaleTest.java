@@ -1,0 +1,61 @@
+package org.harbinger.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The launcher, laid out as in a release, where the locale is ASCII. The shell writes the bytes, so ours does not count. */
+@Timeout(120)
+class AsciiLocaleTest {
+    @TempDir
+    Path release;
+
+    @Test
+    void anArgumentKeepsItsLetters() throws IOException {
+        assertThat(launch("import $'K\\303\\266ln.csv'")).contains("no such file or folder: Köln.csv");
+    }
+
+    @Test
+    void anArgumentThatIsNoTextIsRefused() throws IOException {
+        assertThat(launch("import $'K\\366ln.csv'")).contains("not text in this locale's encoding", "exit 2");
+    }
+
+    private String launch(String arguments) throws IOException {
+        Files.createDirectory(release.resolve("bin"));
+        for (String script : List.of("harbinger", "find-jdk", "jvm-flags")) {
+            Files.copy(Path.of("../bin", script), release.resolve("bin/" + script), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().put(Attributes.Name.MAIN_CLASS, Main.class.getName());
+        manifest.getMainAttributes()
+                .put(
+                        Attributes.Name.CLASS_PATH,
+                        Stream.of(System.getProperty("java.class.path").split(":"))
+                                .map(entry -> Path.of(entry).toUri().toString())
+                                .collect(Collectors.joining(" ")));
+        Path jar = Files.createDirectory(release.resolve("lib")).resolve("harbinger.jar");
+        new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+
+        ProcessBuilder shell = new ProcessBuilder("bash", "-c", "bin/harbinger " + arguments + "; echo exit $?")
+                .directory(release.toFile())
+                .redirectErrorStream(true);
+        shell.environment().put("LC_ALL", "POSIX");
+        shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        shell.environment().put("JAVA_OPTS", "-Xmx256m");
+        return new String(shell.start().getInputStream().readAllBytes(), UTF_8);
+    }
+}
