@@ -108,11 +108,15 @@ public record SensorDraft(
 
     /** Whether a registered sensor is of this kind and within a kilometre. Ids from two files may well coincide. */
     public boolean couldBe(Sensor registered) {
+        return kind.equals(registered.kind()) && metersFrom(registered) <= FURTHEST_MOVE_METERS;
+    }
+
+    /** How far it would move the sensor. */
+    public double metersFrom(Sensor registered) {
         double northing = Math.sin(Math.toRadians(lat - registered.lat()) / 2);
         double easting = Math.sin(Math.toRadians(lon - registered.lon()) / 2);
         double haversine = northing * northing
                 + Math.cos(Math.toRadians(lat)) * Math.cos(Math.toRadians(registered.lat())) * easting * easting;
-        return kind.equals(registered.kind())
-                && 2 * Area.EARTH_RADIUS_METERS * Math.sqrt(haversine) <= FURTHEST_MOVE_METERS;
+        return 2 * Area.EARTH_RADIUS_METERS * Math.sqrt(haversine);
     }
 }

@@ -56,6 +56,9 @@ final class FileOptions {
     @Option(names = "--encoding", paramLabel = "NAME", description = "Of a file without a byte-order mark.")
     Charset encoding = StandardCharsets.UTF_8;
 
+    @Option(names = "--allow-partial", description = "Take a file that says that it is one page of several.")
+    boolean allowPartial;
+
     Source source(Path file) {
         if (idColumn != null) {
             columns.put(Column.ID, idColumn);
@@ -66,6 +69,6 @@ final class FileOptions {
             Refusal.require(parts.length == 2, "--where", "must be like parameter=pm25");
             values.computeIfAbsent(parts[0], _ -> new HashSet<>()).add(parts[1].strip());
         }
-        return new Source(file, encoding, new Source.Choices(columns, values, ignored), idPrefix);
+        return new Source(file, encoding, new Source.Choices(columns, values, ignored, allowPartial), idPrefix);
     }
 }

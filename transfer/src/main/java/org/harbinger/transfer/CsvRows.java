@@ -1,13 +1,11 @@
 package org.harbinger.transfer;
 
+import static org.harbinger.transfer.CsvShape.width;
+
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.io.Reader;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -16,44 +14,47 @@ import java.util.regex.Pattern;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads delimited text. The header and the separator are found together: of the first records, split by each usual
- * separator, the header is the first that names the most required columns. Titles, comments and {@code sep=} lines above
- * it thus need no rules of their own. Files that were joined have more headers, and each rules the rows below it.
- */
+/** Reads delimited text. Files that were joined have more headers than the first, and each rules the rows below it. */
 final class CsvRows {
-    private static final String SEPARATORS = ",;\t|";
-    private static final int MAX_RECORDS_ABOVE_HEADER = 200;
-
     /** In the US Geological Survey's RDB files, the record under a header has each column's width and type. */
     private static final Pattern RDB_FORMAT = Pattern.compile("\\d+[sdn]");
 
     private static final Pattern WKT = Pattern.compile("\\(\\s*-?\\d");
     private static final Pattern BRACKETS = Pattern.compile("[\\[\\]()]");
-
-    private record Header(char separator, long line, List<String> names, long required) {}
+    private static final Pattern INDENTED_COMMENT = Pattern.compile("[\\s\\uFEFF]++#");
+    private static final Pattern ANY_SEPARATOR = Pattern.compile("[" + CsvHeader.SEPARATORS + "]");
+    private static final Pattern NUMBER_OR_DATE = Pattern.compile(
+            "[\\s\"]*+(?:[-+−]?\\d++(?:\\.\\d++)?[\\s°]*+[NSEW]?[\\s\"]*+|\\d{1,4}[-/.]\\d{1,2}[-/.]\\d.*)");
 
     private final WantedColumns wanted;
     private final Row.Sink rows;
+    private final CsvHeader first;
+
+    /** Rows wait here until the shape is known, and the latest until it is known not to be the file's last. */
+    private final ArrayDeque<CsvRecord> waiting = new ArrayDeque<>();
+
+    private @Nullable CsvShape shape;
     private List<String> names = List.of();
     private Layout layout = Layout.NONE;
     private boolean underHeader;
 
-    CsvRows(WantedColumns wanted, Row.Sink rows) {
+    CsvRows(WantedColumns wanted, Row.Sink rows, String head) {
         this.wanted = wanted;
         this.rows = rows;
+        this.first = CsvHeader.find(head, wanted);
     }
 
-    void read(String head, Reader text) {
-        Header first = findHeader(head);
-        use(first.names, "");
+    void read(Text text) {
+        use(first.names(), "");
         long line = 0;
         try {
-            for (CsvRecord record :
-                    splitter(first.separator).allowUnclosedQuote(false).ofCsvRecord(text)) {
+            for (CsvRecord record : CsvHeader.splitter(first.separator())
+                    .allowUnclosedQuote(false)
+                    .ofCsvRecord(text)) {
                 line = record.getStartingLineNumber();
-                if (line > first.line) {
-                    take(line, record.getFields(), first.separator);
+                text.endRow();
+                if (line != first.line() && width(record.getFields()) > 0) {
+                    sort(line, record);
                 }
             }
         } catch (CsvParseException e) {
@@ -62,40 +63,105 @@ final class CsvRows {
             }
             throw new BadFile("the row after line " + line + " has a quote that is misplaced or never closed");
         }
+        handOver(1, false);
+        handOver(0, !text.endsLine() && !waiting.isEmpty() && waiting.getLast().getStartingLineNumber() == line);
     }
 
-    private void take(long line, List<String> fields, char separator) {
-        int width = width(fields);
-        if (width == 0 || (width == 1 && fields.getFirst().startsWith("#"))) {
-            return;
+    private void sort(long line, CsvRecord record) {
+        List<String> fields = record.getFields();
+        CsvHeader marked = record.isComment() && first.commented() && line > first.line()
+                ? CsvHeader.of(record, first.separator(), wanted)
+                : null;
+        if (marked != null && marked.isWhole(wanted)) {
+            useAnother(marked.names(), line);
+        } else if (isComment(record)) {
+            rows.skip(Skipped.Why.COMMENT, line);
+        } else if (line < first.line()) {
+            takeAboveHeader(line, fields);
+        } else if (fields.equals(names) || (!hasNumbers(fields) && isHeader(fields))) {
+            useAnother(fields, line);
+        } else if (underHeader && (fields.stream().allMatch(RDB_FORMAT.asMatchPredicate()) || takeUnits(fields))) {
+            underHeader = false;
+            rows.skip(Skipped.Why.LEGEND, line);
+        } else {
+            underHeader = false;
+            waiting.add(record);
+            if (shape != null || waiting.size() == CsvShape.OPENING_ROWS) {
+                handOver(1, false);
+            }
         }
-        if (fields.equals(names) || (!hasNumbers(fields) && isHeader(fields))) {
-            use(fields, "line " + line + " is another header, in which ");
-            return;
+    }
+
+    /** A spreadsheet puts quotes round a comment that holds the separator. */
+    private static boolean isComment(CsvRecord record) {
+        String start = record.getField(0);
+        return record.isComment()
+                || (start.indexOf('#') > 0 && INDENTED_COMMENT.matcher(start).lookingAt())
+                || (start.startsWith("#") && width(record.getFields()) == 1);
+    }
+
+    /** A title is skipped. What may be data is refused, since nothing says which columns it has. */
+    private void takeAboveHeader(long line, List<String> fields) {
+        List<String> cells =
+                fields.stream().flatMap(ANY_SEPARATOR::splitAsStream).toList();
+        boolean data = (width(cells) >= 3
+                        && cells.stream()
+                                        .filter(NUMBER_OR_DATE.asMatchPredicate())
+                                        .count()
+                                >= 2)
+                || (width(cells) >= 2
+                        && cells.stream()
+                                .anyMatch(cell -> cell.contains("POINT")
+                                        && WKT.matcher(cell).find()))
+                || (width(fields) == width(names)
+                        && (hasNumbers(fields) || cell(fields, Column.URL).contains("://")));
+        if (data) {
+            Refusal flaw = Refusal.invalid(
+                    "row",
+                    "is above the header on line " + first.line()
+                            + "; give it a header that names its columns, or start it with # if it is a title");
+            rows.accept(new Row(line, Map.of(), false, flaw));
+        } else {
+            rows.skip(Skipped.Why.TITLE, line);
         }
-        boolean formats = underHeader && (fields.stream().allMatch(RDB_FORMAT.asMatchPredicate()) || takeUnits(fields));
-        underHeader = false;
+    }
+
+    private void handOver(int kept, boolean unended) {
+        if (shape == null) {
+            shape = new CsvShape(
+                    names, waiting.stream().map(CsvRecord::getFields).toList());
+        }
+        while (waiting.size() > kept) {
+            CsvRecord record = waiting.remove();
+            take(record.getStartingLineNumber(), record.getFields(), shape.flawOf(record.getFields(), layout, unended));
+        }
+    }
+
+    private void take(long line, List<String> fields, @Nullable Refusal ragged) {
         Layout.Cells record = (position, _) -> position < fields.size() ? CellText.unguard(fields.get(position)) : "";
-        if (formats) {
+        // In a ragged row, the filter may be looking at the wrong cell.
+        if (ragged == null && !wanted.selects(layout, record)) {
+            rows.skip(Skipped.Why.FILTER, line);
             return;
         }
-        Refusal flaw = flawOf(fields, width);
-        // With too many cells, the filter may be looking at the wrong one.
-        if (width <= names.size() && !layout.selects(record)) {
-            rows.skip();
-            return;
-        }
+        Refusal flaw = ragged != null ? ragged : flawOfId(cell(fields, Column.ID));
         Map<Column, String> cells = new EnumMap<>(Column.class);
         if (flaw == null) {
             layout.readWanted(line, record, cells);
         } else {
             cells.put(Column.ID, CellText.unguard(cell(fields, Column.ID)));
         }
-        rows.accept(new Row(line, cells, layout, layout.readOthers(record), separator == ';', flaw));
+        rows.accept(new Row(line, cells, layout, layout.readOthers(record), first.separator() == ';', flaw));
+    }
+
+    private void useAnother(List<String> header, long line) {
+        handOver(0, false);
+        use(header, "line " + line + " is another header, in which ");
     }
 
     private void use(List<String> header, String where) {
         names = header;
+        shape = null;
         layout = wanted.locate(
                 header.stream().map(name -> name.replace("\uFEFF", "").strip()).toList(), Map.of(), Set.of());
         wanted.requireAll(layout, where);
@@ -127,7 +193,7 @@ final class CsvRows {
     private boolean takeUnits(List<String> fields) {
         List<Integer> places = layout.positions().get(Column.VALUE);
         String unit = BRACKETS.matcher(cell(fields, Column.VALUE)).replaceAll("");
-        if (places == null || !Units.isUnit(unit)) {
+        if (places == null || Units.within(unit).isEmpty()) {
             return false;
         }
         List<ColumnName> named = new ArrayList<>(layout.names());
@@ -146,68 +212,13 @@ final class CsvRows {
         return places != null && places.getFirst() < fields.size() ? fields.get(places.getFirst()) : "";
     }
 
-    private Header findHeader(String head) {
-        List<Header> candidates = new ArrayList<>();
-        for (int i = 0; i < SEPARATORS.length(); i++) {
-            char separator = SEPARATORS.charAt(i);
-            try {
-                splitter(separator).allowUnclosedQuote(true).ofCsvRecord(head).stream()
-                        .limit(MAX_RECORDS_ABOVE_HEADER)
-                        .forEach(record -> candidates.add(new Header(
-                                separator,
-                                record.getStartingLineNumber(),
-                                record.getFields(),
-                                record.getFieldCount() > 1 ? requiredNamedBy(record.getFields()) : 0)));
-            } catch (CsvParseException e) {
-                // Quotes look misplaced under the wrong separator. Under the right one, reading will report them.
-            }
-        }
-        if (candidates.isEmpty()) {
-            throw new BadFile(1, "a quote is misplaced, or the file is neither CSV nor JSON");
-        }
-        int all = wanted.required().size();
-        return Collections.min(
-                candidates,
-                Comparator.comparingLong((Header header) -> -header.required)
-                        .thenComparingInt(header -> header.required == all ? 0 : -width(header.names))
-                        .thenComparingLong(Header::line)
-                        .thenComparingInt(header -> -width(header.names)));
-    }
-
-    private long requiredNamedBy(List<String> fields) {
-        Set<Column> named = wanted.namedBy(fields);
-        return wanted.required().stream()
-                .filter(column -> named.contains(column) || named.contains(column.standIn()))
-                .count();
-    }
-
-    private static CsvReader.CsvReaderBuilder splitter(char separator) {
-        return CsvReader.builder()
-                .fieldSeparator(separator)
-                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .trimWhitespacesAroundQuotes(true);
-    }
-
-    private @Nullable Refusal flawOf(List<String> fields, int width) {
-        String id = cell(fields, Column.ID);
-        if (width > names.size()) {
-            return Refusal.invalid("row", "has more cells than the header; quote text that holds the separator");
-        } else if (CellText.isRounded(id)) {
+    private static @Nullable Refusal flawOfId(String id) {
+        if (CellText.isRounded(id)) {
             return Refusal.invalid("id", "was rounded by a spreadsheet; format the column as text and fill it again");
         } else if (CellText.gainedPoint(id)) {
             return Refusal.invalid(
                     "id", "looks like a number that gained .0; take that off, or keep it with ' before the id");
         }
         return null;
-    }
-
-    /** The number of fields up to the last that is not blank. */
-    private static int width(List<String> fields) {
-        int width = fields.size();
-        while (width > 0 && fields.get(width - 1).isBlank()) {
-            width--;
-        }
-        return width;
     }
 }

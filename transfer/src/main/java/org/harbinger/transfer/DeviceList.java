@@ -26,9 +26,6 @@ public final class DeviceList {
                 throw new BadFile(row.line(), String.valueOf(flaw.getMessage()));
             }
         });
-        if (devices.isEmpty()) {
-            throw new BadFile(source.file() + " lists no device");
-        }
         return devices;
     }
 

@@ -22,9 +22,10 @@ final class Drafts {
     private Drafts() {}
 
     /** Throws a {@link Refusal} unless the row makes a valid sensor. */
-    static SensorDraft of(Row row, @Nullable Map<String, String> attributes, SensorImport.Options options) {
+    static SensorDraft of(
+            Row row, Hemispheres sides, @Nullable Map<String, String> attributes, SensorImport.Options options) {
         row.requireSound();
-        Place place = Place.of(row);
+        Place place = Place.of(row, sides);
         double lat = place.lat();
         double lon = place.lon();
         Refusal.require(

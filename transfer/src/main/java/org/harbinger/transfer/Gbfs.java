@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Sensor;
 import org.harbinger.wire.Json;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The rules of a GBFS {@code station_information} feed, for import and export. */
@@ -20,6 +21,10 @@ final class Gbfs {
             Column.CAPACITY, List.of("capacity"));
 
     private Gbfs() {}
+
+    static boolean hasId(JsonNode station) {
+        return station.hasNonNull("station_id") || station.hasNonNull(OWN_ID);
+    }
 
     /** An id may hold no space, an extension's name starts with an underscore, and a capacity of 0 means no docks. */
     static ObjectNode station(Sensor sensor) {

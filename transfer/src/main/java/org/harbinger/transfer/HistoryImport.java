@@ -120,7 +120,13 @@ public final class HistoryImport {
         if (!source.choices().columns().containsKey(Column.ID)) {
             rowNumbers.requireNone(contents);
         }
+        meanings.requireConversionsUsed();
         contents.describe(report);
+        if (!options.times().zoneColumns().isEmpty()) {
+            report.note(
+                    "Zones of times: from %s.",
+                    CellText.printable(String.join(", ", options.times().zoneColumns()), 400));
+        }
         if (!contents.others().isEmpty()) {
             report.note("Other columns: %s.", CellText.printable(String.join(", ", contents.others()), 400));
         }

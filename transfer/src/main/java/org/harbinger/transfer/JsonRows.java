@@ -1,5 +1,8 @@
 package org.harbinger.transfer;
 
+import static org.harbinger.transfer.JsonCells.isPoint;
+import static org.harbinger.transfer.JsonCells.text;
+
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
@@ -10,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.harbinger.api.Refusal;
 import org.harbinger.wire.Json;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.MissingNode;
 
 /** Reads JSON Lines, or streams the list inside a GBFS feed, a GeoJSON collection or a plain JSON array. */
 final class JsonRows {
@@ -30,14 +33,14 @@ final class JsonRows {
             .withFeatures(
                     JsonReadFeature.ALLOW_TRAILING_COMMA,
                     JsonReadFeature.ALLOW_JAVA_COMMENTS,
-                    JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+                    JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     private static final ObjectReader PART = LINE.without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final Pattern START = Pattern.compile("\\s*(\\{|/[/*]|\\[\\s*[{\\]])");
-    private static final Pattern WGS_84 = Pattern.compile("CRS:?84|4326");
     private static final Set<String> LISTS = Set.of("features", "stations", "sensors", "data");
     private static final Set<Column> PLACE = Set.of(Column.LAT, Column.LON, Column.POINT);
     private static final int MAX_SHAPES = 1000;
-    private static final double MAX_EXACT_WHOLE = 0x1p53;
+    private static final int LINES_TELLING = 20;
 
     /** The names of a record's properties, and whether it has a geometry beside them. */
     private record Shape(List<String> names, boolean placed) {}
@@ -45,9 +48,12 @@ final class JsonRows {
     private final WantedColumns wanted;
     private final Row.Sink rows;
     private final Map<Shape, Layout> shapes = new HashMap<>();
+    private final JsonIds ids;
+    private final JsonEnvelope envelope = new JsonEnvelope();
     private boolean inStations;
 
-    JsonRows(WantedColumns wanted, Row.Sink rows) {
+    JsonRows(WantedColumns wanted, Row.Sink rows, JsonIds ids) {
+        this.ids = ids;
         this.wanted = wanted;
         this.rows = rows;
     }
@@ -64,29 +70,64 @@ final class JsonRows {
         }
     }
 
-    /** Whether the first line, or the second in case the first is damaged, is a whole record. */
-    private static boolean isLines(String head) {
-        List<String> lines = head.lines().filter(JsonRows::hasContent).limit(2).toList();
+    /** Refuses a file that says that it is one page of several. */
+    void requireWhole() {
+        envelope.requireWhole();
+    }
+
+    /** Whether the first line is a whole record, or else is whole or damaged and followed by one. */
+    private boolean isLines(String head) {
+        List<String> lines =
+                head.lines().filter(JsonRows::hasContent).limit(LINES_TELLING).toList();
         if (lines.isEmpty()) {
             return true;
         }
-        return isRecord(lines.getFirst())
-                || (lines.getFirst().startsWith("{\"")
-                        && isRecord(lines.getLast())
-                        && LISTS.stream().noneMatch(list -> lines.getFirst().contains('"' + list + '"')));
+        JsonNode first = parse(lines.getFirst());
+        if (first.isMissingNode()) {
+            return lines.getFirst().startsWith("{\"")
+                    && lines.size() > 1
+                    && isRecord(parse(lines.get(1)))
+                    && LISTS.stream().noneMatch(list -> lines.getFirst().contains('"' + list + '"'));
+        }
+        // A lone object with a place and a list of sensors that have places too is a network, and not a sensor.
+        return lines.size() == 1
+                ? isRecord(first) && !holdsRows(first)
+                : isRecord(first)
+                        || (!holdsRows(first)
+                                && lines.stream().map(JsonRows::parse).anyMatch(this::isRow));
     }
 
     private static boolean hasContent(String line) {
         return !line.isBlank() && !line.startsWith("//");
     }
 
-    private static boolean isRecord(String line) {
+    private static JsonNode parse(String line) {
         try {
-            JsonNode node = LINE.readTree(line);
-            return node.isObject() && !holdsList(node) && node.path("data").findValue("feeds") == null;
-        } catch (JacksonException e) {
+            return LINE.readTree(line);
+        } catch (JacksonException | NumberFormatException e) {
+            return MissingNode.getInstance();
+        }
+    }
+
+    private boolean isRecord(JsonNode node) {
+        return isRow(node)
+                || (node.isObject() && !holdsList(node) && node.path("data").findValue("feeds") == null);
+    }
+
+    /** Whether an object has every required field of its own. */
+    private boolean isRow(JsonNode node) {
+        if (!node.isObject()) {
             return false;
         }
+        List<String> names = new ArrayList<>();
+        flatten("", node, names, new ArrayList<>());
+        return wanted.requiredAmong(wanted.namedBy(names)) == wanted.required().size();
+    }
+
+    private boolean holdsRows(JsonNode node) {
+        return node.isArray()
+                ? node.valueStream().anyMatch(this::isRow)
+                : node.isObject() && LISTS.stream().anyMatch(list -> holdsRows(node.path(list)));
     }
 
     private static boolean holdsList(JsonNode node) {
@@ -104,25 +145,32 @@ final class JsonRows {
     }
 
     private void takeLine(long line, String json) {
-        JsonNode record;
-        try {
-            record = LINE.readTree(json);
-        } catch (JacksonException e) {
+        JsonNode record = parse(json);
+        if (record.isMissingNode()) {
             rows.accept(new Row(line, Map.of(), false, Refusal.invalid("row", "is not valid JSON")));
-            return;
+        } else {
+            take(line, record);
         }
-        take(line, record);
     }
 
     private void readDocument(Reader text) throws IOException {
         try (JsonParser parser = PART.createParser(text)) {
             boolean listed = false;
             while (parser.nextToken() != null) {
-                listed |= readLists(parser);
+                long line = parser.currentTokenLocation().getLineNr();
+                envelope.beginDocument();
+                if (readLists(parser)) {
+                    listed = true;
+                } else {
+                    rows.accept(
+                            new Row(line, Map.of(), false, Refusal.invalid("row", "is JSON with no list of records")));
+                }
             }
             if (!listed) {
                 throw new BadFile("the JSON has no list of features or stations; for GBFS, give station_information");
             }
+        } catch (NumberFormatException e) {
+            throw new BadFile("the JSON is damaged: " + e.getMessage());
         } catch (JacksonIOException e) {
             throw e.getCause();
         } catch (JacksonException e) {
@@ -138,6 +186,7 @@ final class JsonRows {
         if (parser.currentToken() == JsonToken.START_ARRAY) {
             while (parser.nextToken() != JsonToken.END_ARRAY) {
                 long line = parser.currentTokenLocation().getLineNr();
+                envelope.countRecord();
                 take(line, parser.readValueAsTree());
             }
             return true;
@@ -150,20 +199,12 @@ final class JsonRows {
                     inStations = name.equals("stations");
                     shapes.clear();
                     listed |= readLists(parser);
-                } else if (name.equals("crs") && parser.currentToken() == JsonToken.START_OBJECT) {
-                    requireDegrees(parser.readValueAsTree());
                 } else {
-                    parser.skipChildren();
+                    envelope.note(name, PART.readTree(parser), wanted.required().contains(Column.VALUE));
                 }
             }
         }
         return listed;
-    }
-
-    private static void requireDegrees(JsonNode crs) {
-        if (!WGS_84.matcher(crs.toString()).find()) {
-            throw new BadFile("the coordinates are in " + crs.path("properties") + "; convert them to WGS 84");
-        }
     }
 
     private void take(long line, @Nullable JsonNode record) {
@@ -177,18 +218,25 @@ final class JsonRows {
         List<String> names = new ArrayList<>();
         List<JsonNode> values = new ArrayList<>();
         flatten("", feature ? record.path("properties") : record, names, values);
+        envelope.qualifiers().forEach((name, value) -> {
+            if (!names.contains(name)) {
+                names.add(name);
+                values.add(value);
+            }
+        });
         Layout layout = layoutOf(names, feature && record.get("geometry").isObject());
         Layout.Cells properties = (position, meaning) -> text(meaning, values.get(position));
-        if (!layout.selects(properties)) {
-            rows.skip();
+        if (!wanted.selects(layout, properties)) {
+            rows.skip(Skipped.Why.FILTER, line);
             return;
         }
         Map<Column, String> cells = new EnumMap<>(Column.class);
         Refusal flaw = null;
         try {
             layout.readWanted(line, properties, cells);
+            settleId(record, feature, cells);
             if (feature) {
-                takeFeature(record, cells);
+                takeGeometry(record, cells);
             } else if (inStations && record.path("is_valet_station").asBoolean(false)) {
                 cells.put(Column.CAPACITY, "0"); // GBFS defines a valet's as unlimited.
             }
@@ -219,16 +267,21 @@ final class JsonRows {
         });
     }
 
-    private static boolean isPoint(JsonNode geometry) {
-        return geometry.path("type").asString("").equals("Point")
-                && geometry.path("coordinates").isArray();
+    private void settleId(JsonNode record, boolean feature, Map<Column, String> cells) {
+        if (wanted.isChosen(Column.ID) || !(feature || inStations)) {
+            return;
+        }
+        if (feature ? cells.containsKey(Column.ID) : Gbfs.hasId(record)) {
+            ids.noteProper();
+        } else if (!ids.allowStandIn()) {
+            cells.remove(Column.ID);
+            throw Refusal.invalid("id", "is missing from the property in which other records have it");
+        } else if (feature && record.has("id")) {
+            supply(Column.ID, "the feature's id", record.get("id"), cells);
+        }
     }
 
-    private void takeFeature(JsonNode feature, Map<Column, String> cells) {
-        // GIS tools number features as they save them, so an id among the properties comes first.
-        if (!cells.containsKey(Column.ID) && !wanted.isChosen(Column.ID) && feature.has("id")) {
-            supply(Column.ID, "the feature's id", feature.get("id"), cells);
-        }
+    private void takeGeometry(JsonNode feature, Map<Column, String> cells) {
         JsonNode geometry = feature.path("geometry");
         if (geometry.isObject() && wanted.required().contains(Column.LAT)) {
             wanted.supplied(Column.POINT, "the feature's geometry");
@@ -245,37 +298,5 @@ final class JsonRows {
 
     private static void put(Column column, JsonNode node, Map<Column, String> cells) {
         cells.compute(column, (_, _) -> text(column, node));
-    }
-
-    private static @Nullable String text(@Nullable Column meaning, JsonNode node) {
-        JsonNode value =
-                node.isArray() && node.path(0).has("text") ? node.path(0).path("text") : node; // GBFS 3
-        if (value.isNull() || value.isMissingNode() || (meaning == Column.NAME && value.isArray() && value.isEmpty())) {
-            return null;
-        } else if (value.isObject() && isPoint(value)) {
-            JsonNode place = value.path("coordinates");
-            return "POINT (" + place.path(0) + " " + place.path(1) + ")";
-        } else if (value.isContainer()) {
-            if (meaning != null) {
-                throw Refusal.invalid(meaning.key(), "must not be a list or an object");
-            }
-            return value.valueStream()
-                    .map(item -> item.isString() ? item.stringValue() : item.toString())
-                    .collect(Collectors.joining(","));
-        } else if (value.isFloatingPointNumber()) {
-            return Double.isNaN(value.doubleValue()) ? "" : spell(meaning, value.doubleValue());
-        }
-        return value.asString();
-    }
-
-    /** Spells a whole number without its point, so that 7.0 is the id 7. */
-    private static String spell(@Nullable Column column, double number) {
-        boolean whole = number == Math.rint(number) && Math.abs(number) < MAX_EXACT_WHOLE;
-        if (column == Column.ID || column == Column.GATEWAY || column == Column.CAPACITY) {
-            Refusal.require(whole, column.key(), "is a fraction, or a number that has lost digits");
-        }
-        return whole && column != Column.LAT && column != Column.LON
-                ? Long.toString((long) number)
-                : Double.toString(number);
     }
 }

@@ -56,16 +56,6 @@ record Layout(
         return texts;
     }
 
-    boolean selects(Cells record) {
-        for (Map.Entry<Integer, Set<String>> filter : filters.entrySet()) {
-            String text = filter.getKey() < 0 ? null : record.at(filter.getKey(), null);
-            if (!filter.getValue().contains(Objects.requireNonNullElse(text, ""))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     @Nullable
     ColumnName nameOf(Column column) {
         List<Integer> places = positions.get(column);

@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.transfer.Qualifiers.Qualifier;
 import org.harbinger.transfer.Qualifiers.Says;
@@ -42,8 +45,10 @@ final class Meanings {
      * @param number from 0, in order of appearance
      * @param line of the first such row
      * @param unit canonical; empty if none is stated
+     * @param remark in the value's name, if it may be a unit
      */
-    private record Meaning(int number, long line, String unit, String unitText, List<Statement> statements) {}
+    private record Meaning(
+            int number, long line, String unit, String unitText, String remark, List<Statement> statements) {}
 
     private final Units units;
     private final Times times;
@@ -58,31 +63,47 @@ final class Meanings {
     }
 
     /** What the file says of the row's zone, outside its time. */
-    String zoneOf(Row row) {
+    Times.Stated zoneOf(Row row) {
         Qualifiers said = qualifiersOf(row);
+        Times.Stated zone = said.zone().isEmpty() ? Times.Stated.NOTHING : new Times.Stated(said.zone(), "", true);
         for (Qualifier column : said.columns()) {
             String text = row.others().get(column.index());
-            if (column.says() == Says.ZONE && !text.isEmpty()) {
-                return text;
+            if (column.says() == Says.ZONE && !Numbers.isBlank(text)) {
+                return new Times.Stated(text, column.name(), true);
+            } else if (column.says() == Says.PERHAPS_ZONE
+                    && !Numbers.isBlank(text)
+                    && zone.text().isEmpty()) {
+                zone = new Times.Stated(text, column.name(), false);
             }
         }
-        return said.zone();
+        return zone;
+    }
+
+    /** Refuses a conversion that applies to none of the rows noted. */
+    void requireConversionsUsed() {
+        units.requireEachUsed(all.stream().map(Meaning::unit).collect(Collectors.toSet()));
     }
 
     /** The number of the row's meaning. */
     int of(Row row) {
         Qualifiers said = qualifiersOf(row);
-        String unit = said.unit();
+        List<String> unitTexts = new ArrayList<>();
         List<Statement> statements = new ArrayList<>();
         for (Qualifier column : said.columns()) {
             String text = row.others().get(column.index());
-            if (column.says() == Says.UNIT) {
-                unit = Numbers.isBlank(text) ? unit : text;
-            } else if (column.says() != Says.ZONE && !column.chosen()) {
-                statements.add(new Statement(column, text));
+            switch (column.says()) {
+                case UNIT -> unitTexts.add(Numbers.isBlank(text) ? "" : text);
+                case PERHAPS_UNIT -> unitTexts.add(Units.isUnit(text) ? text : "");
+                case ZONE, PERHAPS_ZONE -> {}
+                case VALIDITY, QUANTITY -> {
+                    if (!column.chosen()) {
+                        statements.add(new Statement(column, text));
+                    }
+                }
             }
         }
-        List<Object> key = List.of(unit, statements);
+        unitTexts.add(said.unit());
+        List<Object> key = List.of(unitTexts, said.remark(), statements);
         Meaning meaning = byText.get(key);
         if (meaning == null) {
             if (all.size() == MAX_MEANINGS) {
@@ -92,11 +113,28 @@ final class Meanings {
                                 + said.columns().stream().map(Qualifier::name).toList()
                                 + "; choose rows with --where NAME=VALUE, or give --ignore-column NAME");
             }
-            meaning = new Meaning(all.size(), row.line(), Units.canonical(unit), unit, statements);
+            String unit = agreed(unitTexts, row.line());
+            meaning = new Meaning(all.size(), row.line(), Units.canonical(unit), unit, said.remark(), statements);
             all.add(meaning);
             byText.put(key, meaning);
         }
         return meaning.number;
+    }
+
+    /** The one unit of a row. A column may spell it in a way that is not known, beside one that is. */
+    private String agreed(List<String> texts, long line) {
+        List<String> known = texts.stream()
+                .map(units::statedBy)
+                .filter(unit -> !unit.isEmpty())
+                .toList();
+        if (known.stream().map(Units::canonical).distinct().count() > 1) {
+            throw new BadFile(
+                    line, "the value is said to be in each of " + known + "; correct one, or give --ignore-column");
+        }
+        return Stream.concat(known.stream(), texts.stream())
+                .filter(unit -> !unit.isEmpty())
+                .findFirst()
+                .orElse("");
     }
 
     /** Refuses the file unless rows of the numbered meaning can be learnt by {@code kind}, beside those judged before. */
@@ -119,9 +157,20 @@ final class Meanings {
                                 + name + "'");
             }
         }
+        if (meaning.unit.isEmpty()
+                && !meaning.remark.isEmpty()
+                && kind.family() == Family.CONTINUOUS
+                && !units.converts("")
+                && !Units.canonical(meaning.remark).equals(Units.canonical(kind.unit()))) {
+            throw new BadFile(
+                    meaning.line,
+                    "the value may be in " + meaning.remark + ", but " + kind.name() + " reads in " + kind.unit()
+                            + "; give " + Units.advice(meaning.remark, kind.unit()));
+        }
         if (!meaning.unit.isEmpty()
                 && !units.converts(meaning.unit)
-                && !meaning.unit.equals(Units.canonical(kind.unit()))) {
+                && !meaning.unit.equals(Units.canonical(kind.unit()))
+                && !meaning.unit.equals(Units.canonical(Units.within(kind.unit())))) {
             throw new BadFile(
                     meaning.line,
                     "the value is in " + meaning.unitText + ", but " + kind.name() + " reads in "
@@ -153,6 +202,6 @@ final class Meanings {
         if (qualifiers.size() == MAX_MEANINGS) {
             qualifiers.clear();
         }
-        return qualifiers.computeIfAbsent(row.layout(), layout -> Qualifiers.of(layout, times::isZone));
+        return qualifiers.computeIfAbsent(row.layout(), layout -> Qualifiers.of(layout, units, times::isZone));
     }
 }

@@ -2,6 +2,7 @@ package org.harbinger.transfer;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
@@ -14,6 +15,9 @@ import org.harbinger.wire.BulkReport;
 final class Namesakes {
     private static final String ADVICE =
             "; give --id-prefix to keep them apart, or --allow-replace to move or replace it";
+
+    private static final int FEWEST_DOUBTFUL = 2;
+    private static final double SAME_PLACE_METERS = 10;
 
     private Namesakes() {}
 
@@ -30,6 +34,24 @@ final class Namesakes {
             throw new BadFile(taken.size() + " of the file's ids are taken. For example, " + taken.getFirst()
                     + " is a sensor over 1 km away or of another kind" + ADVICE);
         }
+        List<String> doubtful = sample.stream()
+                .filter(row -> Stream.ofNullable(registered.get(row.id())).anyMatch(sensor -> seemsOther(row, sensor)))
+                .map(SensorDraft::id)
+                .distinct()
+                .toList();
+        if (doubtful.size() >= FEWEST_DOUBTFUL && 2 * doubtful.size() > registered.size()) {
+            throw new BadFile(doubtful.size() + " of the file's ids seem to be other sensors'. For example, "
+                    + doubtful.getFirst() + " differs in two of its place, its name and its gateway" + ADVICE);
+        }
+    }
+
+    /** Two feeds of one town have places that are near. One such row is a change, but a file of them is another feed. */
+    private static boolean seemsOther(SensorDraft row, Sensor sensor) {
+        String name = Objects.requireNonNullElse(row.name(), "");
+        boolean renamed = !name.isEmpty() && !sensor.name().isEmpty() && !name.equalsIgnoreCase(sensor.name());
+        boolean moved = row.metersFrom(sensor) > SAME_PLACE_METERS;
+        boolean regated = !row.gateway().equals(sensor.gateway());
+        return !row.couldBe(sensor) || (moved ? renamed || regated : renamed && regated);
     }
 
     /** The cluster's verdict, with the command's own options added to its refusals of namesakes. */

@@ -10,7 +10,7 @@ record Place(double lat, double lon) {
             "(?:SRID=(\\d++);)?\\s*+POINT\\s*+Z?M?\\s*+\\(\\s*+([^\\s)]++)\\s++([^\\s)]++)(?:\\s++[^\\s)]++){0,2}\\s*+\\)",
             Pattern.CASE_INSENSITIVE);
 
-    static Place of(Row row) {
+    static Place of(Row row, Hemispheres sides) {
         String point = row.text(Column.POINT).strip();
         if (!Numbers.isBlank(point)) {
             Matcher parts = WKT.matcher(point);
@@ -20,13 +20,12 @@ record Place(double lat, double lon) {
                     parts.group(1) == null || parts.group(1).equals("4326"),
                     "point",
                     "is not in WGS 84; convert it to SRID 4326");
-            return of(parts.group(3), parts.group(2));
+            return new Place(Numbers.degrees(Column.LAT, parts.group(3)), Numbers.degrees(Column.LON, parts.group(2)));
         }
-        return of(row.text(Column.LAT), row.text(Column.LON));
-    }
-
-    private static Place of(String lat, String lon) {
-        Refusal.require(!Numbers.isBlank(lat) && !Numbers.isBlank(lon), "row", "has no place: lat or lon is blank");
-        return new Place(Numbers.degrees(Column.LAT, lat), Numbers.degrees(Column.LON, lon));
+        Refusal.require(
+                !Numbers.isBlank(row.text(Column.LAT)) && !Numbers.isBlank(row.text(Column.LON)),
+                "row",
+                "has no place: lat or lon is blank");
+        return new Place(sides.degrees(Column.LAT, row), sides.degrees(Column.LON, row));
     }
 }

@@ -27,8 +27,8 @@ record Row(
     interface Sink {
         void accept(Row row);
 
-        /** Stands for a record that the operator's filter leaves out. */
-        void skip();
+        /** Stands for a record that is no row, or that the operator's filter leaves out. */
+        void skip(Skipped.Why why, long line);
     }
 
     Row(long line, Map<Column, String> cells, boolean pointMayGroup, @Nullable Refusal flaw) {

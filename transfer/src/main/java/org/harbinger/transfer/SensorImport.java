@@ -70,6 +70,7 @@ public final class SensorImport {
     private final DoubleSummaryStatistics lons = new DoubleSummaryStatistics();
     private final ExtraColumns extras;
     private final Arrivals arrivals = new Arrivals();
+    private final Hemispheres sides = new Hemispheres();
     private final Crowd crowd = new Crowd();
     private final List<String> firstSwapped = new ArrayList<>();
     private long swapped;
@@ -125,7 +126,7 @@ public final class SensorImport {
         Source.Contents contents = source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
             progress.at("Checking", ++rows, 0);
             try {
-                SensorDraft draft = Drafts.of(row, null, options);
+                SensorDraft draft = Drafts.of(row, sides, null, options);
                 arrivals.add(draft.kind(), draft.lat(), draft.lon());
                 crowd.add(draft.lat(), draft.lon());
                 if (sample.size() < Operator.BATCH_ROWS) {
@@ -153,7 +154,7 @@ public final class SensorImport {
     private void take(Row row) {
         Placed placed;
         try {
-            placed = new Placed(row.line(), oriented(row, Drafts.of(row, extras.of(row), options)));
+            placed = new Placed(row.line(), oriented(row, Drafts.of(row, sides, extras.of(row), options)));
         } catch (Refusal why) {
             report.refuse(row, why);
             return;

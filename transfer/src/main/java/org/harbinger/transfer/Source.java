@@ -21,14 +21,20 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
     private static final int HEAD_CHARS = 1 << 16;
 
     /**
-     * What the operator says about the columns.
+     * What the operator says about the file.
      *
      * @param columns names to use instead of the usual ones
      * @param where by column, the values of which a row must have one
      * @param ignored columns to treat as absent
+     * @param allowPartial whether a file may be one page of several
      */
-    public record Choices(Map<Column, String> columns, Map<String, Set<String>> where, List<String> ignored) {
+    public record Choices(
+            Map<Column, String> columns, Map<String, Set<String>> where, List<String> ignored, boolean allowPartial) {
         public static final Choices NONE = new Choices(Map.of(), Map.of(), List.of());
+
+        public Choices(Map<Column, String> columns, Map<String, Set<String>> where, List<String> ignored) {
+            this(columns, where, ignored, false);
+        }
     }
 
     /**
@@ -36,24 +42,21 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
      *
      * @param used in words
      * @param others the names of the columns that held no field
-     * @param skipped the rows that {@link Choices#where} left out
      */
-    record Contents(String used, List<String> others, long skipped) {
+    record Contents(String used, List<String> others, Skipped skipped) {
         void describe(ImportReport report) {
             if (!used.isEmpty()) {
                 report.note("Columns: %s.", CellText.printable(used, 400));
             }
-            if (skipped > 0) {
-                report.note("--where left out %,d rows.", skipped);
-            }
+            skipped.describe(report);
         }
     }
 
     private final class Meter implements Row.Sink {
         private final Text text;
         private final Consumer<Row> rows;
+        private final Skipped skipped = new Skipped();
         private long taken;
-        private long skipped;
 
         Meter(Text text, Consumer<Row> rows) {
             this.text = text;
@@ -68,9 +71,9 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         }
 
         @Override
-        public void skip() {
+        public void skip(Skipped.Why why, long line) {
             text.endRow();
-            skipped++;
+            skipped.add(why, line);
         }
     }
 
@@ -82,18 +85,36 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
             try (Text text = Text.open(this)) {
                 Meter meter = new Meter(text, rows);
                 if (JsonRows.startsLikeJson(head)) {
-                    new JsonRows(wanted, meter).read(head, text);
+                    JsonRows json = new JsonRows(wanted, meter, new JsonIds(() -> hasProperId(required, head)));
+                    json.read(head, text);
+                    if (!choices.allowPartial) {
+                        json.requireWhole();
+                    }
                 } else {
-                    new CsvRows(wanted, meter).read(head, text);
+                    new CsvRows(wanted, meter, head).read(text);
                 }
                 wanted.requireAll();
-                if (meter.taken == 0 && meter.skipped > 0) {
-                    throw new BadFile("--where leaves out every row; its values must be spelt as in the file");
+                if (meter.taken == 0) {
+                    throw meter.skipped.nothingLeft();
                 }
+                wanted.requireFiltersMet();
                 return new Contents(wanted.describeUsed(), wanted.others(), meter.skipped);
             }
         } catch (UncheckedIOException e) {
             throw e.getCause();
+        }
+    }
+
+    /** Whether any JSON record has an id in the place that its format prefers. It takes a pass of its own. */
+    private boolean hasProperId(List<Column> required, String head) {
+        WantedColumns wanted =
+                new WantedColumns(required, List.of(), new Choices(choices.columns, Map.of(), choices.ignored));
+        JsonIds ids = new JsonIds(() -> false);
+        try (Text text = Text.open(this)) {
+            new JsonRows(wanted, new Meter(text, _ -> {}), ids).read(head, text);
+            return ids.seenProper();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

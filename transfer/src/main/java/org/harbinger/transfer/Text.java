@@ -30,6 +30,7 @@ final class Text extends Reader {
     private final Reader decoded;
     private final String encoding;
     private long rowChars;
+    private boolean endsLine;
 
     private Text(Reader decoded, String encoding) {
         this.decoded = decoded;
@@ -65,6 +66,11 @@ final class Text extends Reader {
         }
     }
 
+    /** Whether what has been read ends with a line break. */
+    boolean endsLine() {
+        return endsLine;
+    }
+
     void endRow() {
         rowChars = 0;
     }
@@ -76,7 +82,10 @@ final class Text extends Reader {
         }
         try {
             int count = decoded.read(into, from, length);
-            rowChars += count;
+            if (count > 0) {
+                rowChars += count;
+                endsLine = into[from + count - 1] == '\n' || into[from + count - 1] == '\r';
+            }
             return count;
         } catch (CharacterCodingException e) {
             throw new BadFile("the file is not " + encoding + " text; name its encoding, such as"

@@ -14,9 +14,11 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -35,7 +37,7 @@ public final class Times {
     private static final int MAX_KNOWN = 100_000;
     private static final long CLOCK_SLACK_MILLIS = 60_000;
     private static final double LEAST_THAT_LOOKS_LIKE_MILLIS = 1e11;
-    private static final Pattern UNIX = Pattern.compile("-?\\d{1,19}([.,]\\d{1,9})?");
+    private static final Pattern UNIX = Pattern.compile("-?\\d{1,19}([.,]\\d{1,20})?");
     private static final Pattern COMPACT_DATE = Pattern.compile("20\\d\\d[01]\\d[0-3]\\d(\\d{4}|\\d{6})?");
     private static final Pattern LOCAL_DATE = Pattern.compile("\\d{1,2}[./-]\\d{1,2}[./-]\\d{2,4}\\b");
     private static final Pattern TIME_OF_DAY = Pattern.compile("\\d{1,2}:\\d\\d.*|\\d{1,6}");
@@ -52,6 +54,24 @@ public final class Times {
             .appendPattern("]][ ][XXX][X]['['VV']'][VV]")
             .toFormatter(Locale.ENGLISH)
             .withResolverStyle(ResolverStyle.STRICT);
+
+    /** No tariff zone or gauge's offset is written so. */
+    private static final Pattern SURELY_A_ZONE =
+            Pattern.compile("\\w+/[\\w/+-]+|[+-]\\d\\d:\\d\\d|(UTC|GMT) ?([+-][\\d: ]+)?");
+
+    private static final Pattern LIKELY_A_ZONE = Pattern.compile("(?!WEST$|WET$)[A-Z]{3,4}");
+
+    /**
+     * What a file says of a row's zone, outside its time.
+     *
+     * @param column that says it; empty for the time's own header
+     * @param ofClocks whether that is surely about time zones
+     */
+    record Stated(String text, String column, boolean ofClocks) {
+        static final Stated NOTHING = new Stated("", "", true);
+    }
+
+    private final Set<String> zoneColumns = new LinkedHashSet<>();
 
     /** Sensors are usually polled together, so the same times recur, and parsing one is the dearest part of a row. */
     private final Map<String, Long> known = new HashMap<>();
@@ -94,17 +114,22 @@ public final class Times {
     }
 
     long millisOf(Row row) {
-        return millisOf(row, "");
+        return millisOf(row, Stated.NOTHING);
     }
 
-    /** {@code statedZone} is what the file says of this row's zone, outside its time; empty if nothing. */
-    long millisOf(Row row, String statedZone) {
+    long millisOf(Row row, Stated statedZone) {
         if (known.size() == MAX_KNOWN) {
             known.clear();
         }
         String text = textOf(row);
         return known.computeIfAbsent(
-                statedZone.isEmpty() ? text : text + '\0' + statedZone, _ -> parse(row.line(), text, statedZone));
+                statedZone.text.isEmpty() ? text : text + '\0' + statedZone.text + '\0' + statedZone.column,
+                _ -> parse(row.line(), text, statedZone));
+    }
+
+    /** The columns whose zones have been used. */
+    Set<String> zoneColumns() {
+        return zoneColumns;
     }
 
     boolean isZone(String text) {
@@ -120,7 +145,7 @@ public final class Times {
         return TIME_OF_DAY.matcher(time).matches() ? date + " " + time : time;
     }
 
-    private long parse(long line, String text, String statedZone) {
+    private long parse(long line, String text, Stated statedZone) {
         Refusal.require(!Numbers.isBlank(text), "time", "is missing");
         long timeMillis = isIso() && UNIX.matcher(text).matches() ? unix(text) : civil(line, text, statedZone);
         Refusal.require(timeMillis >= EARLIEST_MILLIS, "time", "is before the year 2000");
@@ -145,7 +170,7 @@ public final class Times {
         return Math.round(millis ? number : number * 1000);
     }
 
-    private long civil(long line, String text, String statedZone) {
+    private long civil(long line, String text, Stated statedZone) {
         if (isIso() && LOCAL_DATE.matcher(text).lookingAt()) {
             throw new BadFile(
                     line,
@@ -160,7 +185,8 @@ public final class Times {
             ZoneId own = parsed.isSupported(ChronoField.OFFSET_SECONDS)
                     ? ZoneOffset.from(parsed)
                     : parsed.query(TemporalQueries.zone());
-            ZoneId in = own != null ? own : text.endsWith("UTC") ? ZoneOffset.UTC : zoneFor(line, text, statedZone);
+            ZoneId in =
+                    own != null ? own : text.endsWith("UTC") ? ZoneOffset.UTC : zoneFor(line, text, local, statedZone);
             List<ZoneOffset> offsets = in.getRules().getValidOffsets(local);
             Refusal.require(offsets.size() == 1, "time", "was skipped or repeated when the clocks changed");
             return local.toInstant(offsets.getFirst()).toEpochMilli();
@@ -184,15 +210,40 @@ public final class Times {
                 : LocalTime.MIDNIGHT;
     }
 
-    private ZoneId zoneFor(long line, String text, String statedZone) {
-        if (!Numbers.isBlank(statedZone)) {
-            return known(line, statedZone);
+    private ZoneId zoneFor(long line, String text, LocalDateTime local, Stated statedZone) {
+        if (!statedZone.text.isEmpty()) {
+            ZoneId stated = known(line, statedZone.text);
+            if (!statedZone.ofClocks && !isBelievable(statedZone.text, stated, local)) {
+                throw new BadFile(
+                        line,
+                        "the " + statedZone.column + " '" + statedZone.text + "' may or may not be a time zone;"
+                                + " if it is not, give --ignore-column '" + statedZone.column + "' and --zone;"
+                                + " if it is, name its column time_zone");
+            }
+            if (!statedZone.column.isEmpty()) {
+                zoneColumns.add(statedZone.column);
+            }
+            return stated;
         }
         if (zone == null) {
             throw new BadFile(
                     line, "the time " + text + " has no zone; give one, such as --zone Europe/Paris or --zone UTC");
         }
         return zone;
+    }
+
+    /** Whether a column that may hold something else holds a time zone: by its spelling, or as the operator's agrees. */
+    private boolean isBelievable(String text, ZoneId stated, LocalDateTime local) {
+        boolean letters = LIKELY_A_ZONE.matcher(text).matches();
+        ZoneOffset offset = stated.getRules().getOffset(local);
+        return SURELY_A_ZONE.matcher(text).matches()
+                || (zone == null
+                        ? letters
+                        : zone.getRules().isValidOffset(local, offset)
+                                || (letters
+                                        && zone.getRules()
+                                                .getStandardOffset(local.toInstant(offset))
+                                                .equals(offset)));
     }
 
     private ZoneId known(long line, String text) {

@@ -6,9 +6,11 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -28,6 +30,9 @@ final class WantedColumns {
     private final Set<String> unused = new LinkedHashSet<>();
     private final Set<String> seen = new LinkedHashSet<>();
     private final Set<String> metOptions = new HashSet<>();
+
+    /** For each filter's values, those that some row has had. */
+    private final IdentityHashMap<Set<String>, Set<String>> metValues = new IdentityHashMap<>();
 
     WantedColumns(List<Column> required, List<Column> optional, Source.Choices choices) {
         this.required = required;
@@ -54,6 +59,40 @@ final class WantedColumns {
             needed.stream().filter(column -> fit(column, name) > 0).forEach(named::add);
         }
         return named;
+    }
+
+    /** How many of the required columns are among these, or have their stand-ins there. */
+    long requiredAmong(Set<Column> named) {
+        return required.stream()
+                .filter(column -> named.contains(column) || named.contains(column.standIn()))
+                .count();
+    }
+
+    /** Whether the record passes the operator's filters. */
+    boolean selects(Layout layout, Layout.Cells record) {
+        boolean selected = true;
+        for (Map.Entry<Integer, Set<String>> filter : layout.filters().entrySet()) {
+            String text = Objects.requireNonNullElse(filter.getKey() < 0 ? null : record.at(filter.getKey(), null), "");
+            if (filter.getValue().contains(text)) {
+                metValues
+                        .computeIfAbsent(filter.getValue(), _ -> new HashSet<>())
+                        .add(text);
+            } else {
+                selected = false;
+            }
+        }
+        return selected;
+    }
+
+    /** Refuses a filter's value that no row has, since the rows that it was meant for have been left out. */
+    void requireFiltersMet() {
+        choices.where().forEach((name, values) -> {
+            for (String value : values) {
+                if (!metValues.getOrDefault(values, Set.of()).contains(value)) {
+                    throw new BadFile("--where " + name + "=" + value + " matches no row; spell it as in the file");
+                }
+            }
+        });
     }
 
     /** {@code standard} has the names that the file's format prescribes, best first; only the operator's beat them. It has the {@code elsewhere} columns outside these names. */

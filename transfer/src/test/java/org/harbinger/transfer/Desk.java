@@ -25,6 +25,7 @@ final class Desk {
     final Map<Column, String> columns = new EnumMap<>(Column.class);
     final Map<String, Set<String>> where = new HashMap<>();
     final List<String> ignored = new ArrayList<>();
+    boolean allowPartial;
     String idPrefix = "";
     Charset encoding = StandardCharsets.UTF_8;
     SensorImport.Options options =
@@ -79,6 +80,10 @@ final class Desk {
     }
 
     private Source source(byte[] bytes) throws IOException {
-        return new Source(Files.write(file, bytes), encoding, new Source.Choices(columns, where, ignored), idPrefix);
+        return new Source(
+                Files.write(file, bytes),
+                encoding,
+                new Source.Choices(columns, where, ignored, allowPartial),
+                idPrefix);
     }
 }

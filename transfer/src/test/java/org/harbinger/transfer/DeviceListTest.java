@@ -39,7 +39,7 @@ class DeviceListTest {
         id,url~a,coap://a~a,coap://b  | line 3: id a is repeated
         id,url~a,ftp://a              | line 2: url must be like
         id,address~a,coap://a         | no column looks like the url
-        id,url                        | no device
+        id,url                        | no rows
         """)
     void aBadFileNamesItsCause(String text, String cause) {
         assertThatThrownBy(() -> read(text.replace('~', '\n'), StandardCharsets.ISO_8859_1))

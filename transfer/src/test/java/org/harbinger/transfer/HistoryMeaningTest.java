@@ -50,6 +50,19 @@ class HistoryMeaningTest {
         id,time,value,is_valid~air,T,0,false                   | bad reading | ignore is_valid      | air,T,0
         {"id":"air","time":"T","value":8,"parameter":{"units":"ppm"}} | ppm  | convert ppm=2+1      | air,T,17
         id,time,zone,value~air,2026-07-01 02:00,CST,8          | America/Chicago | zone America/Chicago | air,T,8
+        id,time,value (cm NAP)~river,T,341                     | --convert cm=0.01 | convert cm=0.01 | river,T,3.41
+        id,time,value (level in ft above datum)~river,T,10     | --convert ft= | convert ft=0.3048  | river,T,3.048
+        id,time,value (AQI)~air,T,50                           | in AQI      | convert AQI=0.5      | air,T,25
+        id,time,value (fathoms)~river,T,2                      | may be in fathoms | convert fathoms=2 | river,T,4
+        id,time,value (m s-1)~river,T,2                        | m s-1       | convert m s-1=2      | river,T,4
+        id,time,value (°F)~air,T,68                            | °F          | convert F=0.5-4      | air,T,30
+        id,time,value (F)~air,T,68                             | in F        | convert F=0.5-4      | air,T,30
+        id,time,value,level_unit~river,T,341,cm                | in cm       | convert cm=0.01      | river,T,3.41
+        id,time,value~,UTC,cm NAP~river,T,341                  | in cm       | convert cm=0.01      | river,T,3.41
+        id,time,value (m),unit~river,T,3.41,cm                 | each of     | ignore unit          | river,T,3.41
+        {"unit":"cm","data":[{"id":"river","time":"T","value":341}]} | in cm | convert cm=0.01      | river,T,3.41
+        id,time,value,offset~air,2026-07-01 08:00,7,0          | may or may not | zone UTC          | air,T,7
+        id,time,value,zone~air,2026-07-01 09:00,7,WEST         | may or may not | zone Europe/Lisbon | air,T,7
         id,date,value~air,2026-07-01,7                         | --zone      | zone -08:00          | air,T,7
         """)
     void aRefusalChangesNothingAndItsAdviceWorks(String file, String cause, String option, String meant)
@@ -74,6 +87,11 @@ class HistoryMeaningTest {
         {"sensor":{"id":"air"},"reading":{"taken_at":"T","value":8}}                | air,T,8
         site_no,datetime,tz_cd,value~air,2026-07-01 04:00,EDT,1~1,2026-07-01 03:00,EST,2 | air,T,1~1,T,2
         id,time (UTC),value~air,2026-07-01 08:00,1                                  | air,T,1
+        id,time,value (hourly mean),business_unit~air,T,8,North                     | air,T,8
+        id,time,value (m above datum),battery,battery_unit~river,T,2,90,%           | river,T,2
+        id,zone,time,tz,value~air,3,2026-07-01 08:00,UTC,1                          | air,T,1
+        id,zone,time,value~air,Asia/Tokyo,2026-07-01 17:00,1                        | air,T,1
+        {"id":"air","time":"T","value":8,"data":[1,2]}                              | air,T,8
         id,Date,Time,value~air,2026-07-01,10:00,7                                   | air,T,7
         id,date,timestamp,value~air,2026-07-01,T,7                                  | air,T,7
         """)
@@ -81,6 +99,37 @@ class HistoryMeaningTest {
         Desk desk = desk();
         give(desk, "zone Europe/Paris");
         assertLearns(desk, file, meant);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        id,time,value~river,T,341                   | convert cm=0.01    | applies to no row
+        id,time,value~river,T,341                   | convert mm=0.001   | [no unit]
+        id,time,value,zone~air,2026-07-01 08:00,7,3 | zone Europe/London | --ignore-column 'zone'
+        id,time,value,zone~air,2026-07-01 08:00,7,Z | zone Europe/Paris  | --ignore-column 'zone'
+        id,time,value                               | zone UTC           | no rows
+        """)
+    void anOptionThatTheFileDoesNotBearOutStopsTheImport(String file, String option, String cause) {
+        Desk desk = desk();
+        give(desk, option);
+        assertThatThrownBy(() -> desk.loadHistory(text(file)))
+                .isInstanceOf(BadFile.class)
+                .hasMessageContaining(cause);
+        assertThat(desk.registry.models).isEmpty();
+    }
+
+    @Test
+    void aJsonNumberIsNeverGrouped() throws IOException {
+        Desk desk = desk();
+        desk.historyOptions = new HistoryImport.Options(desk.historyOptions.times(), ',', false, false);
+        assertLearns(desk, "{\"id\":\"air\",\"time\":\"T\",\"value\":1.234}", "air,T,1.234");
+    }
+
+    @Test
+    void theSummaryNamesTheColumnOfZones() throws IOException {
+        assertThat(desk().loadHistory(text("id,time,tz,value~air,2026-07-01 08:00,UTC,8"))
+                        .summary())
+                .contains("Zones of times: from tz.");
     }
 
     @Test
@@ -108,9 +157,15 @@ class HistoryMeaningTest {
     void aFaultCodeInsideTheRangeIsNoReadingInAnyUnit() throws IOException {
         Desk desk = desk();
         desk.register(new Sensor("dock", "bike-dock", "g", 1, 2, "", 20, 30, false));
-        give(desk, "convert cm=0.01");
         for (String row : List.of(
-                "air,T,-1", "air,T,9999", "air,T,false", "river,T,-99", "river,T,-999,cm", "dock,T,255", "dock,T,90")) {
+                "air,T,-1,",
+                "air,T,9999,",
+                "air,T,false,",
+                "river,T,-99,",
+                "river,T,-999,cm",
+                "dock,T,255,",
+                "dock,T,90,")) {
+            give(desk, row.endsWith("cm") ? "convert cm=0.01" : "zone UTC");
             assertThat(desk.loadHistory(text("id,time,value,unit~" + row)).refused())
                     .as(row)
                     .isOne();

@@ -215,7 +215,7 @@ class SensorImportTest {
     void aRowThatHoldsAColumnsNameIsNoHeader() throws IOException {
         assertThat(desk.load("id,geom,type\nw1, POINT (9 48),sensor\nw2,,sensor\nw3")
                         .summary())
-                .contains("1 created", "2 refused: row has no place");
+                .contains("1 created", "1 refused: row has no place", "1 refused: row has fewer cells");
     }
 
     @Test
@@ -275,7 +275,8 @@ class SensorImportTest {
     void anUnknownPlaceNeverBecomesZero() throws IOException {
         ImportReport report =
                 desk.load("id,lat,lon\na,0,0\nb,,\nc,5\nd,n/a,5\ne,51.4769,0\nf,48,85,2,35\ng,144.963,-37.814");
-        assertThat(report.summary()).contains("3 refused: row has no place", "is at 0,0", "more cells", "look swapped");
+        assertThat(report.summary())
+                .contains("2 refused: row has no place", "fewer cells", "is at 0,0", "more cells", "look swapped");
         desk.load("{\"id\":\"h\",\"lat\":null,\"lon\":3}\n{\"type\":\"Feature\",\"id\":\"i\",\"geometry\":null}");
         assertThat(desk.registry.sensors).containsOnlyKeys("e");
     }

@@ -1,0 +1,15 @@
+# A feature with no id took its row number
+
+**How it showed.** A feature whose `station_id` was null got its own `id`, 2, and so replaced station 2.
+
+**Cause.** The feature's id stood in row by row.
+
+**Fix.** `JsonIds` keeps a file to one source of ids. The stand-in counts only if no record has a proper id; if the first lacks one, an extra pass finds out. A GBFS station with `id` but no `station_id` had the same fault.
+
+**What failed first.** The first attempt passed.
+
+**Test.** `MissingFeatureIdTest`, which failed 2 of 2 before, and `EveryRowCountsTest`.
+
+**Attempts to break it.** None yet.
+
+**Cost.** GeoJSON whose ids are the features' own is parsed twice as often. Not timed.

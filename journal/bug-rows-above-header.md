@@ -1,0 +1,15 @@
+# Rows above a better header vanished
+
+**How it showed.** In joined or sorted files, up to 200 rows above the best header were dropped, with exit 0.
+
+**Cause.** Everything above the header was taken for a title.
+
+**Fix.** A line there that looks like data (two numbers or dates under any separator, a point, or numbers in the header's columns) is a refused row. The summary counts the rest as skipped.
+
+**What failed first.** The first attempt passed.
+
+**Test.** `RowsAboveHeaderTest`, which failed 2 of 2 before, and `EveryRowCountsTest`.
+
+**Attempts to break it.** None yet.
+
+**Cost.** A title with two bare numbers makes the exit code 3, until it starts with `#`.

@@ -1,0 +1,97 @@
+package org.harbinger.transfer;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.harbinger.api.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the rows under one header whose cells do not line up with it. A cell that is missing or extra shifts the others,
+ * and one that is cut short is another number, so such a row says nothing that can be trusted.
+ */
+final class CsvShape {
+    /** This many rows show whether the file's writer ends each with a separator. */
+    static final int OPENING_ROWS = 20;
+
+    private static final Pattern FRACTION = Pattern.compile("[.,](\\d++)");
+
+    private final List<String> header;
+    private final int cells;
+
+    /** Of the last cells of the rows so far. */
+    private int fewestChars = Integer.MAX_VALUE;
+
+    private int fewestDecimals = Integer.MAX_VALUE;
+    private long rows;
+
+    /** The {@code opening} rows settle how many cells each has. It takes two to outvote the header with a blank one. */
+    CsvShape(List<String> header, List<List<String>> opening) {
+        this.header = header;
+        Map<Integer, Integer> votes = new HashMap<>(Map.of(header.size(), 0));
+        opening.stream()
+                .filter(row -> row.size() >= width(header) && width(row) <= header.size())
+                .forEach(row -> votes.merge(row.size(), 1, Integer::sum));
+        votes.replaceAll((size, count) -> size > header.size() ? count - 1 : count);
+        List<Integer> sizes = new ArrayList<>(votes.keySet());
+        cells = Collections.max(
+                sizes,
+                Comparator.comparingInt((Integer size) -> votes.getOrDefault(size, 0))
+                        .thenComparingInt(size -> -Math.abs(size - header.size())));
+    }
+
+    /**
+     * Judges each row in turn.
+     *
+     * @param unended whether the file ends in this row, with no line break
+     */
+    @Nullable
+    Refusal flawOf(List<String> row, Layout layout, boolean unended) {
+        if (row.size() > cells || width(row) > header.size()) {
+            return Refusal.invalid(
+                    "row", "has more cells than the header or the other rows; quote text that holds the separator");
+        } else if (row.size() < cells) {
+            return Refusal.invalid(
+                    "row",
+                    "has fewer cells than the header or the other rows; it may be cut short, and a blank cell needs its"
+                            + " separator");
+        } else if (unended && looksCut(row, layout)) {
+            return Refusal.invalid(
+                    "row", "seems to be cut short where the file ends; if it is whole, end it with a line break");
+        }
+        rows++;
+        fewestChars = Math.min(fewestChars, row.getLast().length());
+        fewestDecimals = Math.min(fewestDecimals, decimals(row.getLast()));
+        return null;
+    }
+
+    /** Many writers leave out the last line break, so that alone shows nothing. */
+    private boolean looksCut(List<String> row, Layout layout) {
+        List<Integer> lat = layout.positions().get(Column.LAT);
+        List<Integer> lon = layout.positions().get(Column.LON);
+        if (lat != null && lon != null && Math.max(lat.getFirst(), lon.getFirst()) == cells - 1) {
+            int other = decimals(row.get(Math.min(lat.getFirst(), lon.getFirst())));
+            return rows > 0 && decimals(row.getLast()) < Math.min(other, fewestDecimals);
+        }
+        return rows >= OPENING_ROWS && row.getLast().length() < fewestChars;
+    }
+
+    private static int decimals(String cell) {
+        Matcher fraction = FRACTION.matcher(cell);
+        return fraction.find() ? fraction.group(1).length() : 0;
+    }
+
+    /** The number of fields up to the last that is not blank. */
+    static int width(List<String> fields) {
+        int width = fields.size();
+        while (width > 0 && fields.get(width - 1).isBlank()) {
+            width--;
+        }
+        return width;
+    }
+}
