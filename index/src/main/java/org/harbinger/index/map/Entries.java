@@ -49,7 +49,9 @@ public final class Entries {
                         .setZone(server.zone())
                         .setUrl(server.url())
                         .setDraining(server.draining())
-                        .setDown(server.down()))
+                        .setDown(server.down())
+                        .setFolder(server.folder())
+                        .setTenure(server.tenure()))
                 .build();
     }
 
@@ -114,7 +116,9 @@ public final class Entries {
                 entry.getZone(),
                 entry.getUrl(),
                 entry.getDraining(),
-                entry.getDown());
+                entry.getDown(),
+                entry.getFolder(),
+                entry.getTenure());
     }
 
     static Gateway gateway(GatewayEntry entry) {

@@ -132,6 +132,11 @@ public final class Topology {
         return cluster;
     }
 
+    /** Tells this cluster from any other. It is 1 for all that 0.1.0 created, and 0 until this server has joined one. */
+    public long clusterId() {
+        return version > 0 && cluster.getId() == 0 ? 1 : cluster.getId();
+    }
+
     /** Rises with each forced recovery; 0 if there has been none. */
     public long epoch() {
         return cluster.getEpoch();
@@ -154,6 +159,12 @@ public final class Topology {
 
     public @Nullable Server server(String name) {
         return servers.get(name);
+    }
+
+    /** The last entry of a server that has been removed. */
+    public @Nullable Server removedServer(String name) {
+        Entry entry = entries.get("server/" + name);
+        return entry != null && entry.getDeleted() ? Entries.server(entry.getServer()) : null;
     }
 
     /** Whether a server is marked as down, or has been removed. */
