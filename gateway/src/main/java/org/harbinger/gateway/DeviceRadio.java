@@ -32,10 +32,10 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     /** Armed devices report to {@code coapPort}, so it must be the same at every start. */
     public DeviceRadio(Map<String, URI> devices, Duration patience, int coapPort, EventLoopGroup loops, Clock clock)
             throws IOException {
-        this.devices = Map.copyOf(devices);
+        this.devices = Devices.distinct(devices);
         this.patience = patience;
         this.clock = clock;
-        this.http = new HttpLink(loops);
+        this.http = new HttpLink(loops, clock);
         this.coap = new CoapLink(coapPort, clock, this::heard);
     }
 
@@ -47,8 +47,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     @Override
     public void transmit(String sensor, long seq, Consumer<Reply> done) {
         URI device = Objects.requireNonNull(devices.get(sensor));
-        Thread.startVirtualThread(() -> done.accept(read(
-                sensor, sentMillis -> replyIn((isCoap(device) ? coap : http).ask(device, patience), sentMillis))));
+        start(sensor, done, sentMillis -> replyIn((isCoap(device) ? coap : http).ask(device, patience), sentMillis));
     }
 
     @Override
@@ -58,10 +57,10 @@ public final class DeviceRadio implements Radio, AutoCloseable {
             Radio.super.transmit(sensor, seq, arm, done);
             return;
         }
-        Thread.startVirtualThread(() -> done.accept(read(sensor, sentMillis -> {
+        start(sensor, done, sentMillis -> {
             CoapLink.Armed armed = coap.arm(sensor, device, seq, arm, patience);
             return replyIn(armed.answer(), sentMillis).with(armed.hold());
-        })));
+        });
     }
 
     @Override
@@ -86,6 +85,18 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         Reply ask(long sentMillis) throws IOException;
     }
 
+    /** Whatever goes wrong, {@code done} is called: until then the sensor's charge stays open. */
+    private void start(String sensor, Consumer<Reply> done, Asking asking) {
+        Thread.startVirtualThread(() -> {
+            Reply reply = Reply.NONE;
+            try {
+                reply = read(sensor, asking);
+            } finally {
+                done.accept(reply);
+            }
+        });
+    }
+
     private Reply read(String sensor, Asking asking) {
         try {
             Reply reply = asking.ask(clock.wallMillis());
@@ -96,7 +107,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
                 LOG.info("The reply from {} holds a time that is over an hour old, or that cannot be read", sensor);
             }
             return reply;
-        } catch (IOException | IllegalArgumentException e) {
+        } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot ask {}: {}", sensor, e.toString());
             return Reply.NONE;
         }

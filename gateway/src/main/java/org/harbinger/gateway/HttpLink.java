@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.NettyTransport;
 
 /**
@@ -38,11 +39,13 @@ import org.harbinger.runtime.NettyTransport;
  */
 final class HttpLink implements DeviceLink {
     private final Bootstrap bootstrap;
+    private final Clock clock;
     private final SslContext tls = SslContextBuilder.forClient()
             .endpointIdentificationAlgorithm("HTTPS")
             .build();
 
-    HttpLink(EventLoopGroup loops) throws IOException {
+    HttpLink(EventLoopGroup loops, Clock clock) throws IOException {
+        this.clock = clock;
         // After an ordinary close TCP goes on resending for minutes, and the request could arrive long after its
         // outcome
         // was reported. Without lingering, a close or the death of this process discards what has not been delivered.
@@ -55,7 +58,8 @@ final class HttpLink implements DeviceLink {
     @Override
     public Optional<Answer> ask(URI device, Duration patience) throws IOException {
         boolean secure = device.getScheme().equals("https");
-        int port = device.getPort() > 0 ? device.getPort() : secure ? 443 : 80;
+        int port = Devices.portOf(device);
+        long sentMillis = clock.wallMillis();
         CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
         ChannelFuture connecting = bootstrap
                 .clone()
@@ -69,7 +73,7 @@ final class HttpLink implements DeviceLink {
                                 .addLast(
                                         new HttpClientCodec(),
                                         new HttpObjectAggregator(Payloads.MAX_BYTES),
-                                        new Exchange(device, answer));
+                                        new Exchange(device, sentMillis, answer));
                     }
                 })
                 .connect(InetAddress.getByName(device.getHost()), port);
@@ -88,10 +92,12 @@ final class HttpLink implements DeviceLink {
 
     private static final class Exchange extends SimpleChannelInboundHandler<FullHttpResponse> {
         private final URI device;
+        private final long sentMillis;
         private final CompletableFuture<Optional<Answer>> answer;
 
-        Exchange(URI device, CompletableFuture<Optional<Answer>> answer) {
+        Exchange(URI device, long sentMillis, CompletableFuture<Optional<Answer>> answer) {
             this.device = device;
+            this.sentMillis = sentMillis;
             this.answer = answer;
         }
 
@@ -112,11 +118,7 @@ final class HttpLink implements DeviceLink {
             if (response.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
                 return;
             }
-            // An age that cannot be read counts as too great to be of use.
-            OptionalLong cachedMillis = response.headers().contains(HttpHeaderNames.AGE)
-                    ? OptionalLong.of(
-                            1000L * Math.max(0, response.headers().getInt(HttpHeaderNames.AGE, Integer.MAX_VALUE)))
-                    : OptionalLong.empty();
+            OptionalLong cachedMillis = HeaderAge.of(response.headers(), sentMillis);
             boolean good =
                     response.decoderResult().isSuccess() && response.status().equals(HttpResponseStatus.OK);
             answer.complete(

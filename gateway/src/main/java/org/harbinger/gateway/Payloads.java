@@ -8,8 +8,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Reads what a device answered: a number or a boolean, or a JSON object with a {@code value} and {@link Remarks} on it.
- * A value that nothing dates is taken to be measured on request.
+ * Reads what a device answered: a number or a boolean, or a JSON object with a {@code value} and members that
+ * tell its time ({@link Remarks}) or its {@link Health}. A value that nothing dates is taken to be measured on request.
  */
 final class Payloads {
     static final int MAX_BYTES = 1024;
@@ -23,7 +23,7 @@ final class Payloads {
 
     private Payloads() {}
 
-    /** The times are the gateway's wall clock. {@code cachedMillis} is set if a cache on the way owned up to answering. */
+    /** The times are the gateway's wall clock. {@code cachedMillis} is an age that came with the body. */
     static Reply read(byte[] body, OptionalLong cachedMillis, long sentMillis, long receivedMillis) {
         JsonNode root;
         try {
@@ -31,33 +31,40 @@ final class Payloads {
         } catch (JacksonException _) {
             return Reply.NONE;
         }
-        Remarks remarks = new Remarks(root, receivedMillis);
-        if (remarks.outOfService()) {
+        Health health = new Health(root);
+        if (health.outOfService()) {
             return Reply.OUT_OF_SERVICE;
         }
         JsonNode given = root.isObject() ? root.path("value") : root;
         double value = given.isBoolean()
                 ? (given.booleanValue() ? 1 : 0)
                 : given.isNumber() ? given.numberValue().doubleValue() : Double.NaN;
-        if (!Double.isFinite(value) || remarks.faulty()) {
+        if (!Double.isFinite(value) || health.faulty()) {
             return Reply.NONE;
         }
-        Reply reply = dated(value, remarks.takenMillis(), cachedMillis, sentMillis, receivedMillis);
+        Remarks remarks = new Remarks(root, receivedMillis);
+        // The device may have answered at once, so an age counts back from the request, however slow the reply was.
+        OptionalLong ageMillis = cachedMillis.isPresent() || remarks.ageMillis().isPresent() || health.doubtful()
+                ? OptionalLong.of(cachedMillis.orElse(0) + remarks.ageMillis().orElse(0))
+                : OptionalLong.empty();
+        Reply reply = health.old()
+                ? Reply.stale(value)
+                : dated(value, remarks.takenMillis(), ageMillis, sentMillis, receivedMillis);
         return given.isBoolean() ? reply.asBoolean() : reply;
     }
 
     private static Reply dated(
-            double value, OptionalLong taken, OptionalLong cachedMillis, long sentMillis, long receivedMillis) {
+            double value, OptionalLong taken, OptionalLong ageMillis, long sentMillis, long receivedMillis) {
         if (taken.isEmpty()) {
-            return cachedMillis.isPresent() ? Reply.aged(value, cachedMillis.getAsLong()) : Reply.fresh(value);
+            return ageMillis.isPresent() ? Reply.aged(value, ageMillis.getAsLong()) : Reply.fresh(value);
         }
         long takenMillis = taken.getAsLong();
         if (takenMillis <= Remarks.UNREADABLE || takenMillis > receivedMillis + SKEW_MILLIS) {
             return Reply.stale(value);
         }
-        boolean onRequest = cachedMillis.isEmpty() && sentMillis <= takenMillis && takenMillis <= receivedMillis;
+        boolean onRequest = ageMillis.isEmpty() && sentMillis <= takenMillis && takenMillis <= receivedMillis;
         return onRequest
                 ? Reply.fresh(value)
-                : Reply.aged(value, Math.max(cachedMillis.orElse(0), sentMillis - takenMillis));
+                : Reply.aged(value, Math.max(ageMillis.orElse(0), sentMillis - takenMillis));
     }
 }

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What the other members of a device's reply say about its value: when it was measured, and whether the device works.
+ * What the other members of a device's reply say about when its value was measured.
  *
  * <p>Vendors agree on no names, so a time is known by its look as well as by its key, at any depth, and the oldest
  * counts. Every doubt goes against the value: to mistake a serial number for a date costs a reading, and the opposite
@@ -23,23 +23,12 @@ final class Remarks {
     private static final Pattern WORD_BREAK = Pattern.compile("(?<=[a-z0-9])(?=[A-Z])|[^A-Za-z0-9]+");
     private static final Pattern TIME_KEY = Pattern.compile("(.*_)?(time|timestamp|datetime|date|epoch|ts|at|when"
             + "|observed|measured|taken|reported|updated?|modified|sampled|recorded|seen)(_(s|ms|us|ns|utc|unix))?");
-    private static final Pattern AGE_KEY = Pattern.compile("(.*_)?(age|ago)(_(?<unit>\\w+))?");
+    private static final Pattern AGE_KEY = Pattern.compile("(.*_)?(age|ago|staleness)(_(?<unit>\\w+))?");
     private static final Pattern OTHER_EVENT_KEY = Pattern.compile("(last_)?(installed|calibrated|calibration|boot"
             + "|booted|uptime|up_time|response_time|next|expires|max_age)(_.*)?");
     /** Such a member is taken for a time only if it reads as one of the past ten years. */
     private static final Pattern NAME_KEY =
             Pattern.compile("(.*_)?(id|serial|sn|mac|imei|iccid|eui|firmware|fw|version|build)(_(no|number))?");
-
-    private static final Pattern WORKING_KEY =
-            Pattern.compile("(is_)?(renting|installed|in_service|online|operational|enabled|active)");
-    private static final Pattern CLOSED = Pattern.compile(
-            "(is_)?(out_of_(service|order)|not_in_service|(in_)?maintenance|offline|closed|disabled|inactive)");
-    private static final Pattern SOUND_KEY = Pattern.compile("(is_)?(valid|ok|success)");
-    private static final Pattern FAULT =
-            Pattern.compile("(is_|has_)?(err|error|fault|faulty|failed|invalid|bad)(_code)?");
-    private static final Pattern OLD = Pattern.compile("(is_|from_)?(stale|cached?)");
-    private static final Pattern STATUS_KEY = Pattern.compile("(.*_)?(status|quality)");
-    private static final Pattern NO = Pattern.compile("false|0|no|none|ok|");
 
     private static final Pattern NUMBER = Pattern.compile("\\d+(\\.\\d+)?");
     private static final Pattern DATE_LIKE = Pattern.compile(
@@ -55,57 +44,37 @@ final class Remarks {
 
     private final long nowMillis;
     private OptionalLong takenMillis = OptionalLong.empty();
-    private boolean outOfService;
-    private boolean faulty;
+    private OptionalLong ageMillis = OptionalLong.empty();
+    private int timesFound;
 
     Remarks(JsonNode reply, long nowMillis) {
         this.nowMillis = nowMillis;
         reply.forEachEntry((name, member) -> {
             if (!name.equals("value")) {
-                noteState(words(name), member);
                 noteTimes(words(name), member);
             }
         });
     }
 
-    /** Empty if nothing dates the value. */
+    /** Empty if no member gives a time. */
     OptionalLong takenMillis() {
         return takenMillis;
     }
 
-    boolean outOfService() {
-        return outOfService;
-    }
-
-    boolean faulty() {
-        return faulty;
-    }
-
-    private void noteState(String key, JsonNode member) {
-        if (member.isObject() && STATUS_KEY.matcher(key).matches()) {
-            member.forEachEntry((name, inner) -> noteState(words(name), inner));
-        }
-        if (member.isNull()) {
-            return;
-        }
-        String text = words(member.isValueNode() ? member.asString() : member.isEmpty() ? "" : "yes");
-        boolean no = NO.matcher(text).matches();
-        String claim = STATUS_KEY.matcher(key).matches() ? text : no ? "" : key;
-        boolean denied = no && !text.equals("ok");
-        outOfService |= CLOSED.matcher(claim).matches()
-                || (denied && WORKING_KEY.matcher(key).matches());
-        faulty |= FAULT.matcher(claim).matches()
-                || (denied && SOUND_KEY.matcher(key).matches());
-        if (OLD.matcher(claim).matches()) {
-            takenBy(UNREADABLE);
-        }
+    /** Counts back from some moment between the request and the reply. Empty if no member gives an age. */
+    OptionalLong ageMillis() {
+        return ageMillis;
     }
 
     private void noteTimes(String key, JsonNode member) {
         if (member.isContainer()) {
+            int foundBefore = timesFound;
             member.forEachEntry((name, inner) -> noteTimes(words(name), inner));
             if (member.isArray()) {
                 member.forEach(inner -> noteTimes(key, inner));
+            }
+            if (timesFound == foundBefore && isAboutTime(key)) {
+                takenBy(UNREADABLE);
             }
             return;
         }
@@ -120,7 +89,13 @@ final class Remarks {
                 default -> 0;
             };
             double number = numberIn(member);
-            takenBy(unitMillis > 0 && number >= 0 ? nowMillis - (long) (number * unitMillis) : UNREADABLE);
+            if (unitMillis > 0 && number >= 0) {
+                timesFound++;
+                long millis = (long) Math.min(number * unitMillis, TEN_YEARS_MILLIS);
+                ageMillis = OptionalLong.of(Math.max(millis, ageMillis.orElse(0)));
+            } else {
+                takenBy(UNREADABLE);
+            }
         } else if (NAME_KEY.matcher(key).matches()) {
             long millis = unixMillis(member);
             if (nowMillis - TEN_YEARS_MILLIS < millis && millis < nowMillis) {
@@ -131,7 +106,13 @@ final class Remarks {
         }
     }
 
+    private static boolean isAboutTime(String key) {
+        return (TIME_KEY.matcher(key).matches() || AGE_KEY.matcher(key).matches())
+                && !OTHER_EVENT_KEY.matcher(key).matches();
+    }
+
     private void takenBy(long millis) {
+        timesFound++;
         takenMillis = OptionalLong.of(Math.min(millis, takenMillis.orElse(millis)));
     }
 
@@ -167,7 +148,7 @@ final class Remarks {
         return member.isNumber() ? member.numberValue().doubleValue() : Double.NaN;
     }
 
-    private static String words(String name) {
-        return WORD_BREAK.matcher(name).replaceAll("_").toLowerCase(Locale.ROOT);
+    static String words(String name) {
+        return WORD_BREAK.matcher(name).replaceAll("_").replaceAll("^_|_$", "").toLowerCase(Locale.ROOT);
     }
 }

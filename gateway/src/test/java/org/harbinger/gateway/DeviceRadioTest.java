@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.MediaTypeRegistry;
 import org.eclipse.californium.core.coap.Message;
@@ -33,15 +34,20 @@ import org.eclipse.californium.core.coap.Response;
 import org.eclipse.californium.core.network.serialization.UdpDataParser;
 import org.eclipse.californium.core.network.serialization.UdpDataSerializer;
 import org.harbinger.protocol.Radio.Reply;
+import org.harbinger.protocol.wire.Result;
+import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.NettyTransport;
-import org.harbinger.runtime.RealHost;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Counts transmissions where they matter: at the device. The CoAP device is libcoap's example server. */
+@Timeout(120)
 class DeviceRadioTest {
     private final EventLoopGroup loops = NettyTransport.newEventLoops("test", 1);
+    /** 2027-01-15T08:00:00.4Z. */
+    private long wallMillis = 1_800_000_000_400L;
 
     @TempDir
     Path folder;
@@ -97,6 +103,7 @@ class DeviceRadioTest {
 
     @Test
     void anHttpDeviceHearsOneRequestEvenIfItHangsUpOrRedirects() throws IOException {
+        wallMillis = 0; // The server dates its answers by the real clock, which must not seem behind.
         List<String> heard = new CopyOnWriteArrayList<>();
         HttpServer device = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         device.createContext("/", exchange -> {
@@ -130,6 +137,46 @@ class DeviceRadioTest {
         assertThat(readHttpBytes(
                         "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n7", false))
                 .isEqualTo(Reply.fresh(7));
+    }
+
+    @Test
+    void anHttpAnswerThatItsHeadersDateEarlierVerifiesNothing() throws Exception {
+        for (String name : List.of("Date", "Last-Modified")) {
+            assertThat(readHttpBytes(answerWith(name + ": Fri, 15 Jan 2027 07:50:00 GMT"), false))
+                    .isEqualTo(Reply.aged(7, 600_400));
+            assertThat(readHttpBytes(answerWith(name + ": yesterday"), false).result())
+                    .isEqualTo(Result.RESULT_STALE_READING);
+        }
+        assertThat(readHttpBytes(answerWith("Date: Fri, 15 Jan 2027 08:00:00 GMT"), false))
+                .isEqualTo(Reply.fresh(7));
+        String clockAhead = "Date: Fri, 15 Jan 2027 09:00:00 GMT\r\nLast-Modified: Fri, 15 Jan 2027 08:50:00 GMT";
+        assertThat(readHttpBytes(answerWith(clockAhead), false)).isEqualTo(Reply.aged(7, 600_000));
+    }
+
+    private static String answerWith(String headers) {
+        return "HTTP/1.1 200 OK\r\n" + headers + "\r\nContent-Length: 1\r\n\r\n7";
+    }
+
+    @Test
+    void aUrlUnderSeveralIdsIsReadUnderOnlyOne() throws IOException {
+        Map<String, URI> devices = Map.of(
+                "a", URI.create("http://dock.test/bikes"),
+                "b", URI.create("http://dock.test/bikes"),
+                "c", URI.create("https://DOCK.test:443/./%62ikes#now"),
+                "d", URI.create("http://dock.test/bikes?bay=2"));
+        try (DeviceRadio radio = radio(devices, Duration.ofSeconds(4))) {
+            assertThat(devices.keySet()).filteredOn(radio::reaches).containsExactlyInAnyOrder("a", "d");
+        }
+    }
+
+    /** Netty fails in this way too when the process has no descriptor left. */
+    @Test
+    void aRequestThatCannotBeMadeStillEnds() throws Exception {
+        loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+
+        try (ServerSocket device = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            assertThat(read("http://127.0.0.1:" + device.getLocalPort())).isEqualTo(Reply.NONE);
+        }
     }
 
     @Test
@@ -179,10 +226,24 @@ class DeviceRadioTest {
     }
 
     private Reply read(String url, Duration patience) throws IOException {
-        try (DeviceRadio radio = new DeviceRadio(Map.of("s", URI.create(url)), patience, 0, loops, RealHost.CLOCK)) {
+        try (DeviceRadio radio = radio(Map.of("s", URI.create(url)), patience)) {
             CompletableFuture<Reply> reply = new CompletableFuture<>();
             radio.transmit("s", 1, reply::complete);
-            return reply.join();
+            return reply.orTimeout(30, TimeUnit.SECONDS).join();
         }
+    }
+
+    private DeviceRadio radio(Map<String, URI> devices, Duration patience) throws IOException {
+        return new DeviceRadio(devices, patience, 0, loops, new Clock() {
+            @Override
+            public long monotonicNanos() {
+                return 0;
+            }
+
+            @Override
+            public long wallMillis() {
+                return wallMillis;
+            }
+        });
     }
 }

@@ -72,8 +72,9 @@ class PayloadsTest {
 
     @Test
     void anAgeOrAWarningDatesAValueToo() {
-        assertThat(read("{\"value\": 7, \"age_s\": 60}")).isEqualTo(Reply.aged(7, 59_800));
-        assertThat(read("{\"value\": 7, \"ageMs\": 50}")).isEqualTo(Reply.fresh(7));
+        assertThat(read("{\"value\": 7, \"age_s\": 60}")).isEqualTo(Reply.aged(7, 60_000));
+        assertThat(read("{\"value\": 7, \"ageMs\": 50}")).isEqualTo(Reply.aged(7, 50));
+        assertThat(read("{\"value\": 7, \"age\": 0}")).as("whole seconds").isEqualTo(Reply.aged(7, 0));
         for (String member : new String[] {"\"stale\": true", "\"age_days\": 2", "\"observed_at\": \"dawn\""}) {
             assertThat(read("{\"value\": 7, " + member + "}")).as(member).isEqualTo(Reply.stale(7));
         }
@@ -99,6 +100,51 @@ class PayloadsTest {
         }) {
             assertThat(read("{\"value\": 7, " + member + "}")).as(member).isEqualTo(Reply.NONE);
         }
+    }
+
+    @Test
+    void aFaultCountsInAnyWordsAndAtAnyDepth() {
+        assertEachGives(Reply.NONE, """
+                "a": {"b": [{"c": {"errorCode": 12}}]}
+                "flags": ["low battery", "SENSOR_FAULT"]
+                "status": {"code": "E_FAILED"}
+                "status": 503
+                "health": "not ok"
+                "dataValid": "N"
+                "no_error": false
+                "valid": 0.0
+                """);
+    }
+
+    @Test
+    void aWordThatMayBeAboutSomethingElseNeitherVerifiesNorRejects() {
+        assertEachGives(Reply.aged(7, 0), """
+                "wifi": {"enabled": false}
+                "door": {"state": "closed"}
+                "status": "warming up"
+                "error_count": 3
+                "last_error": "fan stalled"
+                """);
+    }
+
+    @Test
+    void theDenialOfAFaultIsNoFault() {
+        assertEachGives(Reply.fresh(7), """
+                "errors": []
+                "status": "No errors."
+                "meta": {"valid": true, "stale": false, "error_count": 0}
+                "error_free": true
+                "error_margin": 0.5
+                "state": "occupied", "name": "Bad Homburg"
+                "time": {"utc": "2027-01-15T08:00:00.1Z"}
+                """);
+    }
+
+    private static void assertEachGives(Reply expected, String members) {
+        members.lines()
+                .forEach(member -> assertThat(read("{\"value\": 7, " + member + "}"))
+                        .as(member)
+                        .isEqualTo(expected));
     }
 
     @Test

@@ -1,0 +1,51 @@
+package org.harbinger.gateway;
+
+import java.net.URI;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a device that is listed under two ids from being given two budgets. */
+final class Devices {
+    private static final Logger LOG = LoggerFactory.getLogger(Devices.class);
+    private static final Map<String, Integer> USUAL_PORTS = Map.of("coap", 5683, "http", 80, "https", 443);
+
+    /** What a request for a URL comes to, however that is spelt. */
+    private record Resource(boolean coap, String host, int port, String path, String query) {}
+
+    private Devices() {}
+
+    /** Leaves each URL to the first of its ids in sorted order, so that the order of the rows does not matter. */
+    static Map<String, URI> distinct(Map<String, URI> listed) {
+        Map<Resource, String> owners = new HashMap<>();
+        Map<String, URI> devices = new HashMap<>();
+        new TreeMap<>(listed).forEach((id, url) -> {
+            String owner = owners.putIfAbsent(resourceOf(url), id);
+            if (owner == null) {
+                devices.put(id, url);
+            } else {
+                LOG.warn("{} has the same url as {}, and will not be read: a device has only one budget", id, owner);
+            }
+        });
+        return Map.copyOf(devices);
+    }
+
+    static int portOf(URI url) {
+        return url.getPort() > 0 ? url.getPort() : Objects.requireNonNull(USUAL_PORTS.get(url.getScheme()));
+    }
+
+    private static Resource resourceOf(URI url) {
+        String path = url.normalize().getPath();
+        return new Resource(
+                url.getScheme().equals("coap"),
+                url.getHost().toLowerCase(Locale.ROOT),
+                // One device may serve both http and https.
+                portOf(url) == USUAL_PORTS.getOrDefault(url.getScheme(), 0) ? 0 : portOf(url),
+                path.isEmpty() ? "/" : path,
+                Objects.requireNonNullElse(url.getQuery(), ""));
+    }
+}
