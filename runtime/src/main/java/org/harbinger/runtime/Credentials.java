@@ -115,8 +115,8 @@ public final class Credentials {
         }
     }
 
-    boolean stillAccepts(X509Certificate peer) {
-        return loaded.trust.stillAccepts(peer);
+    TrustList trust() {
+        return loaded.trust;
     }
 
     SslContext listening() {

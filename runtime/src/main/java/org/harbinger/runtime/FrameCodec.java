@@ -29,6 +29,13 @@ final class FrameCodec extends ByteToMessageDecoder {
         PART_OF_A_FRAME
     }
 
+    private int maxFrameBytes = Network.MAX_GATEWAY_FRAME_BYTES;
+
+    /** The peer has proved to be a server. */
+    void allowLargeFrames() {
+        maxFrameBytes = Network.MAX_FRAME_BYTES;
+    }
+
     static void writeData(ByteBuf out, byte[] payload) {
         out.writeByte(VERSION)
                 .writeByte(DATA)
@@ -50,7 +57,7 @@ final class FrameCodec extends ByteToMessageDecoder {
         int version = in.getUnsignedByte(start);
         int type = in.getUnsignedByte(start + 1);
         long length = in.getUnsignedInt(start + 2);
-        if (version != VERSION || type > RECEIPT || length > Network.MAX_FRAME_BYTES) {
+        if (version != VERSION || type > RECEIPT || length > maxFrameBytes) {
             throw corrupt(
                     in,
                     "a frame of version " + version + ", type " + type + " and " + length + " bytes is not supported");

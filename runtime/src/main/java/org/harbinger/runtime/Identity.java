@@ -35,6 +35,10 @@ public record Identity(Role role, @Nullable String name) {
         return name == null || name.equals(wanted);
     }
 
+    boolean mayActAs(Identity wanted) {
+        return role == wanted.role && (wanted.name == null || mayBe(wanted.name));
+    }
+
     @Override
     public String toString() {
         return name == null ? "any " + roleWord() : roleWord() + " " + name;

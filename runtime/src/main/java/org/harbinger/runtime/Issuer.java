@@ -104,7 +104,7 @@ public final class Issuer {
             all.add(new Issued(
                     Identity.of(certificate),
                     certificate.getSerialNumber(),
-                    trust.stillAccepts(certificate),
+                    trust.hasSigned(certificate) && !trust.isRevoked(certificate),
                     TrustList.issued(trust.authorities().getLast(), certificate)));
         }
         return all;

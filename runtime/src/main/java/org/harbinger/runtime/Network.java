@@ -7,6 +7,9 @@ package org.harbinger.runtime;
 public interface Network {
     int MAX_FRAME_BYTES = 64 << 20;
 
+    /** A larger frame from a gateway ends its connection. */
+    int MAX_GATEWAY_FRAME_BYTES = 1 << 20;
+
     /**
      * Accepts connections at {@code hostPort}, such as {@code 127.0.0.1:7400}. Port 0 picks a free one.
      *

@@ -41,16 +41,23 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     private static final int BATCH_BYTES = 256 << 10;
     private static final long RIDE_NANOS = 2_500_000;
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+    /** One that carries nothing has no other way to notice that the right peer is back at its address. */
+    private static final int MOST_MISDIRECTED_TICKS = 8;
+
+    private record Outgoing(@Nullable Identity to, byte[] frame) {}
 
     private final NettyLoop loop;
     private final Credentials credentials;
     private final Receiver receiver;
     private final Liveness liveness;
-    private final Queue<byte[]> waiting = new ConcurrentLinkedQueue<>();
+    private final Queue<Outgoing> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final AtomicLong endpointBytes;
     private final AtomicBoolean drainDue = new AtomicBoolean();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final CompletableFuture<Void> established = new CompletableFuture<>();
+    private final CompletableFuture<String> misdirected = new CompletableFuture<>();
+    private final FrameCodec codec = new FrameCodec();
 
     private boolean ownDrainDue;
     private Cancellable lateDrain = () -> {};
@@ -58,6 +65,10 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     private volatile boolean usedByOtherThreads;
     private volatile @Nullable Identity peer;
     private @Nullable X509Certificate peerCertificate;
+    private @Nullable X509Certificate peersAuthority;
+    /** For how long frames have been dropped as not meant for the peer, with none sent; 0 if they have not. */
+    private int misdirectedTicks;
+
     private volatile long lastUsedNanos = System.nanoTime();
 
     /** {@code receiver} must not throw. */
@@ -77,7 +88,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
         newChannel.config().setOption(ChannelOption.TCP_NODELAY, true);
         SslHandler handshake = tls.newHandler(newChannel.alloc(), handshakes.enter(ended::isDone));
         handshake.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
-        newChannel.pipeline().addLast(handshake, new FrameCodec(), this);
+        newChannel.pipeline().addLast(handshake, codec, this);
         Cancellable ticks = loop.repeat(TimeUnit.MILLISECONDS.toNanos(Liveness.TICK_MILLIS), this::tick);
         ended.whenComplete((_, _) -> {
             ticks.cancel();
@@ -88,6 +99,16 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     /** Completes when the connection ends: normally if this side had no more use for it, otherwise with the cause. */
     CompletableFuture<Void> ended() {
         return ended;
+    }
+
+    /** Completes once the peer has shown an accepted certificate. */
+    CompletableFuture<Void> established() {
+        return established;
+    }
+
+    /** Completes, with who was meant and who answered, when the first frame is dropped as not meant for the peer. */
+    CompletableFuture<String> misdirected() {
+        return misdirected;
     }
 
     @Override
@@ -110,13 +131,18 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
 
     @Override
     public void send(byte[] frame) {
+        send(null, frame);
+    }
+
+    /** As {@link Endpoint#send(String, Identity, byte[])}. */
+    void send(@Nullable Identity to, byte[] frame) {
         Network.checkSize(frame);
         long mostBytes = endpointBytes.get() < MAX_ENDPOINT_BYTES ? MAX_WAITING_BYTES : BATCH_BYTES;
         if (ended.isDone() || waitingBytes.get() >= mostBytes) {
             return;
         }
         countWaiting(FrameCodec.HEADER_BYTES + frame.length);
-        waiting.add(frame);
+        waiting.add(new Outgoing(to, frame));
         if (loop.inLoop()) {
             if (!ownDrainDue) {
                 ownDrainDue = true;
@@ -174,8 +200,13 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
             if (handshake.isSuccess()) {
                 SSLEngine engine = context.pipeline().get(SslHandler.class).engine();
                 peerCertificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
+                peersAuthority = credentials.trust().signerOf(peerCertificate);
                 if (keepIfAccepted()) {
                     peer = Identity.of(peerCertificate);
+                    if (role() == Role.SERVER) {
+                        codec.allowLargeFrames();
+                    }
+                    established.complete(null);
                     drain();
                 }
             } else {
@@ -214,10 +245,17 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
         lastUsedNanos = System.nanoTime();
         List<byte[]> batch = new ArrayList<>();
         int batchBytes = 0;
-        for (byte[] frame = waiting.poll(); frame != null; frame = waiting.poll()) {
-            batch.add(frame);
-            batchBytes += FrameCodec.HEADER_BYTES + frame.length;
-            if (batchBytes >= BATCH_BYTES || waiting.isEmpty()) {
+        for (Outgoing next = waiting.poll(); next != null; next = waiting.poll()) {
+            int bytes = FrameCodec.HEADER_BYTES + next.frame.length;
+            if (next.to == null || identity().mayActAs(next.to)) {
+                batch.add(next.frame);
+                batchBytes += bytes;
+            } else {
+                countWaiting(-bytes);
+                misdirectedTicks = Math.max(1, misdirectedTicks);
+                misdirected.complete("it should be " + next.to + ", but has the certificate of " + peer);
+            }
+            if (batchBytes >= BATCH_BYTES || (waiting.isEmpty() && !batch.isEmpty())) {
                 write(channel, batch, batchBytes);
                 batch.clear();
                 batchBytes = 0;
@@ -230,20 +268,27 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
         ByteBuf out = open.alloc().heapBuffer(batchBytes);
         batch.forEach(frame -> FrameCodec.writeData(out, frame));
         liveness.sentData();
+        misdirectedTicks = 0;
         open.write(out).addListener(_ -> countWaiting(-batchBytes));
     }
 
     /** Ends the connection if the peer's certificate has been revoked, or its authority retired. */
     private boolean keepIfAccepted() {
-        if (peerCertificate != null && credentials.stillAccepts(peerCertificate)) {
+        if (peerCertificate != null
+                && peersAuthority != null
+                && credentials.trust().stillAccepts(peerCertificate, peersAuthority)) {
             return true;
         }
-        fail(new SSLPeerUnverifiedException("its certificate is revoked"));
+        fail(new SSLPeerUnverifiedException("its certificate is revoked, or is not from an authority in ca.pem"));
         return false;
     }
 
     private void tick() {
         if (channel == null || peer == null || !keepIfAccepted()) {
+            return;
+        }
+        if (misdirectedTicks > 0 && ++misdirectedTicks > MOST_MISDIRECTED_TICKS) {
+            close();
             return;
         }
         switch (liveness.tick()) {

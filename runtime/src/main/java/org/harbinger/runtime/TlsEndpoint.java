@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +43,8 @@ final class TlsEndpoint implements Endpoint {
     private final Map<String, TlsConnection> dialled = new ConcurrentHashMap<>();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final Set<TlsConnection> accepted = ConcurrentHashMap.newKeySet();
+    private final Strangers<TlsConnection> strangers = new Strangers<>();
+    private final Warnings warnings;
 
     private volatile @Nullable Channel listener;
     private volatile String address = "";
@@ -53,6 +56,7 @@ final class TlsEndpoint implements Endpoint {
         this.credentials = credentials;
         this.receiver = receiver;
         this.maxConnections = maxConnections;
+        this.warnings = new Warnings(host.clock(), LOG::warn);
     }
 
     /** Starts to accept connections. Blocks briefly, and may be called on a loop. */
@@ -82,13 +86,13 @@ final class TlsEndpoint implements Endpoint {
     }
 
     @Override
-    public void send(String hostPort, byte[] frame) {
+    public void send(String hostPort, @Nullable Identity to, byte[] frame) {
         TlsConnection connection = dialled.get(hostPort);
         if (connection == null || connection.ended().isDone()) {
             connection = reconnect(hostPort);
         }
         if (connection != null) {
-            connection.send(frame);
+            connection.send(to, frame);
         }
     }
 
@@ -112,14 +116,20 @@ final class TlsEndpoint implements Endpoint {
     private void accept(Channel channel) {
         TlsConnection connection = new TlsConnection(
                 host.loopOf(channel.eventLoop()), credentials, this::deliver, 2 * MAX_UNUSED_TICKS, waitingBytes);
-        connection.attach(channel, credentials.listening(), host.handshakes());
+        Object origin = channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : channel;
         accepted.add(connection);
+        strangers.add(origin, connection);
+        connection.established().thenRun(() -> strangers.remove(origin, connection));
         connection.ended().whenComplete((_, failure) -> {
             accepted.remove(connection);
+            strangers.remove(origin, connection);
             LOG.debug("The connection from {} ended", channel.remoteAddress(), failure);
         });
-        if (closed || accepted.size() > maxConnections) {
+        connection.attach(channel, credentials.listening(), host.handshakes());
+        if (closed) {
             connection.close();
+        } else if (accepted.size() > maxConnections) {
+            Objects.requireNonNullElse(strangers.takeLeastLikely(), connection).close();
         }
     }
 
@@ -136,19 +146,23 @@ final class TlsEndpoint implements Endpoint {
         TlsConnection connection = new TlsConnection(loop, credentials, this::deliver, MAX_UNUSED_TICKS, waitingBytes);
         connection.ended().exceptionally(failure -> {
             if (!retry && !connection.wasEstablished()) {
-                LOG.warn("Cannot reach {}: {}", hostPort, failure.toString());
+                warnings.warn("Cannot reach " + hostPort + ": " + failure);
             }
             loop.execute(() -> receiver.unreachable(hostPort));
             return null;
         });
+        connection.misdirected().thenAccept(why -> warnings.warn("Not sending to " + hostPort + ": " + why));
         dialled.put(hostPort, connection);
         loop.schedule(retry ? RETRY_DELAY_NANOS : 0, () -> connect(connection, loop, hostPort));
         return connection;
     }
 
+    /** Connections that have ended go first, so that addresses which cannot be reached do not cost others theirs. */
     private void hangUpOnLeastRecentlyUsed() {
         dialled.entrySet().stream()
-                .min(Comparator.comparingLong(entry -> entry.getValue().lastUsedNanos()))
+                .min(Map.Entry.comparingByValue(Comparator.comparing((TlsConnection connection) ->
+                                !connection.ended().isDone())
+                        .thenComparingLong(TlsConnection::lastUsedNanos)))
                 .ifPresent(oldest -> {
                     dialled.remove(oldest.getKey());
                     oldest.getValue().close();

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@code ca.pem} says: the authorities whose certificates a cluster accepts, oldest first, and the serial numbers
@@ -42,9 +43,9 @@ record TrustList(List<X509Certificate> authorities, Set<BigInteger> revoked) {
         return subject.getRDNs(BCStyle.CN)[0].getFirst().getValue().toString();
     }
 
-    /** Whether a certificate, whose signature has been checked once, is still accepted. It does no cryptography. */
-    boolean stillAccepts(X509Certificate holder) {
-        return !isRevoked(holder) && authorities.stream().anyMatch(authority -> issued(authority, holder));
+    /** Whether a certificate that {@link #signerOf} traced to an authority is still accepted. It does no cryptography. */
+    boolean stillAccepts(X509Certificate holder, X509Certificate signer) {
+        return !isRevoked(holder) && authorities.contains(signer);
     }
 
     boolean isRevoked(X509Certificate holder) {
@@ -52,15 +53,24 @@ record TrustList(List<X509Certificate> authorities, Set<BigInteger> revoked) {
     }
 
     boolean hasSigned(X509Certificate holder) {
+        return signerOf(holder) != null;
+    }
+
+    /**
+     * The authority whose own key signed a certificate, or null. TLS also accepts a chain through an intermediate, and whoever
+     * holds one authority's key can give that another's name.
+     */
+    @Nullable
+    X509Certificate signerOf(X509Certificate holder) {
         for (X509Certificate authority : authorities) {
             try {
                 holder.verify(authority.getPublicKey());
-                return true;
+                return authority;
             } catch (GeneralSecurityException anothers) {
                 // The next may have.
             }
         }
-        return false;
+        return null;
     }
 
     static boolean issued(X509Certificate authority, X509Certificate holder) {

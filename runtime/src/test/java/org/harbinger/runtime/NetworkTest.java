@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -158,6 +159,67 @@ class NetworkTest {
             assertThat(atListener.nextText()).isEqualTo("frame " + i);
         }
         assertThat(atDialler.unreachable).isEmpty();
+    }
+
+    @Test
+    void silentStrangersMakeRoomForAServerAndNeverDisplaceOne() throws Exception {
+        TlsEndpoint server = host("ours", Role.SERVER).newEndpoint(atListener, 3);
+        server.listen(HostPort.parse(ANY_PORT));
+        RealHost others = host("ours", Role.SERVER);
+        List<Socket> strangers = new ArrayList<>();
+        for (String name : List.of("first", "second")) {
+            for (int i = 0; i < 5; i++) {
+                strangers.add(
+                        new Socket("127.0.0.1", HostPort.parse(server.address()).port()));
+            }
+            others.dial(atDialler).send(server.address(), bytes(name));
+            assertThat(atListener.nextText()).isEqualTo(name);
+        }
+
+        assertThat(atDialler.unreachable).isEmpty();
+        for (Socket stranger : strangers) {
+            stranger.close();
+        }
+    }
+
+    @Test
+    void aFloodFromOneHostEndsOnlyItsOwnHandshakes() {
+        Strangers<String> strangers = new Strangers<>();
+        strangers.add("server", "slow");
+        List.of("a", "b", "c").forEach(connection -> strangers.add("flood", connection));
+
+        assertThat(List.of(strangers.takeLeastLikely(), strangers.takeLeastLikely()))
+                .containsExactly("a", "b");
+    }
+
+    @Test
+    void aGatewaysLargeFrameEndsItsConnection() throws Exception {
+        String gateway = host("ours", Role.GATEWAY).listen(ANY_PORT, atListener).address();
+        host("ours", Role.SERVER).dial(atDialler).send(gateway, bytes("probe"));
+        Peer server = atListener.deliveries.take().from();
+
+        server.send(new byte[Network.MAX_GATEWAY_FRAME_BYTES]);
+        assertThat(atDialler.deliveries.take().frame()).hasSize(Network.MAX_GATEWAY_FRAME_BYTES);
+        server.send(new byte[Network.MAX_GATEWAY_FRAME_BYTES + 1]);
+
+        assertThat(atDialler.unreachable.take()).isEqualTo(gateway);
+        assertThat(atDialler.deliveries).isEmpty();
+    }
+
+    @Test
+    void aFrameGoesOnlyToTheRoleAndNameThatItIsFor() throws Exception {
+        Identity north = new Identity(Role.GATEWAY, "north");
+        new Issuer(folder.resolve("ours")).issue(north, folder.resolve("north"));
+        String named = host("north", Role.GATEWAY).listen(ANY_PORT, atListener).address();
+        String shared = host("ours", Role.GATEWAY).listen(ANY_PORT, atListener).address();
+        Endpoint dialler = host("ours", Role.SERVER).dial(atDialler);
+
+        dialler.send(named, new Identity(Role.GATEWAY, "south"), bytes("south's probe"));
+        for (String address : List.of(named, shared)) {
+            dialler.send(address, new Identity(Role.SERVER, "north"), bytes("the log"));
+            dialler.send(address, north, bytes("north's probe"));
+            assertThat(atListener.nextText()).isEqualTo("north's probe");
+        }
     }
 
     @Test

@@ -3,12 +3,29 @@ package org.harbinger.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.ssl.SSLException;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +119,48 @@ class RotationTest {
         assertThatIOException()
                 .isThrownBy(() -> Credentials.load(folder.resolve("operator"), Role.SERVER))
                 .withMessageContaining("retired");
+    }
+
+    /** Such a certificate would outlast its true authority, since it names another as its issuer. */
+    @Test
+    void aCertificateFromAnIntermediateUnderTheNewAuthoritysNameIsRefused() throws Exception {
+        Pem leaked = Pem.read(folder.resolve("operator/authority.pem"));
+        issuer.addAuthority();
+        distribute();
+        List<X509Certificate> authorities =
+                TrustList.read(folder.resolve("operator")).authorities();
+        Authority other = Authority.create("any");
+        X509Certificate middle = new JcaX509CertificateConverter()
+                .getCertificate(new JcaX509v3CertificateBuilder(
+                                leaked.certificate(),
+                                BigInteger.ONE,
+                                other.certificate().getNotBefore(),
+                                other.certificate().getNotAfter(),
+                                authorities.getLast().getSubjectX500Principal(),
+                                other.certificate().getPublicKey())
+                        .addExtension(Extension.basicConstraints, true, new BasicConstraints(true))
+                        .build(new JcaContentSignerBuilder("SHA256withECDSA")
+                                .build(leaked.keys().getFirst())));
+        Pem forged = new Authority(middle, other.key()).issue(SERVER);
+        JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(forged.keys().getFirst(), forged.certificate(), middle)
+                .trustManager(authorities)
+                .build();
+        ByteBuf frame = Unpooled.buffer();
+        FrameCodec.writeData(frame, new byte[1]);
+
+        int echoed;
+        try (Socket socket = tls.context()
+                .getSocketFactory()
+                .createSocket("127.0.0.1", HostPort.parse(address).port())) {
+            socket.getOutputStream().write(ByteBufUtil.getBytes(frame));
+            echoed = socket.getInputStream().read();
+        } catch (SocketException | SSLException hungUp) {
+            echoed = -1;
+        }
+
+        assertThat(echoed).isEqualTo(-1);
     }
 
     @Test

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.runtime.Endpoint;
+import org.harbinger.runtime.Identity;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Receiver;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +32,12 @@ final class SimEndpoint implements Endpoint {
     }
 
     @Override
-    public void send(String hostPort, byte[] frame) {
+    public void send(String hostPort, @Nullable Identity to, byte[] frame) {
         SimLink link = dialled.get(hostPort);
         if (link == null || !link.isOpen()) {
             link = isOpen() ? connect(hostPort) : null;
         }
-        if (link != null) {
+        if (link != null && (to == null || to.role() == link.role())) {
             link.send(frame);
         }
     }

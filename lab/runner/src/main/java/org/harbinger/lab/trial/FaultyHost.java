@@ -11,11 +11,13 @@ import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Disk;
 import org.harbinger.runtime.Endpoint;
 import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Identity;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Network;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Receiver;
 import org.harbinger.runtime.Role;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A real host that a trial can cut off, or whose wall clock it can move, with no privileges and no switch in the
@@ -135,8 +137,8 @@ public final class FaultyHost implements Host, Clock, Network {
         }
 
         @Override
-        public void send(String hostPort, byte[] frame) {
-            host.unlessCut(() -> real.send(hostPort, frame));
+        public void send(String hostPort, @Nullable Identity to, byte[] frame) {
+            host.unlessCut(() -> real.send(hostPort, to, frame));
         }
 
         @Override
@@ -161,6 +163,11 @@ public final class FaultyHost implements Host, Clock, Network {
         @Override
         public Role role() {
             return real.role();
+        }
+
+        @Override
+        public boolean mayBe(String name) {
+            return real.mayBe(name);
         }
 
         @Override
