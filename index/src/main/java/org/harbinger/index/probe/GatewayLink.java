@@ -1,9 +1,11 @@
 package org.harbinger.index.probe;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Reason;
 import org.harbinger.core.ledger.GatewayMeter;
+import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.protocol.wire.Probe;
@@ -14,8 +16,8 @@ import org.harbinger.protocol.wire.Watch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one leader knows of one gateway: its boot, its clock, whether it answers, and how busy it is. Requests are
- * numbered, so a report can be placed after anything that the leader knew when it sent the request. Times are
+ * What one leader knows of one gateway: its boot, its clock, whether it answers, and how busy it is. A leader's requests
+ * are numbered in one sequence, since the gateway that answers may not be the one that was meant. So a report can be placed after anything that the leader knew when it sent the request. Times are
  * milliseconds on the leader's monotonic clock unless they are the gateway's.
  */
 final class GatewayLink {
@@ -39,28 +41,41 @@ final class GatewayLink {
     private static final double QUIET_LOAD = 0.5;
     private static final int QUIET_PROBES = 2;
 
+    /** A gateway may put this many crossings in the log each second, or its capacity if that is more. */
+    private static final int LEAST_CROSSINGS_A_SECOND = 2 * Reports.MOST_CROSSINGS;
+    /** With ids of the greatest length, a request then stays under a gateway's limit. Others are told at a later watch. */
+    private static final int MOST_SETTLED_IN_A_WATCH = 6_000;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final String id;
     private final long sender;
     private final GatewayPort port;
+    private final AtomicLong nonces;
     private final GatewayMeter meter;
     private final RushWatch rushes = new RushWatch();
     private @Nullable Gateway gateway;
     private long unregisteredSinceMillis;
-    private long lastNonce;
+    private long sentNonce;
+    private long sentMillis;
     private long askedMillis = NEVER;
     private long unansweredSinceMillis = NEVER;
     private long heardMillis = NEVER;
-    private long heardBeforeBootMillis = NEVER;
+    private long heardWallMillis;
+    private long earlierBootId;
+    private long earlierBootHeardWallMillis;
+    private Transit transit = new Transit();
+    private long crossingsSinceMillis = NEVER;
+    private int crossings;
     private long watchedMillis = NEVER;
     private Request.Builder nextWatch = Request.newBuilder();
     private Report status = Report.getDefaultInstance();
 
-    GatewayLink(String id, long sender, GatewayPort port, long nowMillis) {
+    GatewayLink(String id, long sender, GatewayPort port, AtomicLong nonces, long nowMillis) {
         this.id = id;
         this.sender = sender;
         this.port = port;
+        this.nonces = nonces;
         this.meter = new GatewayMeter(1, nowMillis);
         this.unregisteredSinceMillis = nowMillis;
     }
@@ -127,10 +142,31 @@ final class GatewayLink {
         return crowded ? Condition.CONDITION_CROWDED : Condition.CONDITION_HEARD;
     }
 
-    /** How long ago the gateway was last heard in a boot; a guess if this leader has not heard it in that one. */
-    long unheardMillis(long bootId, long nowMillis) {
-        long lastMillis = bootId == status.getBootId() ? heardMillis : heardBeforeBootMillis;
-        return lastMillis == NEVER ? 2 * IDLE_MILLIS : nowMillis - lastMillis;
+    /**
+     * When the boot that the log knows was last heard, by the wall clock. If this leader has never heard it, then nobody may
+     * have listened since the log's last news of it, as after a power cut.
+     */
+    long lastHeardWallMillis(GatewayNews known) {
+        if (known.getBootId() != 0 && known.getBootId() == status.getBootId()) {
+            return heardWallMillis;
+        }
+        return known.getBootId() != 0 && known.getBootId() == earlierBootId
+                ? earlierBootHeardWallMillis
+                : known.getAtMs();
+    }
+
+    /** Whether one more of its crossings may go in the log now. The gateway keeps any that does not. */
+    boolean admitsCrossing(long nowMillis) {
+        if (nowMillis - crossingsSinceMillis >= 1_000) {
+            crossingsSinceMillis = nowMillis;
+            crossings = 0;
+        }
+        return ++crossings <= Math.max(LEAST_CROSSINGS_A_SECOND, capacityPerSecond());
+    }
+
+    /** How much longer than usual a report that has been heard was on its way. */
+    long delayMillis(Report report, long arrivedMillis) {
+        return report.getBootId() == status.getBootId() ? transit.delayMillis(report.getClockMs(), arrivedMillis) : 0;
     }
 
     /** Learns of an idle gateway's restart or death before a sensor's budget is spent on finding it out. */
@@ -164,6 +200,9 @@ final class GatewayLink {
 
     /** The log has a sensor's crossing. If its arm is not {@code wanted}, the gateway is to drop that. */
     void saved(String sensor, long seq, boolean wanted) {
+        if (nextWatch.getSavedCount() + nextWatch.getDroppedCount() >= MOST_SETTLED_IN_A_WATCH) {
+            return;
+        }
         SensorSeq crossing =
                 SensorSeq.newBuilder().setSensor(sensor).setSeq(seq).build();
         nextWatch.addSaved(crossing);
@@ -182,7 +221,7 @@ final class GatewayLink {
     }
 
     long lastNonce() {
-        return lastNonce;
+        return nonces.get();
     }
 
     /** Asks for the status, unless that was done a moment ago. */
@@ -206,20 +245,28 @@ final class GatewayLink {
         if (unansweredSinceMillis == NEVER) {
             unansweredSinceMillis = nowMillis;
         }
+        sentNonce = nonces.incrementAndGet();
+        sentMillis = nowMillis;
         port.send(
                 gateway.address(),
-                request.setSender(sender).setNonce(++lastNonce).setGateway(id).build());
+                request.setSender(sender).setNonce(sentNonce).setGateway(id).build());
     }
 
     /** Takes in a report's status, unless a newer one has overtaken it. */
-    void hear(Report report, long nowMillis) {
+    void hear(Report report, long nowMillis, long wallMillis) {
         boolean sameBoot = report.getBootId() == status.getBootId();
         if (sameBoot ? report.getClockMs() < status.getClockMs() : report.getNonce() <= status.getNonce()) {
             return;
         }
         if (!sameBoot) {
             meter.forgetCount();
-            heardBeforeBootMillis = heardMillis;
+            earlierBootId = status.getBootId();
+            earlierBootHeardWallMillis = heardWallMillis;
+            transit = new Transit();
+        }
+        transit.note(report.getClockMs(), nowMillis);
+        if (report.getNonce() == sentNonce) {
+            transit.answers(report.getClockMs(), sentMillis);
         }
         if (sameBoot) {
             rushes.note(report.getReportsHeard() - status.getReportsHeard(), report.getClockMs() - status.getClockMs());
@@ -231,6 +278,7 @@ final class GatewayLink {
                 .setNonce(Math.max(report.getNonce(), status.getNonce()))
                 .build();
         heardMillis = nowMillis;
+        heardWallMillis = wallMillis - delayMillis(report, nowMillis);
         unansweredSinceMillis = NEVER;
     }
 

@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
-import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Watch;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +19,18 @@ final class GatewayLinks {
     private final long sender;
     private final GatewayPort port;
     private final Supplier<Topology> topology;
+    private final ReportInbox inbox;
+    private final AtomicLong nonces = new AtomicLong();
     private final Map<String, GatewayLink> byId = new LinkedHashMap<>();
     /** By the table's number for each gateway, since the planner asks about thousands of sensors at a time. */
     private final List<@Nullable GatewayLink> byNumber = new ArrayList<>();
 
     private long mapVersion = -1;
 
-    GatewayLinks(long sender, GatewayPort port, Supplier<Topology> topology) {
+    GatewayLinks(long sender, GatewayPort port, ReportInbox inbox, Supplier<Topology> topology) {
         this.sender = sender;
         this.port = port;
+        this.inbox = inbox;
         this.topology = topology;
     }
 
@@ -59,7 +62,7 @@ final class GatewayLinks {
                         .setId(link.id())
                         .setBootId(bootId)
                         .setCondition(condition)
-                        .setSinceMs(wallMillis - link.unheardMillis(known.getBootId(), nowMillis))
+                        .setSinceMs(link.lastHeardWallMillis(known))
                         .setAtMs(wallMillis)
                         .setRush(rush)
                         .setArmsLostMs(armsLostMillis)
@@ -73,18 +76,10 @@ final class GatewayLinks {
         byId.values().forEach(link -> link.watch(watch, nowMillis));
     }
 
-    /** Passes a report to its link. False if this leader has never dealt with that gateway. */
-    boolean hear(Report report, long arrivedMillis) {
-        GatewayLink link = byId.get(report.getGateway());
-        if (link != null) {
-            link.hear(report, arrivedMillis);
-        }
-        return link != null;
-    }
-
     GatewayLink to(String gateway, long nowMillis) {
         return byId.computeIfAbsent(gateway, id -> {
-            GatewayLink link = new GatewayLink(id, sender, port, nowMillis);
+            inbox.expect(id);
+            GatewayLink link = new GatewayLink(id, sender, port, nonces, nowMillis);
             link.configure(topology.get().gateway(id), nowMillis);
             return link;
         });

@@ -1,12 +1,14 @@
 package org.harbinger.index.probe;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
 import org.harbinger.runtime.Endpoint;
+import org.harbinger.runtime.Identity;
 import org.harbinger.runtime.Network;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Role;
@@ -18,6 +20,7 @@ public final class GatewayPort {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayPort.class);
 
     private final Map<Long, Consumer<Report>> listeners = new ConcurrentHashMap<>();
+    private final AtomicLong malformed = new AtomicLong();
     private final Endpoint endpoint;
 
     public GatewayPort(Network network) {
@@ -33,7 +36,7 @@ public final class GatewayPort {
     }
 
     void send(String address, Request request) {
-        endpoint.send(address, request.toByteArray());
+        endpoint.send(address, new Identity(Role.GATEWAY, request.getGateway()), request.toByteArray());
     }
 
     private void receive(Peer from, byte[] frame) {
@@ -41,13 +44,16 @@ public final class GatewayPort {
             return;
         }
         try {
-            Report report = Report.parseFrom(frame);
+            Report report = Reports.parse(frame);
             Consumer<Report> listener = listeners.get(report.getSender());
             if (listener != null && from.mayBe(report.getGateway())) {
                 listener.accept(report);
             }
-        } catch (InvalidProtocolBufferException e) {
-            LOG.warn("Ignored a malformed report from a gateway: {}", e.getMessage());
+        } catch (IOException e) {
+            // One gateway could otherwise fill the log.
+            if (Long.bitCount(malformed.incrementAndGet()) == 1) {
+                LOG.warn("Ignored a malformed report from a gateway, {} so far: {}", malformed.get(), e.getMessage());
+            }
         }
     }
 }

@@ -11,7 +11,9 @@ import org.harbinger.index.shard.Arming;
 import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.ArmTerms;
+import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Crossing;
+import org.harbinger.index.shard.wire.Held;
 import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Watch;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class LeaderArms {
     /** A gateway keeps an arm this much longer than its silence is believed, so that no renewal finds it gone. */
     private static final long SPARE_LIFE_MILLIS = 3_600_000;
+
+    /** It may be the arm that a device does not answer, so after this many misses a read goes without. */
+    private static final int MOST_UNANSWERED_ARMS = 2;
 
     private final ShardState state;
     private final ArmPolicy policy;
@@ -43,7 +48,9 @@ final class LeaderArms {
     ArmTerms choose(int slot, GatewayLink link, double pollSeconds, long wallMillis) {
         Contents contents = state.contents();
         SensorTable table = contents.table();
-        if (!table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING) || !link.canArm()) {
+        if (!table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING)
+                || !link.canArm()
+                || table.misses(slot) >= MOST_UNANSWERED_ARMS) {
             return null;
         }
         ArmPolicy.Setting setting = new ArmPolicy.Setting(
@@ -89,10 +96,22 @@ final class LeaderArms {
                 .build();
     }
 
-    /** A gateway's crossing, whose age counts back from {@code wallMillis}, as the log holds it. */
-    static Crossing crossing(String gateway, Outcome outcome, long wallMillis) {
+    /**
+     * A gateway's crossing, whose age counts back from {@code wallMillis}, as the log holds it. Only a sensor's own gateway
+     * can say that it broke an arm, and only if it may hold one.
+     */
+    Crossing crossing(String gateway, Outcome outcome, long wallMillis) {
+        SensorTable table = state.contents().table();
+        int slot = table.slotOf(outcome.getSensor());
+        Close.Builder report = Settlement.closeOf(outcome);
+        boolean mayAccuse = slot != SensorTable.NO_SLOT
+                && table.has(slot, SensorTable.REPORTING)
+                && table.gatewayId(slot).equals(gateway);
+        if (report.getHeld() == Held.HELD_BROKEN && !mayAccuse) {
+            report.setHeld(Held.HELD_ENDED);
+        }
         return Crossing.newBuilder()
-                .setReport(Settlement.closeOf(outcome))
+                .setReport(report)
                 .setGateway(gateway)
                 .setCell(outcome.getKey())
                 .setHeardAtMs(wallMillis)

@@ -1,6 +1,7 @@
 package org.harbinger.index.probe;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -33,6 +34,8 @@ final class Settlement {
     private final GatewayLinks links;
     private final Consumer<Close.Builder> closes;
     private final Map<String, Watched> watched = new HashMap<>();
+    /** The sensors whose outcomes are in the next entry, however often a gateway repeats them. */
+    private final Set<String> reported = new HashSet<>();
 
     /** {@code closes} takes each ending to the log. */
     Settlement(GatewayLinks links, Consumer<Close.Builder> closes) {
@@ -56,11 +59,23 @@ final class Settlement {
         watched.remove(id);
     }
 
+    /** The endings that were passed on so far have been proposed. */
+    void proposed() {
+        reported.clear();
+    }
+
     void closeReported(ShardState state, Report report) {
+        SensorTable table = state.contents().table();
         for (Outcome outcome : report.getOutcomesList()) {
-            OpenCharge charge = state.openCharges().get(outcome.getSensor());
-            // Another boot cannot know what this one did with a repeated frame.
-            if (charge != null && charge.getBootId() == report.getBootId()) {
+            String id = outcome.getSensor();
+            OpenCharge charge = state.openCharges().get(id);
+            // Only the gateway that was asked may answer. Another boot cannot know what this one did with a repeated
+            // frame.
+            if (charge != null
+                    && charge.getGateway().equals(report.getGateway())
+                    && charge.getBootId() == report.getBootId()
+                    && outcome.getSeq() == table.lastSeq(table.slotOf(id))
+                    && reported.add(id)) {
                 closes.accept(closeOf(outcome));
             }
         }

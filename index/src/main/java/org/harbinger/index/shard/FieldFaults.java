@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.harbinger.core.table.SensorTable;
@@ -22,10 +23,23 @@ public record FieldFaults(List<String> silentGateways, int offenders, List<Strin
                 .filter(slot -> table.isLive(slot) && table.has(slot, SensorTable.OFFENDER))
                 .toArray();
         return new FieldFaults(
-                table.gatewayIds().stream()
-                        .filter(id -> state.gateway(id).getCondition() == GatewayNews.Condition.CONDITION_SILENT)
-                        .toList(),
+                silentGateways(state),
                 offenders.length,
                 IntStream.of(offenders).limit(MOST_NAMED).mapToObj(table::id).toList());
+    }
+
+    /** The table remembers a gateway after its last sensor has left. */
+    private static List<String> silentGateways(ShardState state) {
+        SensorTable table = state.table;
+        List<String> ids = table.gatewayIds();
+        BitSet silent = new BitSet();
+        for (int number = 0; number < ids.size(); number++) {
+            silent.set(number, state.gateway(ids.get(number)).getCondition() == GatewayNews.Condition.CONDITION_SILENT);
+        }
+        BitSet inUse = new BitSet();
+        IntStream.range(0, silent.isEmpty() ? 0 : table.slots())
+                .filter(table::isLive)
+                .forEach(slot -> inUse.set(table.gateway(slot)));
+        return silent.stream().filter(inUse::get).mapToObj(ids::get).toList();
     }
 }

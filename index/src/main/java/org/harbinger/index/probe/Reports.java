@@ -1,0 +1,45 @@
+package org.harbinger.index.probe;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import org.harbinger.protocol.wire.Report;
+
+/** Reads a gateway's report in bounded memory. An empty outcome takes two bytes in a frame, and about 70 once parsed. */
+final class Reports {
+    /** More than the probes of one request. */
+    static final int MOST_OUTCOMES = 4_096;
+    /** A gateway keeps the rest for the next watch. */
+    static final int MOST_CROSSINGS = 512;
+
+    private static final Parser<Report> PARSER = DiscardUnknownFieldsParser.wrap(Report.parser());
+
+    private Reports() {}
+
+    /** Leaves out the outcomes and crossings that are over the limits, as if they had been lost. */
+    static Report parse(byte[] frame) throws IOException {
+        if (frame.length <= 2 * MOST_CROSSINGS) {
+            return PARSER.parseFrom(frame);
+        }
+        CodedInputStream in = CodedInputStream.newInstance(frame);
+        ByteString.Output kept = ByteString.newOutput();
+        CodedOutputStream out = CodedOutputStream.newInstance(kept);
+        int outcomes = 0;
+        int crossings = 0;
+        for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+            int field = WireFormat.getTagFieldNumber(tag);
+            if ((field == Report.OUTCOMES_FIELD_NUMBER && ++outcomes > MOST_OUTCOMES)
+                    || (field == Report.CROSSINGS_FIELD_NUMBER && ++crossings > MOST_CROSSINGS)) {
+                in.skipField(tag);
+            } else {
+                in.skipField(tag, out);
+            }
+        }
+        out.flush();
+        return PARSER.parseFrom(kept.toByteString());
+    }
+}

@@ -1,0 +1,135 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.harbinger.api.Label;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.protocol.Relay;
+import org.harbinger.protocol.wire.Arming;
+import org.harbinger.protocol.wire.Outcome;
+import org.harbinger.protocol.wire.Report;
+import org.harbinger.protocol.wire.Request;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Peer;
+import org.harbinger.runtime.Role;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** North and south each have a sensor in one shard, and one of them does not keep to the protocol. */
+class RogueGatewayTest {
+    private final TestCluster cluster = new TestCluster(5, 3);
+    private final ArmedDocks docks = new ArmedDocks(cluster.sim);
+    private final Sensor northern =
+            Sensor.of("n", TestCluster.KIND, "north", 51.5, -0.12).withReports(true);
+    private final Sensor southern =
+            Sensor.of("s", TestCluster.KIND, "south", 51.51, -0.12).withReports(true);
+    private final List<Request> requests = new ArrayList<>();
+
+    @BeforeEach
+    void register() {
+        cluster.await(cluster.registry().putAll(List.of(northern, southern)));
+        cluster.settle();
+    }
+
+    @Test
+    void shouldNotConvictASensorOnTheWordOfAnotherGatewayOrOneThatHoldsNoArm() {
+        Sensor unarmed = Sensor.of("u", TestCluster.KIND, "south", 52, 0);
+        cluster.await(cluster.registry().put(unarmed));
+        cluster.radios = _ -> docks;
+        cluster.gateway("north").crash();
+        cluster.startGateway("north");
+        restartAltering("south", report -> report.addCrossings(broken(northern)).addCrossings(broken(unarmed)));
+        for (int second = 0; second < 60; second += 5) {
+            cluster.search("s0", TestCluster.nearby());
+            cluster.runSeconds(5);
+        }
+        cluster.demand(northern);
+        cluster.runSeconds(30);
+
+        assertThat(docks.dock("n").arm.getEdgesList()).containsExactly(4.5);
+        assertThat(cluster.status().problems()).isEmpty();
+    }
+
+    @Test
+    void shouldTakeAnOutcomeOnlyFromTheGatewayThatWasAsked() {
+        restartAltering("north", report -> {
+            if (report.getOutcomesCount() > 0) {
+                report.setGateway("south");
+            }
+        });
+        cluster.runSeconds(15);
+
+        assertThat(cluster.demand(northern).rows().label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(cluster.transmissions).containsKey("n");
+    }
+
+    /** A gateway is told of each crossing that the log has dealt with, so that counts what reached the log. */
+    @Test
+    void shouldLetFewOfAFloodOfCrossingsIntoTheLog() {
+        cluster.radios = _ -> docks;
+        Outcome.Builder stray = Outcome.newBuilder().setKey(Cells.of(51.5, -0.12));
+        List<Outcome> flood = new ArrayList<>(Collections.nCopies(5_000, stray.build()));
+        flood.addFirst(stray.setSensor("x".repeat(10_000)).build());
+        restartAltering("south", report -> report.addAllCrossings(requests.size() < 12 ? flood : List.of()));
+        for (int second = 0; second < 60; second += 5) {
+            cluster.search("s0", TestCluster.nearby());
+            cluster.runSeconds(5);
+        }
+
+        assertThat(requests.stream().mapToInt(Request::getSavedCount).max().orElseThrow())
+                .isBetween(1, 3 * 1_024);
+        assertThat(requests.stream().flatMap(request -> request.getSavedList().stream()))
+                .allMatch(saved -> saved.getSensor().isEmpty());
+        assertThat(cluster.demand(northern).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    private static Outcome.Builder broken(Sensor sensor) {
+        return Outcome.newBuilder()
+                .setSensor(sensor.id())
+                .setSeq(1)
+                .setArming(Arming.ARMING_BROKEN)
+                .setKey(Cells.of(sensor.lat(), sensor.lon()));
+    }
+
+    private void restartAltering(String gateway, Consumer<Report.Builder> alter) {
+        cluster.gateway(gateway).crash();
+        Host host = cluster.gateway(gateway).boot();
+        Relay relay = new Relay(
+                gateway,
+                1_000,
+                cluster.radios.apply(host),
+                host.clock(),
+                host.loops().getFirst(),
+                host.newRandom());
+        host.network().listen(gateway + ":1", (server, frame) -> {
+            requests.add(parse(Request.parser(), frame));
+            relay.receive(new Altering(server, alter), frame);
+        });
+    }
+
+    private record Altering(Peer server, Consumer<Report.Builder> alter) implements Peer {
+        @Override
+        public Role role() {
+            return server.role();
+        }
+
+        @Override
+        public void send(byte[] frame) {
+            Report.Builder report = parse(Report.parser(), frame).toBuilder();
+            alter.accept(report);
+            server.send(report.build().toByteArray());
+        }
+    }
+
+    private static <T> T parse(Parser<T> parser, byte[] frame) {
+        return Futures.parse(parser, UnsafeByteOperations.unsafeWrap(frame));
+    }
+}
