@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -169,8 +170,9 @@ class NetworkTest {
         List<Socket> strangers = new ArrayList<>();
         for (String name : List.of("first", "second")) {
             for (int i = 0; i < 5; i++) {
-                strangers.add(
-                        new Socket("127.0.0.1", HostPort.parse(server.address()).port()));
+                strangers.add(new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        HostPort.parse(server.address()).port()));
             }
             others.dial(atDialler).send(server.address(), bytes(name));
             assertThat(atListener.nextText()).isEqualTo(name);
