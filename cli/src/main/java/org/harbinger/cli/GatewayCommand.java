@@ -64,12 +64,13 @@ final class GatewayCommand implements Callable<Integer> {
                 udpPort >= 0 && udpPort <= 65_535,
                 coapPort != null ? "--coap-port" : "--address",
                 "needs a port up to 65535");
-        try (RealHost host = RealHost.startWithoutDisk(
-                        1, Credentials.load(credentials, Role.GATEWAY, id).watched());
+        Credentials own = Credentials.load(credentials, Role.GATEWAY, id).watched();
+        try (RealHost host = RealHost.startWithoutDisk(1, own);
                 DeviceRadio radio = new DeviceRadio(
                         DeviceList.read(reading.source(devices)),
                         Duration.ofMillis(timeoutMillis),
                         udpPort,
+                        own.secret(),
                         host.eventLoops(),
                         host.clock())) {
             Relay relay = new Relay(

@@ -4,15 +4,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.UUID;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -34,12 +32,17 @@ import org.jspecify.annotations.Nullable;
  * Reads a device with one datagram, and arms it in the same one with Observe (RFC 7641).
  *
  * <p>A device files an observation under the gateway's port and a token. Both outlast a restart of the gateway, so a new
- * arm always replaces the old one (section 4.1) and never adds to it. The token cannot then tell an answer from an older
- * notification. So a registration is confirmable, though never repeated, and only an answer that comes in its
- * acknowledgement counts as measured on request.
+ * arm never adds to the old one (section 4.1). The token cannot then tell an answer from an older notification. So a
+ * registration is confirmable, though never repeated, and only an answer that comes in its acknowledgement counts as
+ * measured on request.
+ *
+ * <p>A device that is registered again may keep the conditions that it has, as libcoap does. So conditions change in two
+ * probes: the first cancels, and the next arms.
  */
 final class CoapLink implements DeviceLink, AutoCloseable {
-    private static final int TOKEN_BYTES = 8;
+    /** MAX_TRANSMIT_SPAN (RFC 7252, 4.8.2): a notification may be repeated for this long, and no copy says which it is. */
+    static final long REPEAT_SPAN_MILLIS = 45_000;
+
     private static final int REGISTER = 0;
     private static final int DEREGISTER = 1;
 
@@ -68,14 +71,18 @@ final class CoapLink implements DeviceLink, AutoCloseable {
 
     private final CoapSocket socket;
     private final Clock clock;
+    private final Tokens tokens;
     private final Reports reports;
     private final SecureRandom random = new SecureRandom();
     private final Map<Key, Exchange> exchanges = new ConcurrentHashMap<>();
     private final Map<Key, Observation> observations = new ConcurrentHashMap<>();
+    /** Those that a device has said are over. One that is in neither may be left from before a restart. */
+    private final Set<Key> ended = ConcurrentHashMap.newKeySet();
 
-    CoapLink(int port, Clock clock, Reports reports) throws IOException {
+    CoapLink(int port, Tokens tokens, Clock clock, Reports reports) throws IOException {
         this.socket = new CoapSocket(port);
         this.clock = clock;
+        this.tokens = tokens;
         this.reports = reports;
         socket.start(this::receive);
     }
@@ -83,38 +90,74 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     @Override
     public Optional<Answer> ask(URI device, Duration patience) throws IOException {
         Request request = Request.newGet().setURI(device);
-        request.setConfirmable(false).setToken(Bytes.createBytes(random, TOKEN_BYTES));
+        request.setConfirmable(false).setToken(Bytes.createBytes(random, Tokens.BYTES));
         return exchange(request, null, patience).flatMap(response -> answerIn(response, OptionalLong.empty()));
     }
 
-    /** Sends an arm, or a cancel, which repeats the conditions of what it cancels (section 3.6). */
+    /** Sends an arm or a cancel. If the device may hold other conditions than the arm's, it sends a cancel for those. */
     Armed arm(String sensor, URI device, long seq, Arm arm, Duration patience) throws IOException {
-        boolean cancel = arm.getEdgesCount() == 0;
-        Request request = Request.newGet().setURI(device);
-        request.setConfirmable(true).setToken(tokenOf(sensor, device));
-        Observation old = observations.get(keyOf(request));
-        List<String> conditions = !cancel ? Conditions.of(arm) : old == null ? List.of() : old.conditions;
-        conditions.forEach(request.getOptions().setObserve(cancel ? DEREGISTER : REGISTER)::addUriQuery);
-        Observation next = cancel ? null : new Observation(sensor, conditions, seq, arm.getMostReports());
-        Response response = exchange(request, next, patience).orElse(null);
-        if (response == null) {
-            return new Armed(Optional.empty(), Hold.UNKNOWN);
+        Request request = observing(device, tokens.of(sensor, device));
+        Key key = keyOf(request);
+        Observation old = observations.get(key);
+        boolean forgotten = arm.getReplaces() && old == null && !ended.contains(key);
+        if (forgotten) {
+            Request unkeyed = observing(device, Tokens.unkeyed(sensor, device));
+            if (!ended.contains(keyOf(unkeyed))) {
+                return new Armed(cancel(unkeyed, List.of(), patience).answer(), Hold.UNKNOWN);
+            }
         }
-        OptionalLong ageMillis = response.getType() == CoAP.Type.ACK ? OptionalLong.empty() : OptionalLong.of(0);
-        Hold hold;
-        if (isObserved(response)) {
-            hold = cancel ? Hold.UNKNOWN : Conditions.HOLD;
-        } else if (response.isSuccess() || isAgainstConditions(response.getCode())) {
-            hold = cancel ? Hold.CANCELLED : Hold.REFUSED;
-            observations.remove(keyOf(request));
-        } else {
-            hold = Hold.UNKNOWN;
+        if (arm.getEdgesCount() == 0 || forgotten || (old != null && !old.conditions.equals(Conditions.of(arm)))) {
+            return cancel(request, old == null ? List.of() : old.conditions, patience);
         }
-        return new Armed(answerIn(response, ageMillis), hold);
+        Observation next = new Observation(sensor, Conditions.of(arm), seq, arm.getMostReports());
+        next.conditions.forEach(request.getOptions().setObserve(REGISTER)::addUriQuery);
+        Optional<Response> answer = exchange(request, next, patience);
+        if (answer.filter(CoapLink::isObserved).isPresent()) {
+            return armed(answer, Conditions.HOLD);
+        }
+        boolean refused = answer.filter(response -> endsObserving(response) && (old == null || !isNotFound(response)))
+                .isPresent();
+        return armed(answer, refused ? end(key, Hold.REFUSED) : Hold.UNKNOWN);
     }
 
-    private static boolean isAgainstConditions(CoAP.ResponseCode code) {
-        return code == CoAP.ResponseCode.BAD_REQUEST || code == CoAP.ResponseCode.BAD_OPTION;
+    /** A cancel repeats the conditions of what it cancels (section 3.6). */
+    private Armed cancel(Request request, List<String> conditions, Duration patience) throws IOException {
+        conditions.forEach(request.getOptions().setObserve(DEREGISTER)::addUriQuery);
+        Optional<Response> answer = exchange(request, null, patience);
+        boolean confirmed = answer.filter(CoapLink::endsObserving).isPresent();
+        return armed(answer, confirmed ? end(keyOf(request), Hold.CANCELLED) : Hold.UNKNOWN);
+    }
+
+    private Hold end(Key key, Hold hold) {
+        ended.add(key);
+        observations.remove(key);
+        return hold;
+    }
+
+    private static Request observing(URI device, byte[] token) {
+        Request request = Request.newGet().setURI(device);
+        request.setConfirmable(true).setToken(token);
+        return request;
+    }
+
+    private static Armed armed(Optional<Response> answer, Hold hold) {
+        return new Armed(
+                answer.flatMap(response -> answerIn(
+                        response, response.getType() == CoAP.Type.ACK ? OptionalLong.empty() : OptionalLong.of(0))),
+                hold);
+    }
+
+    /** Whether an answer shows that the device holds nothing under its token. Other errors may come before it has looked. */
+    private static boolean endsObserving(Response response) {
+        return switch (response.getCode()) {
+            case BAD_REQUEST, BAD_OPTION, NOT_FOUND -> true;
+            default -> response.isSuccess() && !isObserved(response);
+        };
+    }
+
+    /** From a device that has taken these very conditions, that is no refusal of them. */
+    private static boolean isNotFound(Response response) {
+        return response.getCode() == CoAP.ResponseCode.NOT_FOUND;
     }
 
     private Optional<Response> exchange(Request request, @Nullable Observation next, Duration patience)
@@ -168,6 +211,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     private void notified(Key key, Observation observation, Response response) {
         boolean goesOn = isObserved(response);
         if (!goesOn) {
+            ended.add(key);
             observations.remove(key, observation);
         }
         reports.heard(
@@ -196,13 +240,6 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     private static boolean isWholeText(OptionSet options) {
         boolean more = options.hasBlock2() && options.getBlock2().isM();
         return !more && (!options.hasContentFormat() || MediaTypeRegistry.isPrintable(options.getContentFormat()));
-    }
-
-    private static byte[] tokenOf(String sensor, URI device) {
-        UUID name = UUID.nameUUIDFromBytes((sensor + " " + device).getBytes(StandardCharsets.UTF_8));
-        return ByteBuffer.allocate(TOKEN_BYTES)
-                .putLong(name.getMostSignificantBits() ^ name.getLeastSignificantBits())
-                .array();
     }
 
     private static Key keyOf(Request request) {

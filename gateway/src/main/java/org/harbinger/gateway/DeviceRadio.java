@@ -29,14 +29,15 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     private final CoapLink coap;
     private volatile @Nullable Listener listener;
 
-    /** Armed devices report to {@code coapPort}, so it must be the same at every start. */
-    public DeviceRadio(Map<String, URI> devices, Duration patience, int coapPort, EventLoopGroup loops, Clock clock)
+    /** Armed devices report to {@code coapPort} under tokens made from {@code secret}, so keep both across starts. */
+    public DeviceRadio(
+            Map<String, URI> devices, Duration patience, int coapPort, String secret, EventLoopGroup loops, Clock clock)
             throws IOException {
         this.devices = Devices.distinct(devices);
         this.patience = patience;
         this.clock = clock;
         this.http = new HttpLink(loops, clock);
-        this.coap = new CoapLink(coapPort, clock, this::heard);
+        this.coap = new CoapLink(coapPort, new Tokens(secret), clock, this::heard);
     }
 
     @Override
@@ -61,6 +62,11 @@ public final class DeviceRadio implements Radio, AutoCloseable {
             CoapLink.Armed armed = coap.arm(sensor, device, seq, arm, patience);
             return replyIn(armed.answer(), sentMillis).with(armed.hold());
         });
+    }
+
+    @Override
+    public long repeatSpanMillis() {
+        return CoapLink.REPEAT_SPAN_MILLIS;
     }
 
     @Override

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.MediaTypeRegistry;
 import org.eclipse.californium.core.coap.Message;
@@ -47,7 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DeviceRadioTest {
     private final EventLoopGroup loops = NettyTransport.newEventLoops("test", 1);
     /** 2027-01-15T08:00:00.4Z. */
-    private long wallMillis = 1_800_000_000_400L;
+    private LongSupplier wall = () -> 1_800_000_000_400L;
 
     @TempDir
     Path folder;
@@ -90,6 +91,7 @@ class DeviceRadioTest {
                     new FutureTask<>(() -> read("coap://127.0.0.1:" + device.getLocalPort() + "/bikes"));
             Thread.startVirtualThread(reply);
             DatagramPacket packet = new DatagramPacket(new byte[256], 256);
+            device.setSoTimeout(30_000);
             device.receive(packet);
             Message request = new UdpDataParser().parseMessage(Arrays.copyOf(packet.getData(), packet.getLength()));
             Response response = new Response(CoAP.ResponseCode.CONTENT);
@@ -103,7 +105,7 @@ class DeviceRadioTest {
 
     @Test
     void anHttpDeviceHearsOneRequestEvenIfItHangsUpOrRedirects() throws IOException {
-        wallMillis = 0; // The server dates its answers by the real clock, which must not seem behind.
+        wall = () -> 0; // The server dates its answers by the real clock, which must not seem behind.
         List<String> heard = new CopyOnWriteArrayList<>();
         HttpServer device = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         device.createContext("/", exchange -> {
@@ -169,10 +171,12 @@ class DeviceRadioTest {
         }
     }
 
-    /** Netty fails in this way too when the process has no descriptor left. */
+    /** Netty throws the same when the process has no descriptor left. */
     @Test
-    void aRequestThatCannotBeMadeStillEnds() throws Exception {
-        loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+    void aRequestThatThrowsStillEnds() throws Exception {
+        wall = () -> {
+            throw new IllegalStateException("no channel");
+        };
 
         try (ServerSocket device = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             assertThat(read("http://127.0.0.1:" + device.getLocalPort())).isEqualTo(Reply.NONE);
@@ -197,6 +201,7 @@ class DeviceRadioTest {
             String url = "http://127.0.0.1:" + device.getLocalPort() + "/" + "x".repeat(10_000);
             assertThat(read(url, Duration.ofSeconds(1))).isEqualTo(Reply.NONE);
 
+            device.setSoTimeout(30_000);
             ByteArrayOutputStream heard = new ByteArrayOutputStream();
             try (Socket socket = device.accept()) {
                 assertThatThrownBy(() -> socket.getInputStream().transferTo(heard))
@@ -210,6 +215,7 @@ class DeviceRadioTest {
         try (ServerSocket device = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             FutureTask<Reply> reply = new FutureTask<>(() -> read("http://127.0.0.1:" + device.getLocalPort()));
             Thread.startVirtualThread(reply);
+            device.setSoTimeout(30_000);
             try (Socket socket = device.accept()) {
                 var request =
                         new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
@@ -234,7 +240,7 @@ class DeviceRadioTest {
     }
 
     private DeviceRadio radio(Map<String, URI> devices, Duration patience) throws IOException {
-        return new DeviceRadio(devices, patience, 0, loops, new Clock() {
+        return new DeviceRadio(devices, patience, 0, "secret", loops, new Clock() {
             @Override
             public long monotonicNanos() {
                 return 0;
@@ -242,7 +248,7 @@ class DeviceRadioTest {
 
             @Override
             public long wallMillis() {
-                return wallMillis;
+                return wall.getAsLong();
             }
         });
     }

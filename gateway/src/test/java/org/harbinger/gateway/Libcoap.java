@@ -3,38 +3,44 @@ package org.harbinger.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** libcoap's example server: a device that we did not write. It can be observed, and ignores conditions. */
 final class Libcoap implements AutoCloseable {
-    private final int port = freePort();
+    private static final Pattern BOUND = Pattern.compile("created UDP +endpoint 127\\.0\\.0\\.1:(\\d+)\\s");
+
+    private final int port;
     private final Path log;
     private final Process process;
 
     Libcoap(Path folder, String... options) throws IOException, InterruptedException {
         log = folder.resolve("coap.log");
         List<String> command =
-                new ArrayList<>(List.of("coap-server-notls", "-A", "127.0.0.1", "-p", "" + port, "-d", "5", "-v", "7"));
+                new ArrayList<>(List.of("coap-server-notls", "-A", "127.0.0.1", "-p", "0", "-d", "5", "-v", "7"));
         command.addAll(List.of(options));
         process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();
-        while (process.isAlive() && !Files.readString(log).contains("endpoint")) {
-            Thread.sleep(20);
-        }
+        port = awaitPort();
     }
 
-    static int freePort() throws IOException {
-        try (DatagramSocket free = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-            return free.getLocalPort();
+    private int awaitPort() throws IOException, InterruptedException {
+        for (int look = 0; look < 1_500 && process.isAlive(); look++) {
+            Matcher bound = BOUND.matcher(Files.readString(log));
+            if (bound.find()) {
+                return Integer.parseInt(bound.group(1));
+            }
+            Thread.sleep(20);
         }
+        process.destroy();
+        throw new IOException("libcoap did not start: " + Files.readString(log));
     }
 
     String url(String path) {

@@ -10,17 +10,21 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.Message;
+import org.eclipse.californium.core.coap.Request;
 import org.eclipse.californium.core.coap.Response;
+import org.eclipse.californium.core.coap.Token;
 import org.eclipse.californium.core.network.serialization.UdpDataParser;
 import org.eclipse.californium.core.network.serialization.UdpDataSerializer;
 import org.harbinger.protocol.Radio;
@@ -31,9 +35,11 @@ import org.harbinger.runtime.NettyTransport;
 import org.harbinger.runtime.RealHost;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Arms as CoAP observations: against libcoap's server, and against a script for what that never does. */
+@Timeout(120)
 class ObserveTest implements Radio.Listener {
     private static final Arm ARM = Arm.newBuilder()
             .addEdges(4.5)
@@ -48,6 +54,7 @@ class ObserveTest implements Radio.Listener {
     private final EventLoopGroup loops = NettyTransport.newEventLoops("test", 1);
     private final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
     private volatile boolean accepting = true;
+    private String secret = "the gateway's key";
 
     @TempDir
     Path folder;
@@ -59,7 +66,8 @@ class ObserveTest implements Radio.Listener {
 
     @Test
     void aDeviceReportsUnderItsLatestArmAloneEvenAfterTheGatewayRestarts() throws Exception {
-        int port = Libcoap.freePort();
+        // Below the range from which the system gives out ports, so that nothing takes it during the restart.
+        int port = ThreadLocalRandom.current().nextInt(10_000, 32_000);
         try (Libcoap device = new Libcoap(folder)) {
             device.put("/bikes", "7");
             try (DeviceRadio radio = radio(device.url("/bikes"), port)) {
@@ -81,6 +89,75 @@ class ObserveTest implements Radio.Listener {
                     .as("three answers and two notifications")
                     .hasSize(5);
             assertThat(device.stop("c:GET").getFirst()).contains("c.lt=4.5", "c.pmin=330", "c.con=1");
+        }
+    }
+
+    @Test
+    void newEdgesAreSentOnlyAfterTheOldOnesAreCancelled() throws Exception {
+        Arm other = ARM.toBuilder().addEdges(9.5).setReplaces(true).build();
+        try (Libcoap device = new Libcoap(folder);
+                DeviceRadio radio = radio(device.url("/bikes"), 0)) {
+            device.put("/bikes", "7");
+            send(radio, 1, ARM).join();
+
+            assertThat(send(radio, 65, other).join()).isEqualTo(Reply.fresh(7).with(Hold.CANCELLED));
+            assertThat(send(radio, 129, other).join().hold()).isEqualTo(Conditions.HOLD);
+            assertThat(send(radio, 193, other).join().hold()).isEqualTo(Conditions.HOLD);
+            assertThat(device.stop("c:GET").get(1))
+                    .contains("Observe:1", "c.lt=4.5")
+                    .doesNotContain("c.gt");
+        }
+    }
+
+    @Test
+    void whatADeviceMayHoldFromBeforeARestartIsCancelledUnderEitherTokenBeforeItIsArmed() throws Exception {
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            List<Hold> holds = new ArrayList<>();
+            List<Request> requests = new ArrayList<>();
+            for (int probe = 0; probe < 3; probe++) {
+                CompletableFuture<Reply> reply = send(
+                        radio,
+                        1 + 64L * probe,
+                        ARM.toBuilder().setReplaces(true).build());
+                requests.add((Request) device.receive());
+                device.send(CoAP.Type.ACK, requests.getLast().getMID(), probe == 2 ? 1 : null, "7");
+                holds.add(reply.join().hold());
+            }
+
+            assertThat(holds).containsExactly(Hold.UNKNOWN, Hold.CANCELLED, Conditions.HOLD);
+            assertThat(requests)
+                    .extracting(request -> request.getOptions().getObserve())
+                    .containsExactly(1, 1, 0);
+            assertThat(requests.getFirst().getTokenBytes()).isEqualTo(Tokens.unkeyed("s", URI.create(device.url())));
+            assertThat(requests.get(1).getToken()).isEqualTo(requests.get(2).getToken());
+        }
+    }
+
+    @Test
+    void aTokenCannotBeWorkedOutWithoutTheGatewaysKey() throws Exception {
+        try (Script device = new Script()) {
+            List<Token> tokens = new ArrayList<>();
+            for (String key : List.of("ours", "ours", "a forger's")) {
+                secret = key;
+                try (DeviceRadio radio = radio(device.url(), 0)) {
+                    CompletableFuture<Reply> reply = send(radio, 1, ARM);
+                    Message request = device.receive();
+                    device.send(CoAP.Type.ACK, request.getMID(), 1, "7");
+                    reply.join();
+                    tokens.add(request.getToken());
+                }
+            }
+
+            assertThat(tokens.getFirst()).isEqualTo(tokens.get(1)).isNotEqualTo(tokens.get(2));
+        }
+    }
+
+    @Test
+    void aDeviceThatFindsNothingUnderTheConditionsHasRefusedThem() throws Exception {
+        try (Libcoap device = new Libcoap(folder);
+                DeviceRadio radio = radio(device.url("/missing"), 0)) {
+            assertThat(send(radio, 1, ARM).join()).isEqualTo(Reply.NONE.with(Hold.REFUSED));
         }
     }
 
@@ -164,7 +241,9 @@ class ObserveTest implements Radio.Listener {
         private final DatagramPacket packet = new DatagramPacket(new byte[0], 0);
         private Message request;
 
-        Script() throws IOException {}
+        Script() throws IOException {
+            socket.setSoTimeout(30_000);
+        }
 
         String url() {
             return "coap://127.0.0.1:" + socket.getLocalPort() + "/bikes";
@@ -195,8 +274,8 @@ class ObserveTest implements Radio.Listener {
     }
 
     private DeviceRadio radio(String url, int port) throws IOException {
-        DeviceRadio radio =
-                new DeviceRadio(Map.of("s", URI.create(url)), Duration.ofSeconds(4), port, loops, RealHost.CLOCK);
+        DeviceRadio radio = new DeviceRadio(
+                Map.of("s", URI.create(url)), Duration.ofSeconds(4), port, secret, loops, RealHost.CLOCK);
         radio.listen(this);
         return radio;
     }
@@ -204,7 +283,7 @@ class ObserveTest implements Radio.Listener {
     private static CompletableFuture<Reply> send(DeviceRadio radio, long seq, Arm arm) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         radio.transmit("s", seq, arm, reply::complete);
-        return reply;
+        return reply.orTimeout(30, TimeUnit.SECONDS);
     }
 
     @Override

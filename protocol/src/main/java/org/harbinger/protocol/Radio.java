@@ -25,6 +25,11 @@ public interface Radio {
         transmit(sensor, seq, reply -> done.accept(reply.with(Hold.REFUSED)));
     }
 
+    /** For how long a sensor may repeat a report without saying that it has grown older. */
+    default long repeatSpanMillis() {
+        return 0;
+    }
+
     /** Says where reports go from now on. Called once by each relay, before anything else. */
     default void listen(Listener listener) {}
 

@@ -23,6 +23,7 @@ import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Receiver;
 import org.harbinger.runtime.Role;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One boot of one gateway: the rules of gateway.proto, between a network and a {@link Radio}. Pass it to {@code
@@ -58,6 +59,9 @@ public final class Relay implements Receiver {
     private final ArrayDeque<Job> queue = new ArrayDeque<>();
     private final HeldArms arms = new HeldArms();
     private final Crossings<Asker> crossings = new Crossings<>();
+    /** Null until the first arm, before which no report is passed on. */
+    private @Nullable Stalls stalls;
+
     private long deafUntilMillis;
     private long offered;
     private long reportsHeard;
@@ -146,7 +150,7 @@ public final class Relay implements Receiver {
         offered++;
         reportsHeard++;
         HeldArms.Verdict verdict = arms.heard(sensor, seq, reply, nowMillis);
-        if (verdict == null) {
+        if (verdict == null || stalls == null) {
             return false;
         }
         if (verdict.isNews()) {
@@ -158,9 +162,11 @@ public final class Relay implements Receiver {
                             reply.isBoolean(),
                             reply.hold())
                     : reply;
+            long doubtMillis = radio.repeatSpanMillis() + stalls.longestWaitMillis(nowMillis);
             Outcome crossing = outcome(sensor, seq, dated)
                     .setArming(verdict.arming())
                     .setKey(verdict.arm().getKey())
+                    .setDoubtMs((int) Math.min(doubtMillis, Integer.MAX_VALUE))
                     .build();
             crossings
                     .add(verdict.arm(), crossing, nowMillis)
@@ -257,10 +263,19 @@ public final class Relay implements Receiver {
         airtime.use(clock.monotonicNanos());
         Consumer<Radio.Reply> done = reply -> loop.execute(() -> report(job, reply));
         if (job.probe.hasArm()) {
+            watchForStalls();
             arms.sending(job.probe, nowMillis());
             radio.transmit(job.key.sensor(), job.key.seq(), job.probe.getArm(), done);
         } else {
             radio.transmit(job.key.sensor(), job.key.seq(), done);
+        }
+    }
+
+    private void watchForStalls() {
+        if (stalls == null) {
+            Stalls watched = new Stalls(nowMillis());
+            stalls = watched;
+            var _ = loop.repeat(Stalls.PERIOD_MILLIS * 1_000_000, () -> watched.awake(nowMillis()));
         }
     }
 

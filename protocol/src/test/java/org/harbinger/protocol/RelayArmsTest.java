@@ -22,6 +22,7 @@ import org.harbinger.protocol.wire.Watch;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Role;
+import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
 
@@ -39,12 +40,14 @@ final class RelayArmsTest implements Radio, Peer {
             .build();
 
     private final Simulation simulation = new Simulation(1);
+    private final Machine machine = simulation.addMachine("g", Role.GATEWAY, 1);
     private final List<Report> reports = new ArrayList<>();
     private final Relay relay;
     private Listener listener;
+    private long repeatSpanMillis;
 
     RelayArmsTest() {
-        Host host = simulation.addMachine("g", Role.GATEWAY, 1).boot();
+        Host host = machine.boot();
         relay = new Relay("g", 10, this, host.clock(), host.loops().getFirst(), host.newRandom());
         long bootId = ask(Request.newBuilder()).getBootId();
         ask(Request.newBuilder()
@@ -84,6 +87,25 @@ final class RelayArmsTest implements Radio, Peer {
 
         assertThat(reports).hasSize(1);
         assertThat(reports.getFirst().getCrossings(0).getSeq()).isEqualTo(101);
+    }
+
+    @Test
+    void saysHowLongAReportMayHaveWaitedForItOrBeenRepeated() {
+        simulation.runFor(Duration.ofMinutes(1));
+        report(101, 3);
+        assertThat(watch("docks", 0, 9).getFirst().getDoubtMs()).isZero();
+
+        machine.pause();
+        simulation.runFor(Duration.ofSeconds(30));
+        machine.resume();
+        simulation.runFor(Duration.ofMillis(100));
+        report(102, 7);
+        assertThat(watch("docks", 0, 9).getFirst().getDoubtMs()).isBetween(30_000, 33_000);
+
+        simulation.runFor(Duration.ofSeconds(5));
+        repeatSpanMillis = 45_000;
+        report(103, 3);
+        assertThat(watch("docks", 0, 9).getFirst().getDoubtMs()).isEqualTo(45_000);
     }
 
     @Test
@@ -168,6 +190,11 @@ final class RelayArmsTest implements Radio, Peer {
     @Override
     public void transmit(String sensor, long seq, Arm arm, Consumer<Reply> done) {
         done.accept(Reply.fresh(7).with(Hold.ARMED));
+    }
+
+    @Override
+    public long repeatSpanMillis() {
+        return repeatSpanMillis;
     }
 
     @Override

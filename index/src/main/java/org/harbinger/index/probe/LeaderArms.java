@@ -14,6 +14,7 @@ import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.Held;
+import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Watch;
@@ -70,7 +71,9 @@ final class LeaderArms {
         Contents contents = state.contents();
         int slot = contents.table().slotOf(id);
         long lifeMillis = ArmedOdds.lifeMillis(contents.search().evidence().maxAgeMillis());
+        OpenCharge charge = state.openCharges().get(id);
         return Arm.newBuilder()
+                .setReplaces(charge == null || charge.getSkipped() > 0)
                 .addAllEdges(terms.getEdgesList())
                 .setMostReports(terms.getMostReports())
                 .setGapMs(terms.getGapMs())

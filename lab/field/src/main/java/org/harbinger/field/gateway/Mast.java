@@ -2,6 +2,7 @@ package org.harbinger.field.gateway;
 
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.ContactOutcome;
 import org.harbinger.field.world.Device;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The radio of one boot of one gateway. It hears no report while it is over its capacity. */
 final class Mast implements Radio {
+    /** MAX_TRANSMIT_SPAN (RFC 7252, 4.8.2). */
+    private static final long STOCK_REPEAT_SPAN_MILLIS = 45_000;
+
     private final SensorField field;
     private final World world;
     private final int gateway;
@@ -35,6 +39,11 @@ final class Mast implements Radio {
     public boolean reaches(String sensor) {
         field.noteOffer(gateway);
         return world.city().sensorOf(sensor) != City.UNKNOWN;
+    }
+
+    @Override
+    public long repeatSpanMillis() {
+        return world.scenario().city().firmware() == Scenario.Firmware.STOCK_COAP ? STOCK_REPEAT_SPAN_MILLIS : 0;
     }
 
     @Override

@@ -1,16 +1,22 @@
 package org.harbinger.field.world;
 
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.ContactOutcome.Outcome;
 import org.harbinger.protocol.Radio.Hold;
 import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Arming;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sensor that can be armed, keeping to {@code Arm} in gateway.proto. It repeats a report that is not acknowledged as
  * CoAP does (RFC 7252, section 4.2), and then gives its arm up. A restart or a gap disarms it, and tells no one.
+ *
+ * <p>With stock firmware it is a CoAP device behind the reference gateway: a repeat neither waits for the gap nor says its
+ * age, and an arm with other terms than the last only cancels that.
  *
  * <p>Times are scenario time. Any thread may call it.
  */
@@ -19,6 +25,9 @@ public final class Device {
     private static final int LEAST_ACK_WAIT_MILLIS = 2_000;
     private static final int TIMER_SLACK_MILLIS = 100;
     private static final int STOCK_EDGES = 2;
+    /** The reference gateway asks for a longer gap, to leave room for repeats. */
+    private static final int STOCK_GAP_PERCENT = 110;
+
     private static final long NOT_EARNING = Long.MAX_VALUE;
     private static final long NO_LEAP = Long.MAX_VALUE;
     private static final double[] UNARMED = {};
@@ -33,14 +42,26 @@ public final class Device {
     /** The way to the gateway that armed a sensor. */
     @FunctionalInterface
     public interface Uplink {
-        /** Takes every transmission, lost or not; a repeat says how old its value is. {@code answer} gets true to acknowledge one that is heard, and false to reject it. */
+        /** Takes every transmission, lost or not; a repeat may say how old its value is. {@code answer} gets true to acknowledge one that is heard, and false to reject it. */
         void send(int sensor, long seq, ContactOutcome report, long ageMillis, Consumer<Boolean> answer);
+    }
+
+    /** What a stock device's registration says. */
+    private record Conditions(Set<Double> edges, int gapMillis, int periodSeconds) {
+        static Conditions of(Arm arm) {
+            return new Conditions(
+                    arm.getEdgesList().stream().limit(STOCK_EDGES).collect(Collectors.toSet()),
+                    arm.getGapMs(),
+                    Math.ceilDiv(arm.getPeriodMs(), 1000));
+        }
     }
 
     private final World world;
     private final Timers timers;
     private final int sensor;
+    private final boolean stock;
 
+    private @Nullable Conditions conditions;
     private double[] edges = UNARMED;
     private Uplink uplink = (_, _, _, _, _) -> {};
     private long seq;
@@ -71,6 +92,7 @@ public final class Device {
         this.world = world;
         this.timers = timers;
         this.sensor = sensor;
+        this.stock = world.scenario().city().firmware() == Scenario.Firmware.STOCK_COAP;
     }
 
     /** Takes the arm that a probe carried, if the probe arrived. It starts to report after {@link #watch}. */
@@ -79,9 +101,11 @@ public final class Device {
             return Hold.UNKNOWN;
         }
         long nowMillis = timers.nowMillis();
-        boolean stock = world.scenario().city().firmware() == Scenario.Firmware.STOCK_COAP;
         disarm();
-        if (arm.getEdgesCount() == 0) {
+        Conditions asked = stock ? Conditions.of(arm) : null;
+        boolean changes = conditions != null && !conditions.equals(asked);
+        conditions = arm.getEdgesCount() == 0 || changes ? null : asked;
+        if (arm.getEdgesCount() == 0 || changes) {
             restart();
             return Hold.CANCELLED;
         }
@@ -99,7 +123,7 @@ public final class Device {
         leap = stock ? 0 : arm.getLeap();
         leapMillis = arm.getLeapMs();
         leapDueMillis = NO_LEAP;
-        gapMillis = arm.getGapMs();
+        gapMillis = stock ? (long) arm.getGapMs() * STOCK_GAP_PERCENT / 100 : arm.getGapMs();
         burst = stock ? 1 : arm.getBurst();
         spentUntilMillis = stock ? nowMillis : Math.min(spentUntilMillis, nowMillis);
         if (probe.outcome() == Outcome.RESTARTED) {
@@ -138,7 +162,7 @@ public final class Device {
         } else if (nowMillis < dueMillis(nowMillis)) {
             lookAt(Math.min(dueMillis(nowMillis), changeMillis));
         } else {
-            if (crossed) {
+            if (crossed && !(stock && tries > 0)) {
                 seq++;
                 sentValue = value;
                 sentMillis = nowMillis;
@@ -152,7 +176,7 @@ public final class Device {
     private long dueMillis(long nowMillis) {
         long affordedMillis = spentUntilMillis + gapMillis;
         if (tries > 0) {
-            return affordedMillis;
+            return stock ? nowMillis : affordedMillis;
         }
         long reserveMillis = leap > 0 && burst > 1 ? gapMillis : 0;
         long firstMillis = Math.max(sentMillis + periodMillis, affordedMillis + reserveMillis);
@@ -163,7 +187,9 @@ public final class Device {
     }
 
     private void transmit(long nowMillis) {
-        spentUntilMillis = Math.max(spentUntilMillis, nowMillis - burst * gapMillis) + gapMillis;
+        if (!stock || tries == 0) {
+            spentUntilMillis = Math.max(spentUntilMillis, nowMillis - burst * gapMillis) + gapMillis;
+        }
         ContactOutcome fate = world.radio().report(sensor, nowMillis);
         ContactOutcome report = switch (fate.outcome()) {
             case REQUEST_LOST, SILENT -> new ContactOutcome(Outcome.REPORT_LOST, Double.NaN, 0);
@@ -182,7 +208,7 @@ public final class Device {
                 sensor,
                 seq,
                 report,
-                nowMillis - sentMillis,
+                stock ? 0 : nowMillis - sentMillis,
                 fate.outcome() == Outcome.REPLY_LOST ? _ -> {} : accepted -> hear(arm, number, accepted));
         if (fate.outcome() == Outcome.RESTARTED) {
             restart();

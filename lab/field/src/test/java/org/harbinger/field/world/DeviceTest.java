@@ -11,6 +11,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.harbinger.field.Scenarios;
+import org.harbinger.field.scenario.Scenario;
 import org.harbinger.protocol.wire.Arm;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,7 @@ class DeviceTest implements Device.Timers {
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::atMillis).thenComparingLong(Task::order));
     private final List<Sent> sent = new ArrayList<>();
+    private World world = WORLD;
     private long nowMillis;
     private long scheduled;
 
@@ -65,7 +67,7 @@ class DeviceTest implements Device.Timers {
         tasks.clear();
         sent.clear();
         nowMillis = 0;
-        Device device = new Device(WORLD, this, bay);
+        Device device = new Device(world, this, bay);
         device.take(
                 terms.addEdges(1).setMostReports(63).setBurst(3).build(),
                 100,
@@ -145,6 +147,27 @@ class DeviceTest implements Device.Timers {
         assertThat(looks).isGreaterThan(100);
         assertThat(leapDelays.getMax()).isLessThanOrEqualTo(8_000);
         assertThat(leapDelays.getAverage()).isBetween(3_000.0, 5_000.0);
+    }
+
+    @Test
+    void aStockDeviceRepeatsAtOnceWhateverItsGap() {
+        world = World.load(
+                Scenario.parse(
+                        Scenarios.SMALL.replace("centres: 1", "centres: 1\n  firmware: stock-coap"), "stock.yaml"),
+                null);
+        LongSummaryStatistics spans = new LongSummaryStatistics();
+        for (int bay : bays()) {
+            arm(bay, 300_000, null);
+            runUntil(12 * HOUR);
+            if (sent.size() == 5) {
+                spans.accept(sent.getLast().atMillis() - sent.getFirst().atMillis());
+                assertThat(sent).extracting(Sent::seq).containsOnly(101L);
+            }
+        }
+
+        assertThat(spans.getCount()).isGreaterThan(100);
+        assertThat(spans.getMin()).isGreaterThanOrEqualTo(30_000);
+        assertThat(spans.getMax()).isLessThanOrEqualTo(45_000);
     }
 
     @Test

@@ -1,0 +1,33 @@
+package org.harbinger.protocol;
+
+/** Notices when a relay has stood still. Reports wait for it meanwhile, and nothing in them says for how long. For its loop. */
+final class Stalls {
+    /** Call {@link #awake} at least this often. */
+    static final long PERIOD_MILLIS = 2_000;
+
+    private static final long LEAST_STALL_MILLIS = 3_000;
+    /** What waited has been read by then. */
+    private static final long CATCH_UP_MILLIS = 2_000;
+
+    private long awakeMillis;
+    private long stalledMillis;
+    private long caughtUpMillis;
+
+    Stalls(long nowMillis) {
+        awakeMillis = nowMillis;
+    }
+
+    void awake(long nowMillis) {
+        if (nowMillis - awakeMillis > LEAST_STALL_MILLIS) {
+            stalledMillis = awakeMillis < caughtUpMillis ? stalledMillis : awakeMillis;
+            caughtUpMillis = nowMillis + CATCH_UP_MILLIS;
+        }
+        awakeMillis = nowMillis;
+    }
+
+    /** The longest that a report which is heard now may have waited. */
+    long longestWaitMillis(long nowMillis) {
+        awake(nowMillis);
+        return nowMillis < caughtUpMillis ? nowMillis - stalledMillis : 0;
+    }
+}
