@@ -19,6 +19,7 @@ final class Compaction {
 
     private static final int SETTLE_TICKS = 75;
     private static final int RETRY_TICKS = 10;
+    private static final int STUCK_TICKS = 50;
     private static final int KEEP_COVERED_TICKS = 15;
     private static final int KEEP_COVERED_ENTRIES = 256;
 
@@ -30,6 +31,7 @@ final class Compaction {
     private long lastTick;
     private long releasedIndex;
     private boolean wanted;
+    private volatile int fullTicks;
 
     Compaction(Replica replica) {
         this.replica = replica;
@@ -43,12 +45,19 @@ final class Compaction {
                 && (!leading || replica.store.tailBytes() < MAX_TAIL_BYTES);
     }
 
+    /** Whether the tail has long been full, for want of a snapshot that the disk does not take. Thread-safe. */
+    boolean isStuck() {
+        return fullTicks == STUCK_TICKS;
+    }
+
     /** Asks for a snapshot whatever the size of the tail. */
     void renew() {
         wanted = true;
     }
 
     void tick() {
+        boolean waitsForDisk = !hasRoom(true) && (unwritten != null || replica.lane.isSnapshotting());
+        fullTicks = waitsForDisk ? Math.min(fullTicks + 1, STUCK_TICKS) : 0;
         long ticksSince = replica.lane.tick() - lastTick;
         if (ticksSince >= KEEP_COVERED_TICKS) {
             releaseCovered();

@@ -197,7 +197,8 @@ final class ReplicaLane {
     }
 
     private void answerForNobody(String fromServer, Envelope in) {
-        Envelope.Builder answer = Messages.replyTo(in);
+        Envelope.Builder answer =
+                Messages.replyTo(in).setCannotStore(server.log().isStalled());
         if (in.hasSurvey()) {
             send(
                     fromServer,

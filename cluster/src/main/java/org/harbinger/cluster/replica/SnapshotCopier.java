@@ -134,15 +134,24 @@ final class SnapshotCopier {
                 if (offset < copy.getSizeBytes() && !chunk.isEmpty()) {
                     next();
                 } else if (files.isIntact(copy)) {
-                    files.sync(copy.getFile())
-                            .whenComplete((_, failure) ->
-                                    outcome.complete(failure == null ? Outcome.COPIED : Outcome.FAILED));
+                    files.sync(copy.getFile()).whenComplete((_, failure) -> {
+                        if (failure == null) {
+                            outcome.complete(Outcome.COPIED);
+                        } else {
+                            failForDisk();
+                        }
+                    });
                 } else {
                     outcome.complete(Outcome.DAMAGED);
                 }
             } catch (IOException diskFull) {
-                outcome.complete(Outcome.FAILED);
+                failForDisk();
             }
+        }
+
+        private void failForDisk() {
+            files.noteFailure();
+            outcome.complete(Outcome.FAILED);
         }
     }
 }

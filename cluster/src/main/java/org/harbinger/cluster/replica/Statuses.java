@@ -45,7 +45,7 @@ final class Statuses {
     }
 
     private static @Nullable String waiting(Replica replica) {
-        if (replica.server.log().isStalled()) {
+        if (replica.cannotStore()) {
             return "the disk is full or failing";
         }
         if (replica.gate.isDropped()) {

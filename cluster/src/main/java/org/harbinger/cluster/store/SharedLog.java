@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.harbinger.cluster.wire.LogBlock;
@@ -38,6 +39,12 @@ public final class SharedLog {
     private static final long BACKLOG_BYTES = 128 << 20;
     private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
+    /** A write that takes longer counts as failed until it ends. No election outlasts such a disk anyway. */
+    private static final long HUNG_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** A write that is under way. */
+    private record Attempt(long beganNanos, AtomicBoolean reported) {}
+
     /** Writes something and syncs it, from the start each time that it is called. Runs under the writer's lock. */
     @FunctionalInterface
     private interface Write {
@@ -66,6 +73,7 @@ public final class SharedLog {
     private volatile long durableTicket;
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean stalled;
+    private volatile @Nullable Attempt attempt;
 
     /** Goes on where {@code recovery} ended. {@code askForCheckpoint} gets a group's id, on any thread. */
     public SharedLog(Host host, LogRecovery recovery, int segmentBytes, LongConsumer askForCheckpoint) {
@@ -122,14 +130,23 @@ public final class SharedLog {
         listener.run();
     }
 
-    /** Whether the last write failed, as it does on a full disk. */
+    /** Whether the last write failed, as it does on a full disk, or hangs. */
     public boolean isStalled() {
-        return stalled;
+        return stalled || isHung();
+    }
+
+    private boolean isHung() {
+        Attempt current = attempt;
+        boolean hung = current != null && host.clock().monotonicNanos() - current.beganNanos > HUNG_NANOS;
+        if (hung && !current.reported.getAndSet(true)) {
+            LOG.error("A write to the log has not ended, so this server refuses writes until it does");
+        }
+        return hung;
     }
 
     /** Whether callers should stop adding entries for now. This is what bounds the queue. */
     public boolean isBackedUp() {
-        return stalled || queuedBytes.get() > BACKLOG_BYTES;
+        return isStalled() || queuedBytes.get() > BACKLOG_BYTES;
     }
 
     /** Stops writing. What is still queued was never acknowledged, and is dropped. */
@@ -194,6 +211,7 @@ public final class SharedLog {
             if (closed) {
                 return;
             }
+            attempt = new Attempt(host.clock().monotonicNanos(), new AtomicBoolean());
             try {
                 write.begin().whenComplete((_, failure) -> synced(write, next, failure));
             } catch (IOException failure) {
@@ -229,6 +247,7 @@ public final class SharedLog {
     private void written(LogBlock block, int sizeBytes) {
         synchronized (writer) {
             stalled = false;
+            attempt = null;
             offset += sizeBytes;
             segments.resize(segment, offset);
             boolean released = false;

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,14 +38,28 @@ public final class SnapshotFiles {
     private static final int VERSION = 1;
     private static final int BUFFER_BYTES = 64 << 10;
 
+    /** Outlasts the pause before a failed snapshot is tried again. */
+    private static final long FAILING_NANOS = Duration.ofSeconds(10).toNanos();
+
     private final Host host;
     private final Disk disk;
     private final AtomicLong serial;
+    private volatile long failedNanos;
 
     public SnapshotFiles(Host host) {
         this.host = host;
         this.disk = host.disk();
         this.serial = new AtomicLong(host.newRandom().nextLong());
+        this.failedNanos = host.clock().monotonicNanos() - FAILING_NANOS;
+    }
+
+    /** Whether the disk has lately refused a snapshot, as one does that has room left only for the log. */
+    public boolean isFailing() {
+        return host.clock().monotonicNanos() - failedNanos < FAILING_NANOS;
+    }
+
+    public void noteFailure() {
+        failedNanos = host.clock().monotonicNanos();
     }
 
     /** A name that no file has had. */
@@ -81,6 +96,7 @@ public final class SnapshotFiles {
         });
         return result.whenComplete((_, failure) -> {
             if (failure != null) {
+                noteFailure();
                 delete(name);
             }
         });

@@ -35,7 +35,7 @@ final class MountedDisk implements Disk {
             SimFile created = new SimFile();
             disk.changeNames(names -> names.put(name, created));
         }
-        return new OpenFile(existing(name));
+        return new OpenFile(name, existing(name));
     }
 
     @Override
@@ -83,11 +83,13 @@ final class MountedDisk implements Disk {
     }
 
     private final class OpenFile extends AppendFile {
+        private final String name;
         private final SimFile file;
         private final Runnable nameSync = disk.beginNameSync();
         private boolean closed;
 
-        OpenFile(SimFile file) {
+        OpenFile(String name, SimFile file) {
+            this.name = name;
             this.file = file;
         }
 
@@ -99,7 +101,7 @@ final class MountedDisk implements Disk {
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
             checkOpen();
-            int room = disk.roomFor(length);
+            int room = disk.roomFor(name, length);
             file.append(bytes, offset, room);
             if (room < length) {
                 throw new IOException("No space left on device");

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,7 +34,7 @@ public final class SimDisk {
     private SortedMap<String, SimFile> syncedNames = new TreeMap<>();
     private long nameChanges;
     private long maxSyncNanos = USUAL_SYNC.toNanos();
-    private boolean full;
+    private Predicate<String> full = _ -> false;
     private boolean failingSyncs;
 
     SimDisk(RandomGenerator random) {
@@ -47,7 +48,12 @@ public final class SimDisk {
 
     /** While the disk is full, a write stores a part of its bytes and fails. */
     public void setFull(boolean isFull) {
-        full = isFull;
+        full = _ -> isFull;
+    }
+
+    /** Makes the disk full only for files whose name begins so, as when small writes still fit and large ones do not. */
+    public void setFullFor(String prefix) {
+        full = name -> name.startsWith(prefix);
     }
 
     /** While syncs fail, the bytes that they should have saved stay readable until the power goes, and no longer. */
@@ -127,8 +133,8 @@ public final class SimDisk {
     }
 
     /** How many of {@code length} bytes there is room for. */
-    int roomFor(int length) {
-        return full && length > 0 ? random.nextInt(length) : length;
+    int roomFor(String name, int length) {
+        return full.test(name) && length > 0 ? random.nextInt(length) : length;
     }
 
     private void syncNamesUpTo(long changes) {
