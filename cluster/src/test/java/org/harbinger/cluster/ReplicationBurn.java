@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ final class ReplicationBurn {
         List<String> founders;
         List<String> members;
         List<String> target;
+        Map<String, String> zones = Map.of();
         long movingUntilNanos;
     }
 
@@ -37,12 +39,14 @@ final class ReplicationBurn {
     private final Simulation simulation;
     private final RandomGenerator random;
     private final List<Track> tracks = new ArrayList<>();
+    private final boolean withinZones;
     private long writes;
     private long reads;
     private long leasedReads;
     private long moves;
 
-    private ReplicationBurn(long seed, int groups) {
+    private ReplicationBurn(long seed, int groups, boolean withinZones) {
+        this.withinZones = withinZones;
         cluster = new RegisterCluster(seed, 5, 1_024 << Math.floorMod(seed, 5));
         simulation = cluster.simulation;
         random = simulation.newRandom();
@@ -60,7 +64,12 @@ final class ReplicationBurn {
     }
 
     static Result run(long seed, int groups, Duration length) {
-        return new ReplicationBurn(seed, groups).run(length);
+        return new ReplicationBurn(seed, groups, false).run(length);
+    }
+
+    /** Each newcomer is in the zone of the server that it replaces. */
+    static Result runWithinZones(long seed, int groups, Duration length) {
+        return new ReplicationBurn(seed, groups, true).run(length);
     }
 
     private Result run(Duration length) {
@@ -157,7 +166,8 @@ final class ReplicationBurn {
         Track track = tracks.get(group);
         if (track.target.equals(track.members) && !track.members.contains(server)) {
             List<String> target = new ArrayList<>(track.members);
-            target.set(random.nextInt(3), server);
+            String leaver = target.set(random.nextInt(3), server);
+            track.zones = withinZones ? Map.of(leaver, "z", server, "z") : Map.of();
             track.target = target;
             cluster.witnesses.put(
                     (long) group,
@@ -165,13 +175,15 @@ final class ReplicationBurn {
         }
         List<String> target = track.target;
         track.movingUntilNanos = simulation.nowNanos() + TIMEOUT.plusSeconds(1).toNanos();
-        cluster.on(server).place(group, cluster.names, target, TIMEOUT).thenRun(() -> {
-            if (track.target.equals(target)) {
-                moves++;
-                track.members = target;
-                cluster.witnesses.put((long) group, target);
-            }
-        });
+        cluster.on(server)
+                .place(group, cluster.names, target, track.zones, TIMEOUT)
+                .thenRun(() -> {
+                    if (track.target.equals(target)) {
+                        moves++;
+                        track.members = target;
+                        cluster.witnesses.put((long) group, target);
+                    }
+                });
     }
 
     private void checkRest(int group) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.harbinger.sim.Halt;
 import org.junit.jupiter.api.Test;
@@ -20,12 +21,21 @@ class ReplicationBurnTest {
 
     @Test
     void losesNoWriteAndServesNoStaleReadUnderRandomFaults() {
+        burn(seed -> ReplicationBurn.run(seed, GROUPS, LENGTH));
+    }
+
+    @Test
+    void doesTheSameWhenReplicasMoveWithinZones() {
+        burn(seed -> ReplicationBurn.runWithinZones(seed, GROUPS, LENGTH));
+    }
+
+    private static void burn(LongFunction<ReplicationBurn.Result> run) {
         long first = Long.getLong("burn.first", 1);
         long seeds = Long.getLong("burn.seeds", 100);
         Queue<String> failures = new ConcurrentLinkedQueue<>();
         List<ReplicationBurn.Result> results = LongStream.range(first, first + seeds)
                 .parallel()
-                .mapToObj(seed -> runRecordingFailure(seed, failures))
+                .mapToObj(seed -> runRecordingFailure(run, seed, failures))
                 .flatMap(Optional::stream)
                 .toList();
 
@@ -54,9 +64,10 @@ class ReplicationBurnTest {
         assertThat(ReplicationBurn.run(7, GROUPS, LENGTH)).isEqualTo(ReplicationBurn.run(7, GROUPS, LENGTH));
     }
 
-    private static Optional<ReplicationBurn.Result> runRecordingFailure(long seed, Queue<String> failures) {
+    private static Optional<ReplicationBurn.Result> runRecordingFailure(
+            LongFunction<ReplicationBurn.Result> run, long seed, Queue<String> failures) {
         try {
-            return Optional.of(ReplicationBurn.run(seed, GROUPS, LENGTH));
+            return Optional.of(run.apply(seed));
         } catch (RuntimeException | AssertionError | Halt failure) {
             failures.add("seed " + seed + ": " + failure + ", from " + failure.getCause());
             return Optional.empty();

@@ -57,6 +57,9 @@ final class Elections {
             replica.core.node.toFollower(in.getTerm());
         } else {
             onSupport(Messages.ballot(voter, in));
+            if (replica.core.isPairedWith(voter)) {
+                onSupport(Messages.ballot(Seat.VACANT, in));
+            }
         }
     }
 

@@ -10,7 +10,8 @@ import org.harbinger.cluster.wire.Member;
 record Seat(String server, long id) implements RaftEndpoint {
     /**
      * A fifth voter that never answers. MicroRaft would commit on two of four, so it is shown this one beside them, and
-     * then needs three for everything. Only {@link RaftModels} adds it, and it is never stored or sent.
+     * then needs three for everything, but see {@link StayingPair}. Only {@link RaftModels} adds it, and it is
+     * never stored or sent.
      */
     static final Seat VACANT = new Seat("", -1);
 

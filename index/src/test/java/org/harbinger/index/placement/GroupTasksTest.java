@@ -3,6 +3,7 @@ package org.harbinger.index.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.junit.jupiter.api.Test;
 
@@ -14,14 +15,15 @@ class GroupTasksTest {
 
     @Test
     void shouldChangeOneServerAtATimeAndTheLeaderLast() {
-        assertThat(GroupTasks.nextStep(MOVING, ledBy("a", "b", "c"), _ -> false))
+        assertThat(GroupTasks.nextStep(MOVING, ledBy("a", "b", "c"), _ -> false, Map.of()))
                 .containsExactly("a", "b", "d");
     }
 
     /** As after a forced recovery in the middle of a move. */
     @Test
     void shouldTakeNoStepThatKeepsADeadServer() {
-        assertThat(GroupTasks.nextStep(MOVING, ledBy("b"), "c"::equals)).doesNotContain("c");
+        assertThat(GroupTasks.nextStep(MOVING, ledBy("b"), "c"::equals, Map.of()))
+                .doesNotContain("c");
     }
 
     private static GroupLoad ledBy(String... voters) {
