@@ -229,8 +229,15 @@ class RestartGateTest {
         assertThat(cluster.read("c", GROUP)).isEqualTo(7);
 
         cluster.boot("a");
-        cluster.runUntil(() -> cluster.replica("a", GROUP) == null && cluster.replica("b", GROUP) == null);
+        cluster.runUntil(() -> Stream.of("a", "b")
+                .map(name -> cluster.replica(name, GROUP))
+                .allMatch(kept ->
+                        kept != null && String.valueOf(kept.status().waiting()).startsWith("kept")));
+        assertThat(cluster.simulation.runUntil(
+                        () -> cluster.isSound("a", GROUP) || cluster.isSound("b", GROUP), Duration.ofSeconds(20)))
+                .isFalse();
         cluster.place("d", GROUP, "a", "c", "d");
+        cluster.runUntil(() -> cluster.replica("b", GROUP) == null);
         assertThat(cluster.read("a", GROUP)).isEqualTo(7);
     }
 

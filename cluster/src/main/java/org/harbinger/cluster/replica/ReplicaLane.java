@@ -1,6 +1,7 @@
 package org.harbinger.cluster.replica;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,29 +84,28 @@ final class ReplicaLane {
 
     /** Starts a replica from the disk. */
     void load(Checkpoint checkpoint) {
-        start(checkpoint, checkpoint.getState().getIncomplete(), false);
+        start(checkpoint, checkpoint.getState().getIncomplete(), null);
     }
 
     /** Makes a founder's empty replica, unless the group has one here. The gate makes that safe at any time. */
     void found(Charter charter) {
         if (!replicas.containsKey(charter.getGroup())) {
-            start(Checkpoints.empty(charter, 0, false), true, false);
+            start(Checkpoints.empty(charter, 0, false), true, null);
         }
     }
 
-    /** Restarts a replica from other contents, on an operator's word that they are the group's truth. */
-    void replace(Replica replica, Checkpoint contents) {
+    /** Restarts a replica from other contents. Without a {@code bar}, its gate must find one. */
+    void restart(Replica replica, Checkpoint contents, Survey.@Nullable Bar bar) {
+        List<String> unused = new ArrayList<>(Checkpoints.files(replica.store.contents()));
+        unused.removeAll(Checkpoints.files(contents));
         remove(replica);
-        start(contents, true, true);
+        start(contents, true, bar);
+        whenDurable(server.log().lastTicket(), () -> unused.forEach(server.files()::delete));
     }
 
     /** Starts each replica again behind its gate, since another process may have used its seat. */
     void restartAll() {
-        for (Replica replica : List.copyOf(replicas.values())) {
-            Checkpoint contents = replica.store.contents();
-            remove(replica);
-            start(contents, true, false);
-        }
+        List.copyOf(replicas.values()).forEach(replica -> restart(replica, replica.store.contents(), null));
     }
 
     /** Deletes every replica, and completes once that is durable. */
@@ -140,7 +140,7 @@ final class ReplicaLane {
         List.copyOf(replicas.values()).forEach(this::remove);
     }
 
-    private void start(Checkpoint checkpoint, boolean write, boolean trusted) {
+    private void start(Checkpoint checkpoint, boolean write, Survey.@Nullable Bar bar) {
         if (closed) {
             return;
         }
@@ -149,7 +149,7 @@ final class ReplicaLane {
             replica.store.checkpoint();
         }
         replicas.put(replica.id(), replica);
-        replica.start(trusted);
+        replica.start(bar);
         directory.put(replica.id(), replica);
     }
 
@@ -164,14 +164,14 @@ final class ReplicaLane {
         Seat from = new Seat(fromServer, in.getFromId());
         Replica replica = replicas.get(in.getGroup());
         if (replica != null && in.getGeneration() > replica.generation()) {
-            delete(replica, "a later one takes its place");
-            replica = null;
+            replica.generations.meetLater(in);
+            replica = replicas.get(in.getGroup());
         }
         if (in.hasInstall()) {
             replica = install(replica, in);
         }
         boolean forAnySeat = in.hasSurvey() || in.hasStanding();
-        if (replica == null || (!forAnySeat && in.getToId() != replica.seat.id())) {
+        if (replica == null || replica.store.isSuperseded() || (!forAnySeat && in.getToId() != replica.seat.id())) {
             answerForNobody(fromServer, in);
             return;
         }
@@ -186,14 +186,27 @@ final class ReplicaLane {
     /** Fills the seat that a leader offers: with the log from an earlier seat if there is one, to save copying it. */
     private @Nullable Replica install(@Nullable Replica existing, Envelope in) {
         if (existing == null) {
-            start(Checkpoints.empty(in.getInstall(), in.getToId(), true), true, false);
-        } else if (in.getGeneration() == existing.generation() && in.getToId() > existing.seat.id()) {
+            start(Checkpoints.empty(in.getInstall(), in.getToId(), true), true, null);
+        } else if (existing.store.isSuperseded()) {
+            if (in.getGeneration() == existing.store.latestKnownGeneration()) {
+                Checkpoint.Builder contents = Checkpoints.empty(in.getInstall(), in.getToId(), true).toBuilder();
+                restart(
+                        existing,
+                        contents.setPredecessor(existing.store.contents()).build(),
+                        null);
+            }
+        } else if (in.getGeneration() == existing.generation() && isLaterSeat(in.getToId(), existing)) {
             Checkpoint.Builder contents = existing.store.contents().toBuilder();
             contents.getStateBuilder().setMemberId(in.getToId()).setIncomplete(true);
-            remove(existing);
-            start(contents.build(), true, false);
+            restart(existing, contents.build(), null);
         }
         return replicas.get(in.getGroup());
+    }
+
+    /** A complete log reaches its own seat, unless a recovery by an earlier release cut it short. Such an id orders nothing. */
+    private static boolean isLaterSeat(long id, Replica existing) {
+        long held = existing.seat.id();
+        return id > held || (id != held && !existing.store.isIncomplete() && held > existing.core.lastIndex());
     }
 
     private void answerForNobody(String fromServer, Envelope in) {

@@ -8,6 +8,7 @@ import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.harbinger.cluster.store.Checkpoints;
 import org.harbinger.cluster.store.SharedLog;
 import org.harbinger.cluster.wire.Charter;
 import org.harbinger.cluster.wire.Checkpoint;
@@ -16,6 +17,7 @@ import org.harbinger.cluster.wire.EntryRun;
 import org.harbinger.cluster.wire.LogRecord;
 import org.harbinger.cluster.wire.ReplicaState;
 import org.harbinger.cluster.wire.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's share of the {@link SharedLog}. Every method only queues a record, though MicroRaft takes its return to
@@ -31,6 +33,7 @@ final class ReplicaStore implements RaftStore {
     private final Replica replica;
     private final ArrayList<Entry> tail;
     private ReplicaState state;
+    private @Nullable Checkpoint predecessor;
     private long tailBytes;
     private long lastTicket = SharedLog.RECOVERED;
     private long checkpointTicket;
@@ -39,6 +42,7 @@ final class ReplicaStore implements RaftStore {
         this.replica = replica;
         this.state = checkpoint.getState();
         this.tail = new ArrayList<>(checkpoint.getEntriesList());
+        this.predecessor = checkpoint.hasPredecessor() ? checkpoint.getPredecessor() : null;
         this.tailBytes = weigh(tail);
     }
 
@@ -52,6 +56,19 @@ final class ReplicaStore implements RaftStore {
 
     boolean isIncomplete() {
         return state.getIncomplete();
+    }
+
+    /** Whether a recovery could go on only from a part of what this server was to hold. */
+    boolean hasOnlyAPart() {
+        return isIncomplete() && (predecessor == null || predecessor.getState().getIncomplete());
+    }
+
+    boolean isSuperseded() {
+        return state.getSupersededBy() != 0;
+    }
+
+    long latestKnownGeneration() {
+        return Math.max(charter().getGeneration(), state.getSupersededBy());
     }
 
     long tailBytes() {
@@ -76,7 +93,18 @@ final class ReplicaStore implements RaftStore {
     }
 
     Checkpoint contents() {
-        return Checkpoint.newBuilder().setState(state).addAllEntries(tail).build();
+        Checkpoint.Builder contents = Checkpoint.newBuilder().setState(state).addAllEntries(tail);
+        return (predecessor == null ? contents : contents.setPredecessor(predecessor)).build();
+    }
+
+    /** Lets the replica of an earlier generation go, once this one holds all that the recovery kept. */
+    void releasePredecessor() {
+        if (predecessor != null && lastIndex() >= charter().getStartIndex()) {
+            String file = predecessor.getState().getSnapshot().getFile();
+            predecessor = null;
+            checkpoint();
+            deleteWhenDurable(file);
+        }
     }
 
     void checkpoint() {
@@ -129,7 +157,7 @@ final class ReplicaStore implements RaftStore {
     /** Deletes the replica from the disk. */
     void drop() {
         write(LogRecord.newBuilder().setDropped(true));
-        deleteWhenDurable(snapshot().getFile());
+        Checkpoints.files(contents()).forEach(this::deleteWhenDurable);
     }
 
     private void rebase(SnapshotInfo snapshot, int coveredEntries) {

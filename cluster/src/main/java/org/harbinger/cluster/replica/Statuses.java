@@ -40,13 +40,16 @@ final class Statuses {
                 replica.store.tailBytes(),
                 replica.store.snapshot().getSizeBytes(),
                 waiting(replica),
-                replica.gate.findsDataLost(),
-                replica.store.isIncomplete());
+                replica.store.isSuperseded() ? replica.generations.isOrphaned() : replica.gate.findsDataLost(),
+                replica.store.hasOnlyAPart());
     }
 
     private static @Nullable String waiting(Replica replica) {
         if (replica.cannotStore()) {
             return "the disk is full or failing";
+        }
+        if (replica.store.isSuperseded()) {
+            return "kept until the recovered group has a second copy";
         }
         if (replica.gate.isDropped()) {
             return "waiting to be taken back into its group";

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.ClusterException.Reason;
+import org.harbinger.cluster.store.Checkpoints;
 import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Entry;
 import org.harbinger.cluster.wire.Envelope;
@@ -14,19 +15,17 @@ import org.harbinger.cluster.wire.Member;
 import org.harbinger.cluster.wire.Membership;
 import org.harbinger.cluster.wire.MembershipChange;
 import org.harbinger.cluster.wire.RecoveryRequest;
+import org.harbinger.cluster.wire.ReplicaState;
 
 /**
  * The operator's way on when a majority of a group is gone: the most complete surviving replica becomes the only voter
- * of a new generation. Raft's promises end there, so the generation fences off every replica from before.
+ * of a new generation. Raft's promises end there, so the generation fences off every replica from before: see
+ * {@link Generations}.
  */
 final class Takeover {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private record Survivor(String server, Envelope answer) {}
-
-    private static final Comparator<Survivor> BEST = Comparator.<Survivor>comparingLong(
-                    survivor -> survivor.answer.getGeneration())
-            .thenComparing(survivor -> survivor.answer.getStanding().getLast(), RaftModels.COMPLETENESS);
 
     private Takeover() {}
 
@@ -44,12 +43,15 @@ final class Takeover {
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> {
-                    Survivor best = choose(
-                            group, answers.stream().map(CompletableFuture::join).toList());
+                    List<Survivor> survivors =
+                            answers.stream().map(CompletableFuture::join).toList();
+                    Survivor best = choose(group, survivors);
+                    long latest = survivors.stream()
+                            .mapToLong(survivor -> survivor.answer.getGeneration())
+                            .max()
+                            .orElseThrow();
                     // The wall clock orders two recoveries of which neither has heard of the other.
-                    long generation = Math.max(
-                            best.answer.getGeneration() + 1,
-                            server.host().clock().wallMillis());
+                    long generation = Math.max(latest + 1, server.host().clock().wallMillis());
                     return call(
                             server,
                             best.server,
@@ -68,7 +70,7 @@ final class Takeover {
         }
         return survivors.stream()
                 .filter(survivor -> survivor.answer.getStanding().getHasReplica())
-                .max(BEST)
+                .max(Comparator.comparing(survivor -> survivor.answer.getStanding(), Generations.WORTH))
                 .orElseThrow(() ->
                         new ClusterException(Reason.FAILED, "none of the servers has a replica of group " + group));
     }
@@ -82,16 +84,18 @@ final class Takeover {
     /** The survivor's side, on the group's loop. */
     static CompletableFuture<Envelope> serve(ReplicaLane lane, RecoveryRequest request) {
         Replica replica = lane.replica(request.getGroup());
-        if (replica != null && request.getGeneration() > replica.generation()) {
-            lane.replace(replica, alone(replica, request));
+        if (replica != null && request.getGeneration() > replica.store.latestKnownGeneration()) {
+            Checkpoint contents = alone(Generations.best(replica.store.contents()), replica.seat.server(), request);
+            lane.restart(replica, contents, new Survey.Bar(contents.getState().getTerm(), Checkpoints.last(contents)));
             replica = lane.replica(request.getGroup());
         }
         if (replica == null) {
             throw new ClusterException(Reason.FAILED, "there is no replica of group " + request.getGroup());
         }
         Envelope answer = replica.envelope()
-                .setGeneration(replica.generation())
-                .setStanding(replica.gate.standing(0).setVouches(replica.isLeading()))
+                .setGeneration(replica.store.latestKnownGeneration())
+                .setStanding(Generations.describe(Generations.best(replica.store.contents()))
+                        .setVouches(replica.isLeading()))
                 .build();
         CompletableFuture<Envelope> durable = new CompletableFuture<>();
         replica.store.whenDurable(() -> durable.complete(answer));
@@ -99,23 +103,30 @@ final class Takeover {
     }
 
     /** The replica's whole log, committed or not, then a membership of itself alone, then the first command. */
-    private static Checkpoint alone(Replica replica, RecoveryRequest request) {
-        Checkpoint.Builder contents = replica.store.contents().toBuilder();
-        int term = replica.core.state.term() + 1;
-        contents.setState(contents.getState().toBuilder()
-                .setTerm(term)
-                .clearVotedFor()
-                .setIncomplete(false)
-                .setCharter(replica.store.charter().toBuilder().setGeneration(request.getGeneration())));
-        Member self = replica.seat.toMember();
+    private static Checkpoint alone(Checkpoint survivor, String server, RecoveryRequest request) {
+        ReplicaState before = survivor.getState();
+        int term = before.getTerm() + 1;
+        long startIndex = Checkpoints.last(survivor).getIndex() + 1;
+        // Seats are ordered by the log, so one that was added in an entry which is now lost must move back.
+        Member self = new Seat(server, Math.min(before.getMemberId(), startIndex)).toMember();
+        Checkpoint.Builder contents = survivor.toBuilder()
+                .setState(before.toBuilder()
+                        .setTerm(term)
+                        .clearVotedFor()
+                        .setIncomplete(false)
+                        .clearSupersededBy()
+                        .setMemberId(self.getId())
+                        .setCharter(before.getCharter().toBuilder()
+                                .setGeneration(request.getGeneration())
+                                .setStartIndex(startIndex)
+                                .setEarlierGeneration(
+                                        Generations.describe(survivor).getLogGeneration())));
         contents.addEntries(Entry.newBuilder()
                 .setTerm(term)
                 .setChange(MembershipChange.newBuilder()
                         .setKind(MembershipChange.Kind.PROMOTE)
                         .setSubject(self)
-                        .setResult(Membership.newBuilder()
-                                .setIndex(replica.core.lastIndex() + 1)
-                                .addVoters(self))));
+                        .setResult(Membership.newBuilder().setIndex(startIndex).addVoters(self))));
         if (!request.getFirstCommand().isEmpty()) {
             contents.addEntries(Entry.newBuilder().setTerm(term).setCommand(request.getFirstCommand()));
         }

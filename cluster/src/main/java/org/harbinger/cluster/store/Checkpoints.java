@@ -1,13 +1,16 @@
 package org.harbinger.cluster.store;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.harbinger.cluster.wire.Charter;
 import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Member;
 import org.harbinger.cluster.wire.Membership;
+import org.harbinger.cluster.wire.Position;
 import org.harbinger.cluster.wire.ReplicaState;
 import org.harbinger.cluster.wire.SnapshotInfo;
 
-/** The stored state of a replica that holds nothing yet. */
+/** Makes and inspects the stored state of a replica. */
 public final class Checkpoints {
     private Checkpoints() {}
 
@@ -28,5 +31,29 @@ public final class Checkpoints {
                         .setSnapshot(
                                 SnapshotInfo.newBuilder().setIndex(1).setTerm(1).setMembers(founders)))
                 .build();
+    }
+
+    public static Position last(Checkpoint contents) {
+        SnapshotInfo snapshot = contents.getState().getSnapshot();
+        int entries = contents.getEntriesCount();
+        return Position.newBuilder()
+                .setTerm(
+                        entries == 0
+                                ? snapshot.getTerm()
+                                : contents.getEntries(entries - 1).getTerm())
+                .setIndex(snapshot.getIndex() + entries)
+                .build();
+    }
+
+    public static boolean isEmpty(Checkpoint contents) {
+        return last(contents).getIndex() == 1;
+    }
+
+    /** The snapshot files that it needs. */
+    public static List<String> files(Checkpoint contents) {
+        return Stream.of(contents, contents.getPredecessor())
+                .map(each -> each.getState().getSnapshot().getFile())
+                .filter(file -> !file.isEmpty())
+                .toList();
     }
 }

@@ -3,8 +3,10 @@ package org.harbinger.cluster.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Entry;
@@ -13,6 +15,7 @@ import org.harbinger.cluster.wire.LogBlock;
 import org.harbinger.cluster.wire.LogRecord;
 import org.harbinger.cluster.wire.ReplicaState;
 import org.harbinger.runtime.Disk;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,11 +34,13 @@ public final class LogRecovery {
     private static final class Replay {
         ReplicaState state;
         final List<Entry> entries;
+        final @Nullable Checkpoint predecessor;
         boolean broken;
 
         Replay(Checkpoint checkpoint) {
             state = checkpoint.getState();
             entries = new ArrayList<>(checkpoint.getEntriesList());
+            predecessor = checkpoint.hasPredecessor() ? checkpoint.getPredecessor() : null;
         }
 
         void add(EntryRun run) {
@@ -51,13 +56,15 @@ public final class LogRecovery {
     private final Map<Long, Replay> replays = new TreeMap<>();
     private final List<Checkpoint> replicas = new ArrayList<>();
     private final Segments segments = new Segments();
+    private final Set<String> everNamed = new HashSet<>();
+    private final List<String> replaced = new ArrayList<>();
     private long lastSegment = 1;
     private byte[] lastBytes = new byte[0];
     private boolean damaged;
 
     private LogRecovery() {}
 
-    /** Reads and checks everything, and clears away snapshot files that no replica uses. Blocks. */
+    /** Reads and checks everything, and clears away snapshot files that no record names. Blocks. */
     public static LogRecovery read(Disk disk, SnapshotFiles snapshots, boolean hasPeers) throws IOException {
         LogRecovery recovery = new LogRecovery();
         List<Long> numbers = Segments.on(disk);
@@ -72,12 +79,25 @@ public final class LogRecovery {
             recovery.replicas.add(finish(replay, snapshots, hasPeers));
         }
         recovery.replays.clear();
-        snapshots.keepOnly(
-                recovery.replicas.stream()
-                        .map(replica -> replica.getState().getSnapshot().getFile())
-                        .toList(),
-                recovery.damaged);
+        List<String> unused = new ArrayList<>(snapshots.list());
+        recovery.replicas.forEach(replica -> unused.removeAll(Checkpoints.files(replica)));
+        for (String file : unused) {
+            if (recovery.everNamed.contains(file)) {
+                recovery.replaced.add(file);
+            } else {
+                snapshots.clearAway(file, recovery.damaged); // At once, since it may be what fills the disk.
+            }
+        }
+        recovery.everNamed.clear();
         return recovery;
+    }
+
+    /**
+     * Clears away the snapshots that later records replace. Call it only once {@link SharedLog#RECOVERED} is durable: until
+     * then a loss of power can take those records.
+     */
+    public void clearReplaced(SnapshotFiles snapshots) {
+        replaced.forEach(file -> snapshots.clearAway(file, damaged));
     }
 
     /** Hands over the stored replicas, in order of group. An incomplete one must write a checkpoint before all else. */
@@ -150,6 +170,7 @@ public final class LogRecovery {
         Replay replay = replays.get(record.getGroup());
         if (record.hasCheckpoint()) {
             replays.put(record.getGroup(), new Replay(record.getCheckpoint()));
+            everNamed.addAll(Checkpoints.files(record.getCheckpoint()));
         } else if (record.hasDropped()) {
             replays.remove(record.getGroup());
         } else if (replay != null && !replay.broken) {
@@ -165,6 +186,22 @@ public final class LogRecovery {
 
     private static Checkpoint finish(Replay replay, SnapshotFiles snapshots, boolean hasPeers) throws IOException {
         ReplicaState state = replay.state;
+        Checkpoint.Builder contents = Checkpoint.newBuilder();
+        if (hasItsSnapshot(state, snapshots, hasPeers)) {
+            contents.setState(state.toBuilder().setIncomplete(state.getIncomplete() || replay.broken))
+                    .addAllEntries(replay.entries);
+        } else {
+            contents.setState(Checkpoints.empty(state.getCharter(), state.getMemberId(), true).getState().toBuilder()
+                    .setSupersededBy(state.getSupersededBy()));
+        }
+        if (replay.predecessor != null && hasItsSnapshot(replay.predecessor.getState(), snapshots, hasPeers)) {
+            contents.setPredecessor(replay.predecessor);
+        }
+        return contents.build();
+    }
+
+    private static boolean hasItsSnapshot(ReplicaState state, SnapshotFiles snapshots, boolean hasPeers)
+            throws IOException {
         boolean intact = false;
         try {
             intact = snapshots.isIntact(state.getSnapshot());
@@ -175,11 +212,7 @@ public final class LogRecovery {
             LOG.warn(
                     "{} is damaged or missing; other replicas must make that good",
                     state.getSnapshot().getFile());
-            return Checkpoints.empty(state.getCharter(), state.getMemberId(), true);
         }
-        return Checkpoint.newBuilder()
-                .setState(state.toBuilder().setIncomplete(state.getIncomplete() || replay.broken))
-                .addAllEntries(replay.entries)
-                .build();
+        return intact;
     }
 }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.harbinger.cluster.StateMachine;
@@ -34,6 +35,7 @@ public final class SnapshotFiles {
 
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotFiles.class);
     private static final String PREFIX = "snapshot-";
+    private static final Pattern OWN_NAME = Pattern.compile(PREFIX + "[0-9]+-[0-9a-f]{12,16}");
     private static final String SET_ASIDE = "unused-";
     private static final int VERSION = 1;
     private static final int BUFFER_BYTES = 64 << 10;
@@ -153,28 +155,40 @@ public final class SnapshotFiles {
 
     /** Deletes a file in the background. */
     public void delete(String name) {
-        if (name.isEmpty()) {
-            return;
+        if (!name.isEmpty()) {
+            host.background().execute(() -> deleteNow(name));
         }
-        host.background().execute(() -> {
-            try {
-                disk.delete(name);
-            } catch (IOException failure) {
-                LOG.warn("{} cannot be deleted until the next start: {}", name, failure.toString());
-            }
-        });
     }
 
-    /** Clears the other files away. After damage to the log one may be the last copy, so they are only renamed. */
-    void keepOnly(List<String> used, boolean logIsDamaged) throws IOException {
-        for (String name : disk.list()) {
-            if (name.startsWith(PREFIX) && !used.contains(name)) {
-                if (logIsDamaged) {
-                    disk.rename(name, SET_ASIDE + name);
-                } else {
-                    disk.delete(name);
-                }
-            }
+    /** The files that have both the name and the first byte of a snapshot. Any other is somebody else's. */
+    List<String> list() throws IOException {
+        return disk.list().stream()
+                .filter(name -> OWN_NAME.matcher(name).matches() && beginsAsSnapshot(name))
+                .toList();
+    }
+
+    private boolean beginsAsSnapshot(String name) {
+        try (InputStream in = disk.read(name)) {
+            return in.read() <= VERSION; // A loss of power can leave it empty, or zeroed.
+        } catch (IOException unreadable) {
+            return true;
+        }
+    }
+
+    /** After damage to the log an unused file may be the last copy, so it is only renamed. */
+    void clearAway(String name, boolean logIsDamaged) {
+        if (logIsDamaged) {
+            disk.rename(name, SET_ASIDE + name);
+        } else {
+            deleteNow(name);
+        }
+    }
+
+    private void deleteNow(String name) {
+        try {
+            disk.delete(name);
+        } catch (IOException failure) {
+            LOG.warn("{} cannot be deleted until the next start: {}", name, failure.toString());
         }
     }
 }

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.harbinger.index.audit.wire.AuditBlock;
 import org.harbinger.index.audit.wire.AuditRecord;
@@ -38,6 +39,7 @@ final class AuditFiles {
     private static final int MOST_BUFFERED = 100_000;
     private static final long FILE_MILLIS = 900_000;
     private static final String PREFIX = "audit-";
+    private static final Pattern OWN_NAME = Pattern.compile(PREFIX + "[0-9]{1,18}-[0-9a-f]{10,16}-[0-9]+");
 
     private final Host host;
     private final Clock clock;
@@ -79,7 +81,7 @@ final class AuditFiles {
         boolean whole = true;
         try {
             for (String name : host.disk().list()) {
-                if (name.startsWith(PREFIX) && name.endsWith("-" + bucketOf(id))) {
+                if (OWN_NAME.matcher(name).matches() && name.endsWith("-" + bucketOf(id))) {
                     whole &= read(name, id, found);
                 }
             }
@@ -172,7 +174,7 @@ final class AuditFiles {
         }
         prunedPeriod = firstKeptPeriod;
         for (String name : host.disk().list()) {
-            if (name.startsWith(PREFIX) && hasExpired(name, firstKeptPeriod)) {
+            if (OWN_NAME.matcher(name).matches() && hasExpired(name, firstKeptPeriod)) {
                 host.disk().delete(name);
             }
         }
