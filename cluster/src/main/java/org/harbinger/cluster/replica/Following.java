@@ -6,6 +6,7 @@ import java.util.List;
 import org.harbinger.cluster.store.SnapshotFiles;
 import org.harbinger.cluster.wire.Accepted;
 import org.harbinger.cluster.wire.Alive;
+import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Entry;
 import org.harbinger.cluster.wire.Envelope;
 import org.harbinger.cluster.wire.Rejected;
@@ -15,6 +16,9 @@ import org.harbinger.cluster.wire.SnapshotInfo;
 final class Following {
     /** A leader that has been silent for this many ticks is not worth waiting for. */
     private static final int SILENT_TICKS = 3;
+
+    /** MicroRaft visits each index that a snapshot skips, so past this the replica starts again from the snapshot. */
+    private static final long MOST_SKIPPED_ENTRIES = 1 << 20;
 
     private final Replica replica;
     private long heardTick = -SILENT_TICKS;
@@ -117,11 +121,21 @@ final class Following {
                     fetching = false;
                     damagedFile = outcome == SnapshotCopier.Outcome.DAMAGED ? source : "";
                     if (outcome == SnapshotCopier.Outcome.COPIED) {
-                        replica.step(() -> replica.core.node.handle(Messages.offer(leader, in, copy)));
-                        if (!replica.store.snapshot().equals(copy)) {
-                            files.delete(copy.getFile());
-                        }
+                        install(leader, in, copy);
                     }
                 }));
+    }
+
+    private void install(Seat leader, Envelope offer, SnapshotInfo copy) {
+        if (!replica.isClosed() && copy.getIndex() - replica.core.lastIndex() > MOST_SKIPPED_ENTRIES) {
+            Checkpoint.Builder contents = replica.store.contents().toBuilder().clearEntries();
+            contents.getStateBuilder().setSnapshot(copy);
+            replica.lane.restart(replica, contents.build(), replica.gate.bar());
+            return;
+        }
+        replica.step(() -> replica.core.node.handle(Messages.offer(leader, offer, copy)));
+        if (!replica.store.snapshot().equals(copy)) {
+            replica.server.files().delete(copy.getFile());
+        }
     }
 }

@@ -56,7 +56,7 @@ final class AuditFiles {
     AuditFiles(Host host, Clock clock) {
         this.host = host;
         this.clock = clock;
-        this.run = Long.toHexString(host.newRandom().nextLong());
+        this.run = Long.toHexString(host.newRandom().nextLong() | Long.MIN_VALUE);
         this.startNanos = clock.monotonicNanos();
         this.startWallMillis = clock.wallMillis();
     }
