@@ -137,11 +137,13 @@ public final class SharedLog {
 
     private boolean isHung() {
         Attempt current = attempt;
-        boolean hung = current != null && host.clock().monotonicNanos() - current.beganNanos > HUNG_NANOS;
-        if (hung && !current.reported.getAndSet(true)) {
+        if (current == null || host.clock().monotonicNanos() - current.beganNanos <= HUNG_NANOS) {
+            return false;
+        }
+        if (!current.reported.getAndSet(true)) {
             LOG.error("A write to the log has not ended, so this server refuses writes until it does");
         }
-        return hung;
+        return true;
     }
 
     /** Whether callers should stop adding entries for now. This is what bounds the queue. */
