@@ -12,6 +12,8 @@ final class TextColumn {
     private static final byte[] EMPTY = new byte[0];
     private static final VarHandle ROWS = MethodHandles.arrayElementVarHandle(byte[][].class);
     private static final int RECENT = 256;
+    /** An array's header and padding, and the reference to it. */
+    private static final int ARRAY_BYTES = 24;
 
     private volatile byte[][] rows;
     private byte[][] recent = new byte[0][];
@@ -31,14 +33,21 @@ final class TextColumn {
         return text == null ? EMPTY : text;
     }
 
-    void set(int slot, byte[] text) {
-        if (Arrays.equals(get(slot), text)) {
-            return;
+    /** Gives the bytes by which the column has grown, if nothing is shared. */
+    int set(int slot, byte[] text) {
+        byte[] old = get(slot);
+        if (Arrays.equals(old, text)) {
+            return 0;
         }
         if (slot >= rows.length) {
             rows = Arrays.copyOf(rows, IdColumn.grown(slot));
         }
         ROWS.setRelease(rows, slot, shared(text));
+        return weigh(text) - weigh(old);
+    }
+
+    private static int weigh(byte[] text) {
+        return text.length == 0 ? 0 : text.length + ARRAY_BYTES;
     }
 
     /** A copy that later writes to this column do not change. */

@@ -47,14 +47,24 @@ final class ShardInspector {
         return reply.build();
     }
 
-    /** The cell nearest above the middle that leaves sensors on both sides; 0 if they are all in one cell. */
+    /**
+     * A cell near the middle that leaves sensors on both sides; 0 if there is none. A crowd in one cell cannot be parted,
+     * so it stays in the parent if any sensor lies above it, and does not move for the sake of a few below.
+     */
     static long cut(long[] cells) {
         Arrays.sort(cells);
-        for (int rank = Math.max(cells.length / 2, cells.length - Split.MOST_SPLIT_OFF); rank < cells.length; rank++) {
-            if (cells[rank] > cells[0]) {
-                return cells[rank];
-            }
+        int count = cells.length;
+        if (count == 0) {
+            return 0;
         }
-        return 0;
+        long middle = cells[Math.max(count / 2, count - Split.MOST_SPLIT_OFF)];
+        long below = Arrays.stream(cells).filter(cell -> cell < middle).count();
+        if (below > 0 && count - below <= Split.MOST_SPLIT_OFF) {
+            return middle;
+        }
+        if (cells[count - 1] > middle) {
+            return middle + 1;
+        }
+        return below > count / 10 ? middle : 0;
     }
 }

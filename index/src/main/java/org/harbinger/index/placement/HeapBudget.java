@@ -1,33 +1,89 @@
 package org.harbinger.index.placement;
 
+import java.util.Collection;
+import org.harbinger.cluster.Group;
+import org.harbinger.index.map.Topology;
 import org.harbinger.index.placement.wire.Heartbeat;
+import org.harbinger.index.shard.ShardMachine;
 
 /**
  * How much of a server's heap its replicas take, and how much they may. It is reckoned from what they hold, since the
- * collector's own figure comes late in a bulk load and counts garbage. Searches may take another quarter of the heap, and
+ * collector's own figure comes late in a bulk load and counts garbage. Requests may take another quarter of the heap, and
  * the collector needs the rest.
  */
 public final class HeapBudget {
+    /** Departure records are cut short from here, so that moves alone never bring the warning. */
+    private static final double SHORT_SHARE = 0.33;
+
     private static final double WARN_SHARE = 0.45;
     private static final double FULL_SHARE = 0.6;
+    private static final double OVERFULL_SHARE = 0.66;
+
+    /** The code, the connections, the map, and this many empty replicas. */
     private static final long PROCESS_BYTES = 64 << 20;
 
-    /** Beside a sensor's bytes in a snapshot, which follow the length of its id and the size of its model. */
-    private static final long SENSOR_BYTES = 200;
+    private static final int REPLICAS_IN_PROCESS = 24;
+    private static final long REPLICA_BYTES = 500 << 10;
+
+    /** A tidying or a split holds its shard up to twice more. A server does one large one of each at a time. */
+    private static final int SPARE_COPIES = 2;
+
+    /** More than writes can add between two ordinary heartbeats. */
+    private static final long NEAR_BYTES = 256 << 20;
 
     private HeapBudget() {}
 
-    static float share(long sensors, long snapshotBytes, long heapBytes) {
-        return (float) (sensors * SENSOR_BYTES + snapshotBytes) / Math.max(heapBytes - PROCESS_BYTES, heapBytes / 2);
+    /** The part of the heap that a server's replicas take. Any thread. */
+    public static float share(Collection<? extends Group> groups, long heapBytes) {
+        long bytes = Math.max(0, groups.size() - REPLICAS_IN_PROCESS) * REPLICA_BYTES;
+        long largestShard = 0;
+        for (Group group : groups) {
+            bytes += group.status().tailBytes();
+            if (group.machine() instanceof ShardMachine shard) {
+                bytes += shard.heapBytes();
+                largestShard = Math.max(largestShard, shard.heapBytes());
+            } else {
+                bytes += group.status().snapshotBytes();
+            }
+        }
+        return (float) (bytes + SPARE_COPIES * largestShard) / usable(heapBytes);
+    }
+
+    private static long usable(long heapBytes) {
+        return Math.max(heapBytes - PROCESS_BYTES, heapBytes / 2);
+    }
+
+    /** Whether a second's writes could fill the server. */
+    static boolean isNearlyFull(float share, long heapBytes) {
+        return (FULL_SHARE - share) * usable(heapBytes) < NEAR_BYTES;
+    }
+
+    /** Whether two shares call for different refusals. */
+    static boolean differ(float share, float other) {
+        return (share >= FULL_SHARE) != (other >= FULL_SHARE) || (share >= OVERFULL_SHARE) != (other >= OVERFULL_SHARE);
+    }
+
+    /** Whether the map has yet to say what a server's heartbeat does. */
+    static boolean isNews(Heartbeat server, Topology map) {
+        return isFull(server) != map.cluster().getFullServersList().contains(server.getServer());
+    }
+
+    public static boolean isShort(float share) {
+        return share >= SHORT_SHARE;
     }
 
     public static boolean isLow(Heartbeat server) {
         return server.getHeapShare() >= WARN_SHARE;
     }
 
-    /** Whether the server takes no more replicas, and the cluster no more sensors. */
+    /** Whether the server takes no more replicas, and the cluster nothing that would grow it for good. */
     public static boolean isFull(Heartbeat server) {
         return server.getHeapShare() >= FULL_SHARE;
+    }
+
+    /** Whether the cluster also refuses what would grow it until the next tidying. */
+    public static boolean isOverfull(Heartbeat server) {
+        return server.getHeapShare() >= OVERFULL_SHARE;
     }
 
     /** How much of what the replicas may take they do take. */

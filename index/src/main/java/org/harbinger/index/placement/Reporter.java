@@ -22,11 +22,13 @@ import org.harbinger.runtime.Loop;
 
 /**
  * Describes this server's replicas: to the map's leader every second, and to any server that asks. While one of its
- * shards is too large it reports more often, since a bulk load can double a shard in a second.
+ * shards is too large it reports more often, since a bulk load can double a shard in a second. It also
+ * reports as soon as its heap is full.
  */
 public final class Reporter {
     private static final long PERIOD_NANOS = 1_000_000_000;
     private static final long URGENT_PERIOD_NANOS = 100_000_000;
+    private static final long HEAP_WATCH_NANOS = 100_000_000;
     private static final long WARM_UP_NANOS = 30_000_000_000L;
     /** Long enough that a herd does not set replicas moving. */
     private static final double LOAD_MEMORY_SECONDS = 120;
@@ -101,9 +103,25 @@ public final class Reporter {
         if (leader != null) {
             rpc.send(leader, Service.HEARTBEAT.number(), heartbeat.toByteString());
         }
-        loop.schedule(
-                Balancer.wantsSplit(heartbeat, map.topology().settings()) ? URGENT_PERIOD_NANOS : PERIOD_NANOS,
-                this::beat);
+        if (Balancer.wantsSplit(heartbeat, map.topology().settings())) {
+            loop.schedule(URGENT_PERIOD_NANOS, this::beat);
+        } else if (HeapBudget.isNearlyFull(heartbeat.getHeapShare(), heapBytes)) {
+            watchHeap(heartbeat.getHeapShare(), PERIOD_NANOS);
+        } else {
+            loop.schedule(PERIOD_NANOS, this::beat);
+        }
+    }
+
+    /** Waits out the period, unless the heap fills or empties first. */
+    private void watchHeap(float reportedShare, long leftNanos) {
+        loop.schedule(HEAP_WATCH_NANOS, () -> {
+            if (leftNanos <= HEAP_WATCH_NANOS
+                    || HeapBudget.differ(reportedShare, HeapBudget.share(replicas.groups(), heapBytes))) {
+                beat();
+            } else {
+                watchHeap(reportedShare, leftNanos - HEAP_WATCH_NANOS);
+            }
+        });
     }
 
     private Heartbeat report() {
@@ -112,8 +130,6 @@ public final class Reporter {
         Map<Long, Rates> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();
         heartbeat.setWarmingUp(nowNanos - startedNanos < WARM_UP_NANOS);
-        long sensors = 0;
-        long snapshotBytes = 0;
         for (Group group : replicas.groups()) {
             ReplicaReport.Builder report = describe(group);
             if (group.machine() instanceof ShardMachine shard) {
@@ -134,10 +150,8 @@ public final class Reporter {
                 }
             }
             heartbeat.addReplicas(report);
-            sensors += report.getSensors();
-            snapshotBytes += group.status().snapshotBytes();
         }
-        heartbeat.setHeapShare(HeapBudget.share(sensors, snapshotBytes, heapBytes));
+        heartbeat.setHeapShare(HeapBudget.share(replicas.groups(), heapBytes));
         rates = newRates;
         return heartbeat.build();
     }

@@ -1,9 +1,11 @@
 package org.harbinger.index.placement;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.ShardCalls;
@@ -20,9 +22,11 @@ import org.harbinger.index.shard.wire.Adopt;
 import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Drop;
+import org.harbinger.index.shard.wire.Piece;
 import org.harbinger.index.shard.wire.Seal;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.index.shard.wire.Successor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +37,7 @@ import org.slf4j.LoggerFactory;
  *   <li>The child is created empty, and its range is fixed in the map. Until then the split may be abandoned; from then
  *       on it only goes forward.
  *   <li>The parent seals the range: it still answers for it, but changes and probes nothing there.
- *   <li>The child adopts the sealed state, the parent drops it, and only then is the child activated. So no sensor ever
+ *   <li>The child adopts the sealed state a piece at a time, the parent drops it, and only then is the child activated. So no sensor ever
  *       has two live ledgers, and a query finds it throughout.
  *   <li>The map gives the range to the child.
  * </ol>
@@ -41,17 +45,19 @@ import org.slf4j.LoggerFactory;
  * Every step is safe to repeat, so an interrupted split is simply run again.
  */
 public final class Split {
-    /** The part that is split off travels as one command, which has a size limit. */
+    /** Writes to the part that is split off wait while it travels, so it is kept to about this many sensors. */
     public static final int MOST_SPLIT_OFF = 30_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Split.class);
 
     private static final long POLL_NANOS = 25_000_000;
     private static final int MOST_POLLS = 80;
+    private static final String BUSY = "its servers are busy with other splits";
 
     private final GroupTasks tasks;
     private final MapCache map;
     private final ShardCalls shards;
+    private final SplitTurns turns = new SplitTurns();
 
     Split(GroupTasks tasks, MapCache map, ShardCalls shards) {
         this.tasks = tasks;
@@ -78,35 +84,51 @@ public final class Split {
         return Command.newBuilder().setActivate(Activate.newBuilder().setParentChange(parentChange));
     }
 
-    /** Does the first step, or abandons the child and gives false if the parent's sensors are all in one cell. */
+    static boolean isUnfinished(@Nullable GroupEntry group) {
+        return group != null && group.getShard().getParent() != 0;
+    }
+
+    /** Does the first step once it has a turn, or abandons the child and gives false if the parent cannot be cut. */
     CompletableFuture<Boolean> prepare(Topology seen, GroupEntry child) {
         GroupEntry parent = seen.group(child.getShard().getParent());
-        if (parent == null) {
+        if (parent == null || lacksHeap(seen, parent, child)) {
             return abandon(seen, child);
         }
-        return shards.read(parent.getId(), ShardRead.newBuilder().setCut(true)).thenCompose(reply -> {
-            long toCell = parent.getShard().getToCell();
-            long cut = cutOf(reply, toCell, child.getShard().getFromCell());
-            GroupEntry.Builder ready = child.toBuilder().setCreated(true);
-            ready.getShardBuilder().setFromCell(cut).setToCell(toCell);
-            return cut == 0
-                    ? abandon(seen, child)
-                    : tasks.createReplicas(child)
+        List<String> servers = serversOf(seen, child);
+        if (!turns.isFree(seen, child.getId(), servers, 0)) {
+            return CompletableFuture.failedFuture(Patience.notYet(BUSY));
+        }
+        return shards.read(parent.getId(), ShardRead.newBuilder().setCut(true))
+                .thenCompose(reply -> {
+                    long toCell = parent.getShard().getToCell();
+                    long cut = cutOf(reply, toCell, child.getShard().getFromCell());
+                    GroupEntry.Builder ready = child.toBuilder().setCreated(true);
+                    ready.getShardBuilder().setFromCell(cut).setToCell(toCell);
+                    if (!isUpperPart(ready.getShard(), parent.getShard())) {
+                        return abandon(seen, child);
+                    }
+                    if (!turns.tryTake(
+                            map.topology(),
+                            child.getId(),
+                            servers,
+                            reply.getInfo().getSensors())) {
+                        throw Patience.notYet(BUSY);
+                    }
+                    return tasks.createReplicas(child)
                             .thenCompose(_ -> map.write(seen, List.of(Entries.of(ready))))
                             .thenApply(_ -> true);
-        });
+                })
+                .whenComplete((_, failure) -> endTurnAfter(failure, child));
     }
 
     /** Does the other steps. */
     CompletableFuture<Topology> finish(GroupEntry child) {
+        if (isMisplaced(map.topology(), child.getId())) {
+            return map.edit(seen -> isMisplaced(seen, child.getId()) ? deletion(child) : List.of());
+        }
         long parent = child.getShard().getParent();
         long atCell = child.getShard().getFromCell();
-        return poll(
-                        () -> shards.submit(parent, seal(child)),
-                        atParent -> !atParent.getState().isEmpty()
-                                || atParent.getInfo().getToCell() <= atCell,
-                        MOST_POLLS)
-                .thenCompose(atParent -> shards.submit(child.getId(), fill(child, atParent)))
+        return fill(child, Piece.getDefaultInstance())
                 .thenCompose(_ -> poll(
                         () -> shards.read(child.getId(), ShardRead.newBuilder()),
                         built -> built.getInfo().getToCell() > atCell,
@@ -123,7 +145,66 @@ public final class Split {
                                     active.getInfo().getSensors(),
                                     child.getId());
                             return topology;
+                        }))
+                .whenComplete((_, failure) -> endTurnAfter(failure, child));
+    }
+
+    /** Carries pieces from the parent to the child, until that wants no more. */
+    private CompletableFuture<Void> fill(GroupEntry child, Piece wanted) {
+        Command.Builder seal = seal(child);
+        seal.getSealBuilder().setWanted(wanted);
+        return poll(
+                        () -> shards.submit(child.getShard().getParent(), seal),
+                        atParent -> atParent.hasPiece()
+                                || atParent.getInfo().getToCell()
+                                        <= child.getShard().getFromCell(),
+                        MOST_POLLS)
+                .thenCompose(atParent -> shards.submit(child.getId(), filling(child, atParent))
+                        .thenCompose(atChild -> {
+                            turns.take(
+                                    child.getId(),
+                                    serversOf(map.topology(), child),
+                                    atParent.getInfo().getSensors());
+                            return atChild.hasPiece() ? fill(child, atChild.getPiece()) : Futures.done();
                         }));
+    }
+
+    private void endTurnAfter(@Nullable Throwable failure, GroupEntry child) {
+        if (failure != null) {
+            turns.giveUp(child.getId());
+        }
+    }
+
+    private static List<String> serversOf(Topology seen, GroupEntry child) {
+        return Stream.concat(
+                        child.getWantedList().stream(),
+                        seen.membersOf(child.getShard().getParent()).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Whether the child would be on a server whose heap is full, or have fewer copies than its parent to avoid one. */
+    private static boolean lacksHeap(Topology seen, GroupEntry parent, GroupEntry child) {
+        List<String> full = seen.cluster().getFullServersList();
+        return !full.isEmpty()
+                && (child.getWantedCount() < parent.getWantedCount()
+                        || !Collections.disjoint(full, child.getWantedList()));
+    }
+
+    private static boolean isUpperPart(ShardEntry part, ShardEntry whole) {
+        return whole.getFromCell() < part.getFromCell()
+                && part.getFromCell() < part.getToCell()
+                && part.getToCell() == whole.getToCell();
+    }
+
+    /** Whether the map has promised a child a range that is not its parent's to give, which would make ranges overlap. */
+    private static boolean isMisplaced(Topology seen, long childId) {
+        GroupEntry child = seen.group(childId);
+        GroupEntry parent = child == null ? null : seen.group(child.getShard().getParent());
+        return child != null
+                && parent != null
+                && child.getCreated()
+                && !isUpperPart(child.getShard(), parent.getShard());
     }
 
     /** Repeats a step until the copy that a replica makes for it in the background is ready. */
@@ -139,10 +220,15 @@ public final class Split {
         });
     }
 
-    /** A parent that is sealed already, for a child that was then lost with all its replicas, keeps that cut. A cut that
-     * {@link Presplit} asked for is taken unless it could split off more than one command holds. */
+    /**
+     * A parent that is sealed already, for a child that was then lost with all its replicas, keeps that cut. A cut that
+     * {@link Presplit} asked for is taken unless it could split off too many. 0 if the parent covers more than the map says.
+     */
     private static long cutOf(ShardReply parent, long toCell, long asked) {
         ShardInfo info = parent.getInfo();
+        if (info.getToCell() > toCell) {
+            return 0;
+        }
         if (info.getWritableToCell() < toCell) {
             return info.getWritableToCell();
         }
@@ -150,9 +236,9 @@ public final class Split {
         return fits ? asked : parent.getCut();
     }
 
-    private Command.Builder fill(GroupEntry child, Applied atParent) {
-        if (!atParent.getState().isEmpty()) {
-            return Command.newBuilder().setAdopt(Adopt.newBuilder().setState(atParent.getState()));
+    private Command.Builder filling(GroupEntry child, Applied atParent) {
+        if (atParent.hasPiece()) {
+            return Command.newBuilder().setAdopt(Adopt.newBuilder().setPiece(atParent.getPiece()));
         }
         // The range was dropped, so the child has adopted it and ignores this, unless a forced recovery emptied it.
         return GroupTasks.open(map.topology(), child.getShard());
@@ -161,7 +247,7 @@ public final class Split {
     private static List<Entry> handOver(Topology seen, long childId) {
         GroupEntry child = seen.group(childId);
         GroupEntry parent = child == null ? null : seen.group(child.getShard().getParent());
-        if (child == null || parent == null) {
+        if (child == null || parent == null || isMisplaced(seen, childId)) {
             return List.of();
         }
         return afterHandOver(parent, child).stream()
@@ -180,7 +266,10 @@ public final class Split {
     }
 
     private CompletableFuture<Boolean> abandon(Topology seen, GroupEntry child) {
-        return Futures.discard(map.write(seen, List.of(Entries.deleted(Entries.of(child.toBuilder())))))
-                .thenApply(_ -> false);
+        return Futures.discard(map.write(seen, deletion(child))).thenApply(_ -> false);
+    }
+
+    private static List<Entry> deletion(GroupEntry child) {
+        return List.of(Entries.deleted(Entries.of(child.toBuilder())));
     }
 }

@@ -32,6 +32,10 @@ public final class Movers {
                 .removeIf(noted -> noted.mover.getStep() != Step.STEP_FROZEN && nowNanos - noted.atNanos > LIFE_NANOS);
     }
 
+    int size() {
+        return byId.size();
+    }
+
     List<Mover> all() {
         return byId.values().stream().map(Noted::mover).toList();
     }

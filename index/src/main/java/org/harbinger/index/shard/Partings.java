@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Partings {
     private static final int MOST_BYTES = 1 << 20;
+    /** What a parsed row takes beyond its bytes. */
+    private static final long OBJECT_BYTES = 600;
 
     private final SequencedMap<String, Registration> byId = new LinkedHashMap<>();
     private int bytes;
@@ -33,6 +35,10 @@ final class Partings {
     @Nullable
     Registration get(String id) {
         return byId.get(id);
+    }
+
+    long heapBytes() {
+        return bytes + byId.size() * OBJECT_BYTES;
     }
 
     /** Oldest first. */

@@ -5,22 +5,25 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A state that is built from an image in the background. The contacts that the shard applies meanwhile are applied to it
- * too, so it can take over unchanged. After any other command its owner must drop it. For the group's loop.
+ * A state that is built from an image in the background. The commands that the shard applies meanwhile are applied to it
+ * too, so it can take over unchanged. After one that it {@linkplain #canFollow cannot follow}, its owner must drop it. For the group's loop.
  */
 final class Rebuild {
-    private final List<Contacts> missed = new ArrayList<>();
+    private final List<Command> missed = new ArrayList<>();
+    private final Clock clock;
     private @Nullable ShardState built;
 
     /** Starts the work. {@code onBuilt} runs on the loop, even if this has been dropped. */
     Rebuild(Shards shards, Loop loop, Supplier<ShardImage> image, Consumer<Rebuild> onBuilt) {
+        clock = shards.clock();
         RandomGenerator random = shards.host().newRandom();
-        long nowNanos = shards.clock().monotonicNanos();
+        long nowNanos = clock.monotonicNanos();
         shards.host().background().execute(() -> {
             ShardState state = image.get().toState(random, nowNanos);
             loop.execute(() -> {
@@ -32,11 +35,19 @@ final class Rebuild {
         });
     }
 
-    void follow(Contacts entry) {
+    static boolean canFollow(Command command) {
+        return command.hasContacts() || command.hasCompare() || Registrar.takes(command);
+    }
+
+    void follow(Command command) {
         if (built == null) {
-            missed.add(entry);
+            missed.add(command);
+        } else if (command.hasContacts()) {
+            Accounts.apply(built, command.getContacts(), (_, _) -> {});
+        } else if (command.hasCompare()) {
+            Comparison.take(built, command.getCompare());
         } else {
-            Accounts.apply(built, entry, (_, _) -> {});
+            new Registrar(built, clock.monotonicNanos()).apply(command);
         }
     }
 

@@ -9,6 +9,7 @@ import org.harbinger.core.geo.Cells;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;
 import org.harbinger.index.shard.wire.Freeze;
 import org.harbinger.index.shard.wire.Leaver;
@@ -46,6 +47,26 @@ final class Registrar {
         this.table = state.table;
         this.nowNanos = nowNanos;
         this.change = table.change() + 1;
+    }
+
+    /** Whether {@link #apply} is for this command. */
+    static boolean takes(Command command) {
+        return command.hasPlace()
+                || command.hasFreeze()
+                || command.hasDepart()
+                || command.hasUploadModels()
+                || command.hasUploadKindModel();
+    }
+
+    List<RowResult> apply(Command command) {
+        return switch (command.getCommandCase()) {
+            case PLACE -> place(command.getPlace());
+            case FREEZE -> freeze(command.getFreeze());
+            case DEPART -> depart(command.getDepart());
+            case UPLOAD_MODELS -> upload(command.getUploadModels());
+            case UPLOAD_KIND_MODEL -> upload(command.getUploadKindModel());
+            default -> throw new IllegalArgumentException(command.getCommandCase() + " is not the directory's");
+        };
     }
 
     List<RowResult> place(Place command) {
@@ -130,6 +151,7 @@ final class Registrar {
                 table.setFlag(slot, SensorTable.UNARMABLE, false);
             }
             table.update(slot, sensor, row.getVersion());
+            state.forgetImpossibleReading(slot);
             state.followGateway(slot);
             table.setFlag(slot, SensorTable.FROZEN, false);
         } else {

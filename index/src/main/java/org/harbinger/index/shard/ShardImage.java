@@ -3,18 +3,24 @@ package org.harbinger.index.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.util.AbstractList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.Open;
+import org.harbinger.index.shard.wire.Piece;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.index.shard.wire.StateHeader;
 import org.harbinger.index.shard.wire.StoredSensor;
@@ -24,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * An immutable copy of a shard, or of a range of it. Snapshots, splits and tidying all go through one, so a shard is
  * saved and rebuilt by the same code whatever the reason.
  */
-record ShardImage(StateHeader header, List<StoredSensor> rows) {
+record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver> fences) {
     private static final int FORMAT = 1;
+    private static final int PART_FORMAT = 2;
 
     /**
      * A sealed parent goes on making changes, which listings pin for its whole range. The child starts this far ahead,
@@ -44,6 +51,18 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
                         .setKind(open.getKind())
                         .setInfo(range)
                         .build(),
+                List.of(),
+                List.of());
+    }
+
+    /** What a split's child stores until it has all its pieces. It makes no state. */
+    static ShardImage partOf(Piece arriving) {
+        return new ShardImage(
+                StateHeader.newBuilder()
+                        .setFormat(PART_FORMAT)
+                        .setArriving(arriving)
+                        .build(),
+                List.of(),
                 List.of());
     }
 
@@ -57,6 +76,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
      */
     static Supplier<ShardImage> capture(ShardState state, ShardInfo range, long oldestChange) {
         SensorRows frozen = state.frozenRows();
+        Collection<Leaver> fences = state.fences.frozen();
         StateHeader.Builder header = StateHeader.newBuilder()
                 .setFormat(FORMAT)
                 .setKind(state.kindSpec)
@@ -65,7 +85,8 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
                 .setChange(state.table.change())
                 .setOldestChange(oldestChange)
                 .setTime(state.time)
-                .addAllFences(state.fences.values())
+                .setCompared(state.compared)
+                .setFenceRows(fences.size())
                 .setForecaster(ByteString.copyFrom(state.contents.forecaster().exportShared()))
                 .setPlanner(ByteString.copyFrom(state.contents.planner().exportState()))
                 .addAllGateways(state.gateways.values())
@@ -81,7 +102,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
                 .forEach(header::addPartings);
         return () -> {
             List<StoredSensor> rows = frozen.stored(range.getFromCell(), range.getToCell(), oldestChange);
-            return new ShardImage(header.setRows(rows.size()).build(), rows);
+            return new ShardImage(header.setRows(rows.size()).build(), rows, fences);
         };
     }
 
@@ -105,11 +126,12 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
     }
 
     ShardImage with(StateHeader.Builder changedHeader) {
-        return new ShardImage(changedHeader.build(), rows);
+        return new ShardImage(changedHeader.build(), rows, fences);
     }
 
     ShardState toState(RandomGenerator random, long nowNanos) {
         ShardState state = new ShardState(header, random, nowNanos);
+        fences.forEach(fence -> state.fences.put(fence.getId(), fence));
         for (StoredSensor row : rows) {
             int slot = state.install(row.getRegistration(), row.getPlacedChange(), row.getSentTickMs());
             if (row.getRemovedChange() != 0) {
@@ -133,6 +155,9 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
         coded.writeMessageNoTag(header);
         for (StoredSensor row : rows) {
             coded.writeMessageNoTag(row);
+        }
+        for (Leaver fence : fences) {
+            coded.writeMessageNoTag(fence);
         }
         coded.flush();
     }
@@ -162,16 +187,33 @@ record ShardImage(StateHeader header, List<StoredSensor> rows) {
         if (header == null) {
             return null;
         }
-        if (header.getFormat() != FORMAT) {
+        if (header.getFormat() != FORMAT && header.getFormat() != PART_FORMAT) {
             throw new IOException(
-                    "a shard is stored in format " + header.getFormat() + "; this version reads " + FORMAT);
+                    "a shard is stored in format " + header.getFormat() + "; this version reads up to " + PART_FORMAT);
         }
         CodedInputStream coded = CodedInputStream.newInstance(in);
-        List<StoredSensor> rows = new ArrayList<>(header.getRows());
-        for (int i = 0; i < header.getRows(); i++) {
-            rows.add(coded.readMessage(
-                    StoredSensor.parser(), com.google.protobuf.ExtensionRegistryLite.getEmptyRegistry()));
+        return new ShardImage(
+                header,
+                readRows(coded, header.getRows(), StoredSensor.parser()),
+                readRows(coded, header.getFenceRows(), Leaver.parser()));
+    }
+
+    /** A parsed row takes several times its bytes, so each is parsed as it is used. */
+    private static <T> List<T> readRows(CodedInputStream in, int count, Parser<T> parser) throws IOException {
+        byte[][] rows = new byte[count][];
+        for (int i = 0; i < count; i++) {
+            rows[i] = in.readByteArray();
         }
-        return new ShardImage(header, rows);
+        return new AbstractList<>() {
+            @Override
+            public T get(int row) {
+                return Futures.parse(parser, UnsafeByteOperations.unsafeWrap(rows[row]));
+            }
+
+            @Override
+            public int size() {
+                return count;
+            }
+        };
     }
 }

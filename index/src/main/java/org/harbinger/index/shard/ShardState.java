@@ -25,7 +25,6 @@ import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.KindSpec;
 import org.harbinger.index.shard.wire.LastReading;
-import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.ShardInfo;
@@ -55,8 +54,7 @@ public final class ShardState {
     final NarrowColumn modelVersions;
     final Map<String, OpenCharge> openCharges = new LinkedHashMap<>();
     final Map<String, Unanchored> unanchored = new LinkedHashMap<>();
-    /** For each id that has departed, the highest version that may not be placed here again. */
-    final Map<String, Leaver> fences = new LinkedHashMap<>();
+    final Fences fences = new Fences();
 
     final Partings partings = new Partings();
 
@@ -69,6 +67,9 @@ public final class ShardState {
 
     long writableToCell;
     boolean awaitsActivation;
+    /** See {@link Comparison}. Replicas may differ in it. */
+    boolean compared;
+
     ShardTime time;
     UploadKindModel kindModel;
 
@@ -108,6 +109,7 @@ public final class ShardState {
         header.getGatewaysList().forEach(news -> gateways.put(news.getId(), news));
         writableToCell = info.getWritableToCell();
         awaitsActivation = header.getAwaitsActivation();
+        compared = header.getCompared();
         time = header.getTime();
         kindModel = header.getKindModel();
     }
@@ -206,10 +208,15 @@ public final class ShardState {
         if (sameKind && !carried.getModel().isEmpty()) {
             contents.forecaster().importModel(slot, carried.getModel().toByteArray());
         }
+        forgetImpossibleReading(slot);
+        return slot;
+    }
+
+    /** Call whenever a slot's capacity is set. Every rebuild does, so a replica that did not would come to differ. */
+    void forgetImpossibleReading(int slot) {
         if (table.seq(slot) != 0 && !contents.kind().accepts(table.value(slot), table.capacity(slot))) {
             forgetReadings(slot);
         }
-        return slot;
     }
 
     /** Leaves a sensor with its habits and no evidence, so it is unchecked until it is read. */

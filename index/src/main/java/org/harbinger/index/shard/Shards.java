@@ -2,10 +2,11 @@ package org.harbinger.index.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.harbinger.api.Answer;
@@ -24,6 +25,7 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.Surveys;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.placement.HeapBudget;
 import org.harbinger.index.probe.Beat;
 import org.harbinger.index.probe.GatewayPort;
 import org.harbinger.index.probe.Prober;
@@ -33,14 +35,14 @@ import org.harbinger.index.search.QueryRelay;
 import org.harbinger.index.search.wire.AskReads;
 import org.harbinger.index.search.wire.DemandNews;
 import org.harbinger.index.search.wire.ReadsReply;
+import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 
 /** All of one server's work on shards: it makes their replicas, gives them what they share, and answers queries. */
 public final class Shards {
-    /** A shard being tidied is in memory twice, so a server spaces them out. */
-    private static final long TIDY_GAP_NANOS = 200_000_000;
+    private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(5);
 
     private final Host host;
     private final ServerClock clock;
@@ -53,7 +55,7 @@ public final class Shards {
     private final ContactTotals contactTotals;
     private final QualitySurvey quality;
     private final QueryRelay relay;
-    private final AtomicLong tidiedNanos;
+    private final AtomicBoolean tidying = new AtomicBoolean();
 
     public Shards(Host host, Rpc rpc, Replicas replicas, Supplier<Topology> topology, Surveys surveys) {
         this.host = host;
@@ -68,7 +70,6 @@ public final class Shards {
         this.contactTotals = new ContactTotals(audit, clock, rpc, surveys);
         this.quality = new QualitySurvey(this::qualityOfLed, clock, rpc, surveys);
         this.relay = new QueryRelay(host, clock, rpc, new Coordinator(host, clock, rpc, replicas, topology), topology);
-        this.tidiedNanos = new AtomicLong(clock.monotonicNanos());
         rpc.register(Service.READ_SENSORS.number(), new ReadRequests(rpc, host.networkLoop(), this::onLeader));
         rpc.register(Service.DEMAND.number(), (_, message) -> {
             DemandNews news = Futures.parse(DemandNews.parser(), message);
@@ -143,10 +144,22 @@ public final class Shards {
         return beats.get(host.loops().indexOf(group.loop()));
     }
 
-    boolean mayTidy() {
-        long last = tidiedNanos.get();
-        long nowNanos = clock.monotonicNanos();
-        return nowNanos - last > TIDY_GAP_NANOS && tidiedNanos.compareAndSet(last, nowNanos);
+    /** A shard being tidied is in memory twice, so a server tidies one at a time. After true, call {@link #endTidying}. */
+    boolean beginTidying() {
+        return tidying.compareAndSet(false, true);
+    }
+
+    void endTidying() {
+        tidying.set(false);
+    }
+
+    boolean isShortOfHeap() {
+        return HeapBudget.isShort(HeapBudget.share(replicas.groups(), host.heapBytes()));
+    }
+
+    /** Commits a command at a group's leader, wherever that is. */
+    CompletableFuture<ByteString> submit(Group group, Command command) {
+        return replicas.submit(group.id(), topology().membersOf(group.id()), command.toByteString(), SUBMIT_TIMEOUT);
     }
 
     /** A follower tells its leader what it has been asked; a leader advises its followers. Either may be lost. */

@@ -1,10 +1,14 @@
 package org.harbinger.index.shard;
 
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.index.shard.wire.Adopt;
+import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Piece;
+import org.harbinger.index.shard.wire.Seal;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.index.shard.wire.Successor;
 import org.harbinger.runtime.Loop;
@@ -23,8 +27,11 @@ final class Splitting {
     /** On the parent: what it will keep. */
     private @Nullable Rebuild remainder;
 
-    /** On the parent's leader: what the child will adopt. */
-    private @Nullable CompletableFuture<ByteString> handover;
+    /** On the parent's leader: what the child will adopt. The sealed range does not change, so it outlasts a rebuild. */
+    private @Nullable OutgoingImage handover;
+
+    /** On the child: as much of its image as the log has given it. */
+    private Piece arriving = Piece.getDefaultInstance();
 
     /** On the child: an image that the log has given it, and that is still being built. */
     private @Nullable ByteString adopted;
@@ -35,34 +42,46 @@ final class Splitting {
         this.takeOver = takeOver;
     }
 
-    /** Call after each command. */
+    /** Call after each command. A write may name a sensor of the sealed range, so the remainder cannot follow it. */
     void applied(Command command) {
         if (remainder != null && command.hasContacts()) {
-            remainder.follow(command.getContacts());
+            remainder.follow(command);
         } else if (!command.hasSeal()) {
             remainder = null;
+            handover = Rebuild.canFollow(command) ? handover : null;
         }
     }
 
-    /** Seals the range from {@code atCell} up. A leader gives its image once that is ready, so seal until it does. */
-    ByteString seal(ShardState parent, long atCell, boolean leading) {
+    /** Seals the range from a cell up. A leader gives pieces of its image once that is ready, so seal until it does. */
+    void seal(ShardState parent, Seal seal, boolean leading, Applied.Builder result) {
+        long atCell = seal.getAtCell();
         long toCell = parent.contents.toCell();
         if (parent.writableToCell == toCell && parent.contents.fromCell() < atCell && atCell < toCell) {
             parent.writableToCell = atCell;
             remainder = new Rebuild(shards, loop, captureBelow(parent, atCell), _ -> {});
         }
         if (!leading || !isSealedAt(parent, atCell)) {
-            return ByteString.EMPTY;
+            return;
         }
         if (handover == null) {
-            Supplier<ShardImage> child = ShardImage.childOf(parent, atCell);
-            CompletableFuture<ByteString> making = new CompletableFuture<>();
-            shards.host().background().execute(() -> making.complete(child.get().toBytes()));
-            handover = making;
+            handover = new OutgoingImage(shards, ShardImage.childOf(parent, atCell));
         }
-        ByteString image = handover.getNow(ByteString.EMPTY);
-        handover = image.isEmpty() ? handover : null;
-        return image;
+        Piece piece = handover.piece(seal.getWanted(), shards.clock().monotonicNanos());
+        if (piece != null) {
+            result.setPiece(piece);
+        }
+    }
+
+    /** Housekeeping. */
+    void tend() {
+        if (handover != null && handover.isIdle(shards.clock().monotonicNanos())) {
+            handover = null;
+        }
+    }
+
+    /** Call when the replica begins or ceases to lead. */
+    void leadershipChanged() {
+        handover = null;
     }
 
     void drop(ShardState parent, Successor successor) {
@@ -77,7 +96,49 @@ final class Splitting {
         }
     }
 
-    void adopt(ByteString image) {
+    /** For a group that has no state yet. */
+    void adopt(Adopt adopt, Applied.Builder result) {
+        if (adopted != null) {
+            return;
+        }
+        if (!adopt.hasPiece()) {
+            if (!adopt.getState().isEmpty()) {
+                build(adopt.getState());
+            }
+            return;
+        }
+        Piece piece = adopt.getPiece();
+        ByteString held = arriving.getBytes();
+        if (piece.getImage() != arriving.getImage() && piece.getOffset() == 0) {
+            arriving = piece;
+        } else if (piece.getImage() == arriving.getImage() && piece.getOffset() == held.size()) {
+            arriving =
+                    arriving.toBuilder().setBytes(held.concat(piece.getBytes())).build();
+        }
+        int size = arriving.getBytes().size();
+        if (size > 0 && size == arriving.getImageBytes()) {
+            build(arriving.getBytes());
+        } else {
+            result.setPiece(Piece.newBuilder().setImage(arriving.getImage()).setOffset(size));
+        }
+    }
+
+    /** Of a group that has no state yet. */
+    StateMachine.Snapshot snapshot() {
+        if (adopted != null) {
+            return adopted::writeTo;
+        }
+        return arriving.getBytes().isEmpty() ? _ -> {} : ShardImage.partOf(arriving)::writeTo;
+    }
+
+    /** Goes on from a {@link #snapshot} of some pieces. */
+    void resume(Piece held) {
+        abandon();
+        arriving = held;
+    }
+
+    private void build(ByteString image) {
+        arriving = Piece.getDefaultInstance();
         adopted = image;
         new Rebuild(shards, loop, () -> ShardImage.of(image), done -> {
             ShardState built = done.built();
@@ -97,7 +158,7 @@ final class Splitting {
     /** The replica has another state now, or is closed. */
     void abandon() {
         remainder = null;
-        handover = null;
+        arriving = Piece.getDefaultInstance();
         adopted = null;
     }
 

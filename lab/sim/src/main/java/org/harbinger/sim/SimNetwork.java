@@ -21,6 +21,7 @@ public final class SimNetwork {
     private static final class Uplink {
         final BitSet cutTo = new BitSet();
         boolean isolated;
+        long busyUntilNanos;
 
         @Nullable
         NetworkConditions conditions;
@@ -38,10 +39,16 @@ public final class SimNetwork {
     private long fingerprint;
     private double packetLoss;
     private long bytesSent;
+    private long uplinkBytesPerSecond;
 
     SimNetwork(Simulation simulation, SplittableRandom random) {
         this.simulation = simulation;
         this.random = random;
+    }
+
+    /** Makes all the frames of each machine share a link of this rate; 0 for none. */
+    public void limitUplinks(long bytesPerSecond) {
+        uplinkBytesPerSecond = bytesPerSecond;
     }
 
     /** Sets the conditions for every machine that has none of its own. */
@@ -124,8 +131,7 @@ public final class SimNetwork {
         if (!carries(link.sender(), link.recipient()) || happens(conditions.loss())) {
             return;
         }
-        // A byte takes a nanosecond.
-        long arrivalNanos = drawArrivalNanos(link.sender()) + frame.length;
+        long arrivalNanos = drawArrivalNanos(link.sender()) + sendingNanos(link, frame.length);
         while (happens(packetLoss)) {
             arrivalNanos += RETRANSMIT_NANOS;
         }
@@ -137,6 +143,17 @@ public final class SimNetwork {
         } else {
             link.deliverInOrder(arrivalNanos, frame);
         }
+    }
+
+    /** A byte takes a nanosecond, unless frames must queue for a slow link. */
+    private long sendingNanos(SimLink link, int bytes) {
+        if (uplinkBytesPerSecond == 0 || link.sender() == link.recipient()) {
+            return bytes;
+        }
+        Uplink out = uplink(link.sender());
+        out.busyUntilNanos =
+                Math.max(out.busyUntilNanos, simulation.nowNanos()) + bytes * 1_000_000_000L / uplinkBytesPerSecond;
+        return out.busyUntilNanos - simulation.nowNanos();
     }
 
     long drawArrivalNanos(Machine from) {

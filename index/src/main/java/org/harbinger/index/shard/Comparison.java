@@ -1,0 +1,133 @@
+package org.harbinger.index.shard;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.harbinger.cluster.Group;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Compare;
+import org.harbinger.index.shard.wire.HeldReading;
+import org.harbinger.index.shard.wire.LastReading;
+import org.harbinger.index.shard.wire.Registration;
+
+/**
+ * Brings the replicas of an earlier release to the same readings. Those dropped a reading that a lowered capacity ruled out
+ * only when they were next rebuilt, and from then on could disagree on which readings were new.
+ *
+ * <p>Once, each replica logs what it holds for every sensor that has been changed. All take the reading with the highest
+ * number, so no number goes back, and one that holds a higher still logs that. For the group's loop.
+ */
+final class Comparison {
+    /** An entry a second of about 20 kB. */
+    private static final int ROWS = 500;
+
+    private enum Stage {
+        CATCHING_UP,
+        CAUGHT_UP,
+        LISTED
+    }
+
+    private final Shards shards;
+    private final Group group;
+    private final Set<String> unlogged = new LinkedHashSet<>();
+    private Stage stage = Stage.CATCHING_UP;
+    private boolean busy;
+
+    Comparison(Shards shards, Group group) {
+        this.shards = shards;
+        this.group = group;
+    }
+
+    /** Takes the readings that are newer, and gives the ids that must be compared again. */
+    static List<String> take(ShardState state, Compare compare) {
+        SensorTable table = state.table;
+        boolean sameRules = compare.getSeqFloor() == state.time.getSeqFloor()
+                && compare.getKindVersion() == state.kindSpec.getVersion();
+        List<String> again = new ArrayList<>();
+        for (HeldReading row : compare.getRowsList()) {
+            int slot = table.slotOf(row.getId());
+            LastReading reading = row.getReading();
+            if (!sameRules
+                    || !state.owns(slot)
+                    || row.getVersion() != table.version(slot)
+                    || reading.getSeq() < table.seq(slot)) {
+                again.add(row.getId());
+            } else if (reading.getSeq() > table.seq(slot)) {
+                state.forgetReadings(slot);
+                table.setReading(slot, reading.getValue(), reading.getSeq(), reading.getTakenAtMs(), 0);
+                state.contents.forecaster().observe(slot, reading.getValue(), reading.getTakenAtMs());
+            }
+        }
+        return again;
+    }
+
+    /** The replica has taken a snapshot's state, which may not have been compared. */
+    void restored() {
+        stage = Stage.CATCHING_UP;
+    }
+
+    void apply(ShardState state, Compare compare) {
+        unlogged.addAll(take(state, compare));
+    }
+
+    /** Housekeeping, once a second. */
+    void tend(ShardState state) {
+        if (busy || !group.isSound() || (state.compared && unlogged.isEmpty())) {
+            return;
+        }
+        SensorTable table = state.table;
+        if (stage == Stage.CATCHING_UP) {
+            busy = true;
+            var _ = group.confirmRead()
+                    .whenCompleteAsync(
+                            (_, failure) -> {
+                                busy = false;
+                                stage = failure == null ? Stage.CAUGHT_UP : stage;
+                            },
+                            group.loop());
+            return;
+        }
+        if (stage == Stage.CAUGHT_UP && !state.compared) {
+            IntStream.range(0, table.slots())
+                    .filter(slot -> table.isLive(slot) && table.version(slot) > 1)
+                    .forEach(slot -> unlogged.add(table.id(slot)));
+            stage = Stage.LISTED;
+        }
+        unlogged.removeIf(id -> table.slotOf(id) == SensorTable.NO_SLOT);
+        state.compared |= unlogged.isEmpty();
+        log(
+                state,
+                unlogged.stream()
+                        .filter(id -> state.owns(table.slotOf(id)))
+                        .limit(ROWS)
+                        .toList());
+    }
+
+    private void log(ShardState state, List<String> ids) {
+        if (ids.isEmpty()) {
+            return;
+        }
+        Compare.Builder compare =
+                Compare.newBuilder().setSeqFloor(state.time.getSeqFloor()).setKindVersion(state.kindSpec.getVersion());
+        SensorRows rows = state.rows();
+        for (String id : ids) {
+            Registration.Builder held = rows.registration(state.table.slotOf(id), false);
+            compare.addRows(HeldReading.newBuilder()
+                    .setId(id)
+                    .setVersion(held.getVersion())
+                    .setReading(held.getCarried().getReading()));
+            unlogged.remove(id);
+        }
+        busy = true;
+        var _ = shards.submit(group, Command.newBuilder().setCompare(compare).build())
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            busy = false;
+                            unlogged.addAll(failure == null ? List.of() : ids);
+                        },
+                        group.loop());
+    }
+}

@@ -1,0 +1,30 @@
+package org.harbinger.index.shard;
+
+import org.harbinger.api.Names;
+import org.harbinger.core.table.SensorTable;
+
+/** The heap that a shard's state takes, or will once its sensors are read and asked about. Each figure is rounded up. */
+final class Footprint {
+    /** Its columns, its model, a full cache of forecasts, and the planner's notes. */
+    private static final long SLOT_BYTES = 440;
+
+    private static final long ARM_BYTES = 110;
+    private static final long DEPARTURE_BYTES = 64;
+    private static final long MOVER_BYTES = 250 + Names.MAX_ID_BYTES;
+    private static final long WAITING_BYTES = 150 + Names.MAX_ID_BYTES;
+    private static final long GATEWAY_BYTES = 400;
+
+    private Footprint() {}
+
+    static long of(ShardState state) {
+        SensorTable table = state.table;
+        return table.slots() * (SLOT_BYTES + (table.mayHave(SensorTable.REPORTS) ? ARM_BYTES : 0))
+                + table.textBytes()
+                + (table.slots() - table.size()) * DEPARTURE_BYTES
+                + state.fences.heapBytes()
+                + state.partings.heapBytes()
+                + state.contents.movers().size() * MOVER_BYTES
+                + (state.unanchored.size() + state.openCharges.size()) * WAITING_BYTES
+                + table.gatewayIds().size() * GATEWAY_BYTES;
+    }
+}

@@ -1,0 +1,40 @@
+package org.harbinger.index;
+
+import java.lang.reflect.Field;
+import java.util.List;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.index.shard.ShardMachine;
+
+/** Looks inside the servers of a {@link TestCluster}. */
+public final class ShardReplicas {
+    private ShardReplicas() {}
+
+    public static List<Group> groups(TestCluster cluster, String server) {
+        try {
+            Field replicas = IndexServer.class.getDeclaredField("replicas");
+            replicas.setAccessible(true);
+            return ((Replicas) replicas.get(cluster.node(server))).groups();
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
+    }
+
+    /** A server's replicas of {@link TestCluster#KIND}. */
+    public static List<ShardMachine> docks(TestCluster cluster, String server) {
+        return groups(cluster, server).stream()
+                .map(Group::machine)
+                .filter(ShardMachine.class::isInstance)
+                .map(ShardMachine.class::cast)
+                .filter(shard -> shard.contents() != null
+                        && shard.contents().kind().name().equals(TestCluster.KIND))
+                .toList();
+    }
+
+    /** With the dead ones. */
+    public static int slots(TestCluster cluster, String server) {
+        return docks(cluster, server).stream()
+                .mapToInt(shard -> shard.contents().table().slots())
+                .sum();
+    }
+}

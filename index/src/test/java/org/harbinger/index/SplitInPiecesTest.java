@@ -1,0 +1,85 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.directory.Registry.Registered;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A half of about 2 MB, on links that take a second for 500 kB. */
+class SplitInPiecesTest {
+    private final TestCluster cluster = new TestCluster(1, 3);
+    private final Random random = new Random(1);
+    private final List<Sensor> sensors = IntStream.range(0, 3_000)
+            .mapToObj(n -> {
+                String text = (n + " ").repeat(200).substring(0, 240);
+                return TestCluster.sensor("d" + n, random)
+                        .withAttributes(Map.of("a", text, "b", text, "c", text, "d", text));
+            })
+            .toList();
+
+    @BeforeEach
+    void load() {
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(25_000)));
+        assertThat(cluster.await(cluster.registry().putAll(sensors)).refused()).isEmpty();
+        cluster.runSeconds(60);
+        cluster.settle();
+        cluster.sim.network().limitUplinks(500_000);
+    }
+
+    @Test
+    void shouldTakeNoGroupsLeaderAwayOnASlowNetwork() {
+        Map<Long, String> before = leaders();
+        beginSplit();
+
+        for (int look = 0; look < 120 && !isSplit(); look++) {
+            cluster.sim.runFor(Duration.ofMillis(500));
+            assertThat(isSplit() ? before : leaders()).containsAllEntriesOf(before);
+        }
+
+        assertThat(isSplit()).isTrue();
+    }
+
+    /** By then the child has logged some pieces and put others in a snapshot, and a new leader's image is another. */
+    @ParameterizedTest
+    @ValueSource(strings = {"s0", "s1 s2", "s0 s1 s2"})
+    void shouldGoOnAfterServersRestartHalfWay(String restarted) {
+        beginSplit();
+        cluster.runSeconds(7);
+        assertThat(isSplit()).isFalse();
+
+        for (String server : restarted.split(" ", -1)) {
+            cluster.machine(server).crash();
+            cluster.start(server);
+        }
+        cluster.sim.network().limitUplinks(0);
+        cluster.settle();
+
+        assertThat(isSplit()).isTrue();
+        assertThat(cluster.listAll().stream().map(Registered::sensor).collect(Collectors.toSet()))
+                .isEqualTo(Set.copyOf(sensors));
+    }
+
+    private void beginSplit() {
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(2_000)));
+    }
+
+    private boolean isSplit() {
+        return cluster.node().topology().shardsOf(TestCluster.KIND).size() == 2;
+    }
+
+    private Map<Long, String> leaders() {
+        return cluster.status().groups().stream()
+                .collect(Collectors.toMap(group -> group.id(), group -> String.valueOf(group.leader())));
+    }
+}
