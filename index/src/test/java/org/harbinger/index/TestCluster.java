@@ -170,9 +170,16 @@ public final class TestCluster {
     /** Runs until no group has anything wrong with it, three seconds running. */
     public ClusterStatus settle() {
         int healthySeconds = 0;
-        for (int second = 0; second < 120 && healthySeconds < 3; second++) {
+        for (int second = 0; second < 120; second++) {
             runSeconds(1);
             healthySeconds = status().problems().isEmpty() ? healthySeconds + 1 : 0;
+            if (healthySeconds == 3) {
+                ClusterStatus status = status();
+                if (status.problems().isEmpty()) {
+                    return status;
+                }
+                healthySeconds = 0; // The balancer has just begun a move.
+            }
         }
         ClusterStatus status = status();
         assertThat(status.problems()).as("%s in %s", status.groups(), sim).isEmpty();
