@@ -12,6 +12,9 @@ public final class SharedBudget {
     /** A smaller budget cannot be split into reads, a burst and a rate. */
     public static final int LEAST_BUDGET = 4;
 
+    /** What an arm that nobody acknowledges can still cost, at any time: one report and its four repeats. */
+    public static final int ABANDONED_ARM_CONTACTS = 5;
+
     private SharedBudget() {}
 
     public static int readsPerHour(int budget) {

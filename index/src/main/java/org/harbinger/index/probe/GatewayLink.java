@@ -46,6 +46,9 @@ final class GatewayLink {
     /** With ids of the greatest length, a request then stays under a gateway's limit. Others are told at a later watch. */
     private static final int MOST_SETTLED_IN_A_WATCH = 6_000;
 
+    /** By then a map that lacks a gateway is not merely stale: the operator has declared the gateway gone. */
+    private static final long GONE_MILLIS = 300_000;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final String id;
@@ -200,7 +203,7 @@ final class GatewayLink {
 
     /** The log has a sensor's crossing. If its arm is not {@code wanted}, the gateway is to drop that. */
     void saved(String sensor, long seq, boolean wanted) {
-        if (nextWatch.getSavedCount() + nextWatch.getDroppedCount() >= MOST_SETTLED_IN_A_WATCH) {
+        if (isWatchFull()) {
             return;
         }
         SensorSeq crossing =
@@ -209,6 +212,19 @@ final class GatewayLink {
         if (!wanted) {
             nextWatch.addDropped(crossing);
         }
+    }
+
+    /** Has the gateway reject the sensor's next report. False if there is no room to say so yet. */
+    boolean drop(String sensor, long upToSeq) {
+        if (isWatchFull()) {
+            return false;
+        }
+        nextWatch.addDropped(SensorSeq.newBuilder().setSensor(sensor).setSeq(upToSeq));
+        return true;
+    }
+
+    private boolean isWatchFull() {
+        return nextWatch.getSavedCount() + nextWatch.getDroppedCount() >= MOST_SETTLED_IN_A_WATCH;
     }
 
     long bootId() {
@@ -292,6 +308,10 @@ final class GatewayLink {
         return status.getBootId() == charge.getBootId()
                 ? status.getSettledMs() >= charge.getDeadlineMs()
                 : status.getNonce() > nonce;
+    }
+
+    boolean isGone(long nowMillis) {
+        return unregisteredMillis(nowMillis) > GONE_MILLIS;
     }
 
     /** How long the map has lacked this gateway; 0 if it has it. */

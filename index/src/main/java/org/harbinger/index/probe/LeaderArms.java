@@ -6,6 +6,7 @@ import org.harbinger.core.arm.ArmedOdds;
 import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.arm.Terms;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.ArmBudgets;
 import org.harbinger.index.shard.ArmRows;
 import org.harbinger.index.shard.Arming;
 import org.harbinger.index.shard.Contents;
@@ -29,7 +30,7 @@ final class LeaderArms {
     private static final long SPARE_LIFE_MILLIS = 3_600_000;
 
     /** It may be the arm that a device does not answer, so after this many misses a read goes without. */
-    private static final int MOST_UNANSWERED_ARMS = 2;
+    static final int MOST_UNANSWERED_ARMS = 2;
 
     private final ShardState state;
     private final ArmPolicy policy;
@@ -51,6 +52,7 @@ final class LeaderArms {
         SensorTable table = contents.table();
         if (!table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING)
                 || !link.canArm()
+                || ArmBudgets.isStray(state, slot)
                 || table.misses(slot) >= MOST_UNANSWERED_ARMS) {
             return null;
         }
@@ -59,7 +61,8 @@ final class LeaderArms {
                 contents.search().evidence().maxAgeMillis(),
                 pollSeconds,
                 link.capacityPerSecond());
-        Terms terms = Arming.isArmable(table, slot) ? policy.choose(slot, state.arm(slot), setting, wallMillis) : null;
+        Terms terms =
+                ArmBudgets.isArmable(state, slot) ? policy.choose(slot, state.arm(slot), setting, wallMillis) : null;
         if (terms != null) {
             return ArmRows.stored(terms);
         }
@@ -129,6 +132,9 @@ final class LeaderArms {
         SensorTable table = state.contents().table();
         int slot = table.slotOf(crossing.getReport().getId());
         HeldArm arm = state.arm(slot);
-        return arm != null && !arm.isOver() && Arming.isArmable(table, slot) && !table.has(slot, SensorTable.PAUSED);
+        return arm != null
+                && !arm.isOver()
+                && ArmBudgets.isArmable(state, slot)
+                && !table.has(slot, SensorTable.PAUSED);
     }
 }

@@ -91,9 +91,9 @@ final class LeaderTerm {
         return new Vouch(from.tickMillisAt(nowNanos), Math.max(from.termStartMillis, expiredTickMillis + 1), nowNanos);
     }
 
-    /** Commits an entry with a tick read now, and gives the number of each of its charges. */
-    CompletableFuture<List<Long>> commit(Contacts.Builder entry, long seenChange) {
-        return propose(entry.setTickMs(tickMillis()).setSeenChange(seenChange));
+    /** Commits an entry with a tick that was read in this task, and gives the number of each of its charges. */
+    CompletableFuture<List<Long>> commit(Contacts.Builder entry, long tickMillis, long seenChange) {
+        return propose(entry.setTickMs(tickMillis).setSeenChange(seenChange));
     }
 
     private CompletableFuture<List<Long>> propose(Contacts.Builder entry) {

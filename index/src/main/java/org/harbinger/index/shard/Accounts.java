@@ -45,6 +45,7 @@ public final class Accounts {
         entry.getClosesList().forEach(close -> close(state, close, listener));
         entry.getCrossingsList().forEach(crossing -> listener.crossed(crossing, Arming.cross(state, crossing)));
         entry.getGatewaysList().forEach(news -> Arming.follow(state, news));
+        entry.getArmsList().forEach(news -> ArmBudgets.follow(state, news));
         return entry.getChargesList().stream()
                 .map(charge -> charge(state, charge))
                 .toList();
@@ -77,9 +78,8 @@ public final class Accounts {
         long nowMillis = state.time.getTickMs();
         if (!state.owns(slot)
                 || table.has(slot, SensorTable.CHARGED | SensorTable.PAUSED)
-                || !table.gatewayId(slot).equals(charge.getCharge().getGateway())
                 || !Ledger.allows(table.fullAtMillis(slot), nowMillis)
-                || !Arming.allows(table, slot, charge.getCharge().getArm())) {
+                || !ArmBudgets.allows(state, slot, charge.getCharge())) {
             return 0;
         }
         int skipped = table.has(slot, SensorTable.REPORTING) ? Terms.MOST_REPORTS : 0;
@@ -112,8 +112,9 @@ public final class Accounts {
         if (close.getEnding() != Ending.ENDING_NOT_SENT) {
             table.setFullAtMillis(
                     slot,
-                    Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), state.readsPerHour(slot)));
-            Arming.release(state, slot, close, charge);
+                    Ledger.afterContact(
+                            table.fullAtMillis(slot), state.time.getTickMs(), ArmBudgets.readsPerHour(state, slot)));
+            ArmBudgets.closed(state, slot, close, charge);
             if (close.getEnding() == Ending.ENDING_UNKNOWN || charge.getSuperseded()) {
                 state.contents.planner().onLostOutcome(slot, charge.getChargedAtMs());
             } else {

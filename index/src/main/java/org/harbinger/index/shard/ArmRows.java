@@ -2,17 +2,17 @@ package org.harbinger.index.shard;
 
 import org.harbinger.core.arm.Arms;
 import org.harbinger.core.arm.HeldArm;
+import org.harbinger.core.arm.Origin;
 import org.harbinger.core.arm.Terms;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.ArmOrigin;
 import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.Reporting;
 import org.harbinger.index.shard.wire.StoredArm;
 
 /** Turns arms into what the log and the snapshots store, and back. */
 public final class ArmRows {
-    /** A slot with none of these and no arm has nothing to store. */
-    static final int FLAGS = SensorTable.REPORTING | SensorTable.UNARMABLE | SensorTable.OFFENDER;
-
+    private static final int FLAGS = SensorTable.REPORTING | SensorTable.UNARMABLE | SensorTable.OFFENDER;
     private static final HeldArm.State[] STATES = HeldArm.State.values();
 
     private ArmRows() {}
@@ -38,11 +38,25 @@ public final class ArmRows {
                 stored.getLeap());
     }
 
+    static boolean hasAnythingToStore(SensorTable table, Arms arms, int slot) {
+        return table.has(slot, FLAGS)
+                || arms.get(slot) != null
+                || !arms.origin(slot).equals(Origin.NONE);
+    }
+
     static Reporting.Builder read(SensorTable table, Arms arms, int slot) {
         Reporting.Builder row = Reporting.newBuilder()
                 .setMayHoldArm(table.has(slot, SensorTable.REPORTING))
                 .setUnarmable(table.has(slot, SensorTable.UNARMABLE))
                 .setOffender(table.has(slot, SensorTable.OFFENDER));
+        Origin origin = arms.origin(slot);
+        row.setAbandonedArms(origin.abandonedArms());
+        if (origin.isKnown()) {
+            row.getOriginBuilder()
+                    .setGateway(origin.gateway())
+                    .setBudget(origin.budget())
+                    .setFailedTries(origin.failedTries());
+        }
         HeldArm arm = arms.get(slot);
         if (arm == null) {
             return row;
@@ -68,6 +82,10 @@ public final class ArmRows {
         table.setFlag(slot, SensorTable.REPORTING, row.getMayHoldArm());
         table.setFlag(slot, SensorTable.UNARMABLE, row.getUnarmable());
         table.setFlag(slot, SensorTable.OFFENDER, row.getOffender());
+        ArmOrigin origin = row.getOrigin();
+        arms.setOrigin(
+                slot,
+                new Origin(origin.getGateway(), origin.getBudget(), origin.getFailedTries(), row.getAbandonedArms()));
         if (row.hasArm() && table.seq(slot) != 0) {
             StoredArm arm = row.getArm();
             arms.set(

@@ -4,9 +4,7 @@ import org.harbinger.core.arm.Arms;
 import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.arm.Terms;
 import org.harbinger.core.ledger.Ledger;
-import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
-import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.GatewayNews;
@@ -17,8 +15,7 @@ import org.harbinger.index.shard.wire.OpenCharge;
 /**
  * Applies what the log says of arms: their charges, the reports that they bring, and the gateways that must hear those.
  *
- * <p>The budget rests on one flag alone, {@link SensorTable#REPORTING}, which is set before an arm is sent and cleared
- * only by the sensor's own word. Everything else here decides no more than how far silence is believed.
+ * <p>The budget is {@link ArmBudgets}' concern. What is here decides no more than how far silence is believed.
  */
 public final class Arming {
     /** What became of a crossing. */
@@ -34,44 +31,6 @@ public final class Arming {
 
     private Arming() {}
 
-    /** Whether the sensor may be sent an arm. */
-    public static boolean isArmable(SensorTable table, int slot) {
-        return table.has(slot, SensorTable.REPORTS)
-                && !table.has(slot, SensorTable.UNARMABLE | SensorTable.OFFENDER)
-                && table.readsPerHour(slot) >= SharedBudget.LEAST_BUDGET;
-    }
-
-    /** Whether these terms keep to the sensor's budget. */
-    static boolean allows(SensorTable table, int slot, ArmTerms terms) {
-        int budget = table.readsPerHour(slot);
-        return terms.getEdgesCount() == 0
-                || (isArmable(table, slot)
-                        && terms.getGapMs() >= SharedBudget.leastGapMillis(budget)
-                        && terms.getBurst() <= SharedBudget.burst(budget)
-                        && terms.getMostReports() <= Terms.MOST_REPORTS);
-    }
-
-    /** Gives the ledger its whole budget back, once a sensor has said that it holds no arm. */
-    static void release(ShardState state, int slot, Close close, OpenCharge charge) {
-        SensorTable table = state.table;
-        boolean refused =
-                close.getHeld() == Held.HELD_REFUSED && charge.getArm().getEdgesCount() > 0;
-        boolean cancelled = charge.hasArm()
-                && charge.getArm().getEdgesCount() == 0
-                && (close.getHeld() == Held.HELD_CANCELLED || close.getHeld() == Held.HELD_REFUSED);
-        if (refused) {
-            table.setFlag(slot, SensorTable.UNARMABLE, true);
-        }
-        if (refused || cancelled) {
-            table.setFlag(slot, SensorTable.REPORTING, false);
-            if (charge.getSkipped() > 0) {
-                long fullAtMillis = table.fullAtMillis(slot);
-                table.setFullAtMillis(
-                        slot, SharedBudget.afterCancel(fullAtMillis, state.time.getTickMs(), table.readsPerHour(slot)));
-            }
-        }
-    }
-
     /** Notes what a sensor holds after a probe that may have reached it. Call it after any reading is learnt. */
     static void probed(ShardState state, int slot, Close close, OpenCharge charge) {
         Arms arms = state.arms;
@@ -86,6 +45,7 @@ public final class Arming {
                 && charge.getArm().getEdgesCount() > 0
                 && gateway.getBootId() == charge.getBootId()
                 && !charge.getMoved()
+                && charge.getBudget() <= state.table.readsPerHour(slot)
                 && state.table.gatewayId(slot).equals(charge.getGateway());
         if (!armed) {
             arms.set(slot, before == null ? null : before.overtaken(atMillis));
@@ -124,6 +84,7 @@ public final class Arming {
         if (report.getSeq() <= table.seq(slot)) {
             return Fate.OVERTAKEN;
         }
+        ArmBudgets.reported(state, slot);
         HeldArm arm = state.arms.get(slot);
         boolean learnt = Readings.learnReport(state, slot, report, crossing.getHeardAtMs());
         if (arm != null) {

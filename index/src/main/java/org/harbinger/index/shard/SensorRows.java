@@ -64,7 +64,7 @@ record SensorRows(
                     .setSeq(table.seq(slot))
                     .setTakenAtMs(table.takenAtMillis(slot)));
         }
-        if (table.has(slot, ArmRows.FLAGS) || arms.get(slot) != null) {
+        if (ArmRows.hasAnythingToStore(table, arms, slot)) {
             carried.setReporting(ArmRows.read(table, arms, slot));
         }
         if (withModel) {

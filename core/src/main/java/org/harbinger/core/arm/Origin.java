@@ -1,0 +1,34 @@
+package org.harbinger.core.arm;
+
+/**
+ * Where the arm that a sensor may hold came from. A device keeps one arm for each gateway, so only that gateway can replace
+ * or cancel it.
+ *
+ * @param gateway empty if the sensor holds none, or nothing is on record
+ * @param budget the greatest budget for which it may have been made
+ * @param failedTries how many probes in a row have failed to end it, since it was no longer wanted
+ * @param abandonedArms how many earlier arms could not be cancelled
+ */
+public record Origin(String gateway, int budget, int failedTries, int abandonedArms) {
+    public static final Origin NONE = new Origin("", 0, 0, 0);
+
+    public boolean isKnown() {
+        return !gateway.isEmpty();
+    }
+
+    public Origin sentBy(String sender, int forBudget) {
+        return new Origin(sender, forBudget, 0, abandonedArms);
+    }
+
+    public Origin afterFailedTry() {
+        return new Origin(gateway, budget, failedTries + 1, abandonedArms);
+    }
+
+    public Origin cancelled() {
+        return sentBy("", 0);
+    }
+
+    public Origin abandoned() {
+        return new Origin("", 0, 0, abandonedArms + 1);
+    }
+}

@@ -1,0 +1,150 @@
+package org.harbinger.index.shard;
+
+import org.harbinger.core.arm.Origin;
+import org.harbinger.core.arm.Terms;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.ledger.SharedBudget;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.ArmNews;
+import org.harbinger.index.shard.wire.ArmTerms;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Held;
+import org.harbinger.index.shard.wire.OpenCharge;
+
+/**
+ * Decides when a sensor's budget is split between reads and an arm.
+ *
+ * <p>The split rests on {@link SensorTable#REPORTING}, which is set before an arm is sent. It is cleared by the sensor's own
+ * word through the gateway that sent the arm. If that word cannot be had, the arm is abandoned: its gateway will not
+ * acknowledge another report, and the last one is kept back from the reads for good.
+ *
+ * <p>Only a charge with a budget, or {@link ArmNews}, makes an {@link Origin}. Older logs have neither, and apply as they did.
+ */
+public final class ArmBudgets {
+    /** An unwanted arm is worth this many probes. */
+    public static final int MOST_TRIES = 3;
+
+    private ArmBudgets() {}
+
+    public static Origin origin(ShardState state, int slot) {
+        return state.arms.origin(slot);
+    }
+
+    /** The part of a sensor's budget that is for reads. */
+    static int readsPerHour(ShardState state, int slot) {
+        int budget = state.table.readsPerHour(slot);
+        int share = state.table.has(slot, SensorTable.REPORTING) ? SharedBudget.readsPerHour(budget) : budget;
+        return Math.max(1, share - keptBack(state, slot));
+    }
+
+    private static int keptBack(ShardState state, int slot) {
+        return SharedBudget.ABANDONED_ARM_CONTACTS * origin(state, slot).abandonedArms();
+    }
+
+    /** Whether the sensor may be sent an arm. */
+    public static boolean isArmable(ShardState state, int slot) {
+        SensorTable table = state.table;
+        return table.has(slot, SensorTable.REPORTS)
+                && !table.has(slot, SensorTable.UNARMABLE | SensorTable.OFFENDER)
+                && table.readsPerHour(slot) >= SharedBudget.LEAST_BUDGET
+                && SharedBudget.readsPerHour(table.readsPerHour(slot)) > keptBack(state, slot);
+    }
+
+    /** Whether it may hold an arm from a gateway that is no longer its own. */
+    public static boolean isStray(ShardState state, int slot) {
+        Origin origin = origin(state, slot);
+        return origin.isKnown() && !origin.gateway().equals(state.table.gatewayId(slot));
+    }
+
+    /** Whether it may hold an arm that was made for a greater budget. */
+    public static boolean isOverBudget(ShardState state, int slot) {
+        return origin(state, slot).budget() > state.table.readsPerHour(slot);
+    }
+
+    /** Whether a charge goes through the right gateway, with terms that keep to the budget. */
+    static boolean allows(ShardState state, int slot, OpenCharge charge) {
+        ArmTerms terms = charge.getArm();
+        if (charge.hasArm() && isStray(state, slot)) {
+            return terms.getEdgesCount() == 0
+                    && charge.getGateway().equals(origin(state, slot).gateway());
+        }
+        int budget = state.table.readsPerHour(slot);
+        return charge.getGateway().equals(state.table.gatewayId(slot))
+                && (terms.getEdgesCount() == 0
+                        || (isArmable(state, slot)
+                                && terms.getGapMs() >= SharedBudget.leastGapMillis(budget)
+                                && terms.getBurst() <= SharedBudget.burst(budget)
+                                && terms.getMostReports() <= Terms.MOST_REPORTS));
+    }
+
+    /** Notes what a sensor may hold after a probe that may have reached it. */
+    static void closed(ShardState state, int slot, Close close, OpenCharge charge) {
+        if (!charge.hasArm()) {
+            return;
+        }
+        Origin before = origin(state, slot);
+        boolean arms = charge.getArm().getEdgesCount() > 0;
+        Held held = close.getHeld();
+        if (held == Held.HELD_REFUSED || (!arms && held == Held.HELD_CANCELLED)) {
+            if (arms) {
+                state.table.setFlag(slot, SensorTable.UNARMABLE, true);
+            }
+            endSplit(state, slot, before.cancelled(), charge.getSkipped() > 0);
+            return;
+        }
+        if (charge.getBudget() == 0) {
+            return;
+        }
+        boolean replaced = arms && (held == Held.HELD_ARMED || held == Held.HELD_CANCELLED);
+        if (replaced || !before.isKnown() || (arms && charge.getBudget() >= before.budget())) {
+            state.arms.setOrigin(slot, before.sentBy(charge.getGateway(), charge.getBudget()));
+        } else if (isStray(state, slot) && !arms && before.failedTries() + 1 >= MOST_TRIES) {
+            endSplit(state, slot, before.abandoned(), true);
+        } else if (isStray(state, slot) || isOverBudget(state, slot)) {
+            state.arms.setOrigin(slot, before.afterFailedTry());
+        }
+    }
+
+    /** An arm's share no longer covers its reports once the budget has been lowered, so the reads pay for them. */
+    static void reported(ShardState state, int slot) {
+        SensorTable table = state.table;
+        if (isOverBudget(state, slot)) {
+            table.setFullAtMillis(
+                    slot,
+                    Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), table.readsPerHour(slot)));
+        }
+    }
+
+    /** Takes the leader's word on an arm. News that names no gateway says that nothing can have armed the sensor. */
+    static void follow(ShardState state, ArmNews news) {
+        int slot = state.table.slotOf(news.getId());
+        if (!state.owns(slot)
+                || !state.table.has(slot, SensorTable.REPORTING)
+                || state.table.has(slot, SensorTable.CHARGED)) {
+            return;
+        }
+        Origin before = origin(state, slot);
+        String gateway = news.getOrigin().getGateway();
+        if (news.getGatewayGone()) {
+            if (isStray(state, slot) && before.gateway().equals(gateway)) {
+                endSplit(state, slot, before.abandoned(), true);
+            }
+        } else if (!before.isKnown() && gateway.isEmpty()) {
+            endSplit(state, slot, before, false);
+        } else if (!before.isKnown()) {
+            state.arms.setOrigin(slot, before.sentBy(gateway, news.getOrigin().getBudget()));
+        }
+    }
+
+    private static void endSplit(ShardState state, int slot, Origin after, boolean mayHaveSpentSavings) {
+        SensorTable table = state.table;
+        table.setFlag(slot, SensorTable.REPORTING, false);
+        state.arms.setOrigin(slot, after);
+        if (mayHaveSpentSavings) {
+            table.setFullAtMillis(
+                    slot,
+                    SharedBudget.afterCancel(
+                            table.fullAtMillis(slot), state.time.getTickMs(), table.readsPerHour(slot)));
+        }
+    }
+}
