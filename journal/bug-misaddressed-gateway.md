@@ -1,0 +1,11 @@
+# A mistyped address silenced another gateway
+
+**How it showed.** North was registered at south's address for two hours. After south's next restart, south counted as silent, and was still not read 30 minutes later.
+
+**Cause.** Each link numbered its own requests. South's answers to north's reached south's link with higher numbers, so its new boot looked like an old one.
+
+**Fix.** All of a leader's links share one sequence.
+
+**Test.** `MisaddressedGatewayTest`, which fails without the fix.
+
+**Cost.** None.

@@ -1,0 +1,11 @@
+# A connection outlived its retired authority
+
+**How it showed.** The holder of a leaked key signed an intermediate with the new authority's name, and under it a server's certificate. That connection was still served after `retire`.
+
+**Cause.** An open connection was judged by its certificate's issuer's name, and the JDK does not apply an anchor's path length.
+
+**Fix.** After the handshake the peer's certificate must verify directly under an authority's key. The connection remembers which, and ends when that one leaves `ca.pem`.
+
+**Test.** `RotationTest.aCertificateFromAnIntermediateUnderTheNewAuthoritysNameIsRefused`, which fails without the fix.
+
+**Cost.** One more signature check for each connection.
