@@ -5,11 +5,15 @@ public sealed interface Area {
     double EARTH_RADIUS_METERS = 6_371_008.8;
     Area EVERYWHERE = new Everywhere();
 
-    /** The points within a great-circle distance of a centre. */
+    /** A little over half way round the Earth: a circle with this radius holds every place. */
+    double LONGEST_RADIUS_METERS = 20_100_000;
+
+    /** The points within a great-circle distance of a centre. A radius past the longest is cut to that. */
     record Circle(double lat, double lon, double radiusMeters) implements Area {
         public Circle {
             requirePlace(lat, lon);
             Refusal.require(radiusMeters >= 0 && Double.isFinite(radiusMeters), "radius", "must not be negative");
+            radiusMeters = Math.min(radiusMeters, LONGEST_RADIUS_METERS);
         }
     }
 
