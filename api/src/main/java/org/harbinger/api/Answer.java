@@ -1,6 +1,7 @@
 package org.harbinger.api;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param missing parts of the area for which no replica answered, so that their sensors are absent
  * @param nextCursor where the next page starts, or null on the last
  * @param sentAtMillis Unix time; the HTTP layer sets it again as it sends
+ * @param countedUntilNanos on a server, if {@code counts} has verified matches that are not among the rows: the moment
+ *     until which they all stay verified
  */
 public record Answer(
         Counts counts,
@@ -20,11 +23,24 @@ public record Answer(
         boolean complete,
         List<Area.Box> missing,
         @Nullable String nextCursor,
-        long sentAtMillis) {
+        long sentAtMillis,
+        OptionalLong countedUntilNanos) {
+
+    public Answer(
+            Counts counts,
+            double expectedMatches,
+            Rows rows,
+            boolean complete,
+            List<Area.Box> missing,
+            @Nullable String nextCursor,
+            long sentAtMillis) {
+        this(counts, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, OptionalLong.empty());
+    }
 
     /**
      * Relabels, in place, each verified row that has run out by {@code nowNanos}, as {@code query} would label its
-     * forecast. A row that the forecast would reject stays a candidate, unchecked.
+     * forecast. A row that the forecast would reject stays a candidate, unchecked. Matches that are only counted
+     * become unchecked together, since their forecasts are not here.
      *
      * @return this answer with counts to match
      */
@@ -41,10 +57,31 @@ public record Answer(
                 }
             }
         }
-        return new Answer(updated, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis);
+        OptionalLong until = countedUntilNanos;
+        if (until.isPresent() && until.getAsLong() - nowNanos <= 0) {
+            int unlisted = Math.max(0, updated.verifiedMatch() - rows.counts().verifiedMatch());
+            updated = updated.plus(Label.VERIFIED_MATCH, -unlisted).plus(Label.UNCHECKED, unlisted);
+            until = OptionalLong.empty();
+        }
+        return new Answer(updated, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, until);
+    }
+
+    /** This answer, whose verified matches that are counted and not listed may run out at {@code nanos}. */
+    public Answer countedUntil(long nanos) {
+        if (counts.verifiedMatch() == 0
+                || counts.verifiedMatch() <= rows.counts().verifiedMatch()) {
+            return this;
+        }
+        return new Answer(
+                counts, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, OptionalLong.of(nanos));
+    }
+
+    /** This answer, with no word on whether the sensors of some areas are in it. */
+    public Answer lacking(List<Area.Box> areas) {
+        return new Answer(counts, expectedMatches, rows, false, areas, nextCursor, sentAtMillis, countedUntilNanos);
     }
 
     public Answer sentAt(long unixMillis) {
-        return new Answer(counts, expectedMatches, rows, complete, missing, nextCursor, unixMillis);
+        return new Answer(counts, expectedMatches, rows, complete, missing, nextCursor, unixMillis, countedUntilNanos);
     }
 }

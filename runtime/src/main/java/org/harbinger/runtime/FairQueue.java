@@ -6,8 +6,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The one queue in which a loop's costly work waits. Confined to its loop, but for {@link Job#hold}.
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A job that has begun is never shed, since its work so far would be lost.
  */
 public final class FairQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(FairQueue.class);
     private static final long TURN_NANOS = 1_000_000;
     /**
      * Refusals may take this many times as much of the loop as work does. A loop that falls behind with them makes every
@@ -69,8 +71,8 @@ public final class FairQueue {
     private static final long WINDOW_LOOK_NANOS = 2_000_000;
     /** Of one line, those that wait for something else included. */
     private static final int MOST_JOBS = 16_384;
-    /** Less is not counted, so that large jobs never crowd out small ones. */
-    private static final int LEAST_COUNTED_BYTES = 16 << 10;
+    /** Less is not counted: it is small beside what the request is charged for itself. */
+    private static final int LEAST_COUNTED_BYTES = 2 << 10;
 
     /** A piece of a job. */
     public interface Step {
@@ -78,6 +80,12 @@ public final class FairQueue {
 
         /** Called instead of {@link #run} if the job has been shed or closed. */
         void drop();
+
+        /** {@link #run} has thrown, which ends this job and nothing else. */
+        default void threw(RuntimeException bug) {
+            LOG.error("A request failed", bug);
+            drop();
+        }
     }
 
     private record Queued(Job job, Step step, long sinceNanos) {}
@@ -85,8 +93,7 @@ public final class FairQueue {
     private final Loop loop;
     private final Clock clock;
     private final Uplink uplink;
-    private final long mostBytes;
-    private final AtomicLong heldBytes = new AtomicLong();
+    private final ByteBudget budget;
     /** By app. Only the operator makes apps, so it stays small. */
     private final Map<String, List<Line>> lines = new HashMap<>();
 
@@ -98,17 +105,21 @@ public final class FairQueue {
     private boolean turnDue;
     private boolean inStep;
 
-    /** Its jobs may {@link Job#hold} up to {@code mostBytes} in all. */
-    public FairQueue(Loop loop, Clock clock, Uplink uplink, long mostBytes) {
+    /** Its jobs may {@link Job#hold} what {@code budget} allows. */
+    public FairQueue(Loop loop, Clock clock, Uplink uplink, ByteBudget budget) {
         this.loop = loop;
         this.clock = clock;
         this.uplink = uplink;
-        this.mostBytes = mostBytes;
+        this.budget = budget;
         this.networkFullNanos = clock.monotonicNanos() - NETWORK_BOUND_NANOS;
     }
 
     public Loop loop() {
         return loop;
+    }
+
+    public ByteBudget budget() {
+        return budget;
     }
 
     /** Opens a job, or gives null if its line is overloaded. */
@@ -119,7 +130,9 @@ public final class FairQueue {
     /** A job that another server has {@code begun} goes before new ones, since refusing it wastes that work too. */
     public @Nullable Job admit(String app, boolean large, boolean begun) {
         Line line = lineOf(app, large);
-        return line.hasRoom(begun ? BEGUN_LINE_TIMES : 1, clock.monotonicNanos()) ? new Job(line) : null;
+        return line.hasRoom(begun ? BEGUN_LINE_TIMES : 1, clock.monotonicNanos())
+                ? new Job(line, budget.open(app, large ? ByteBudget.Share.LARGE : ByteBudget.Share.SMALL))
+                : null;
     }
 
     /** Whether even a small job would be refused, so that a request need not be read any further. It counts as refused. */
@@ -189,7 +202,6 @@ public final class FairQueue {
         /** The steps that give way. There are none unless {@link #steps} has some. */
         private final Deque<Queued> behind = new ArrayDeque<>();
 
-        private final AtomicLong ownBytes = new AtomicLong();
         private long usedNanos;
         private int jobs;
 
@@ -251,7 +263,12 @@ public final class FairQueue {
             Queued next = remove(nowNanos);
             next.job.begun = true;
             inStep = true;
-            next.step.run();
+            try {
+                next.step.run();
+            } catch (RuntimeException bug) {
+                next.step.threw(bug);
+                next.job.close();
+            }
             inStep = false;
         }
 
@@ -314,10 +331,10 @@ public final class FairQueue {
         private boolean begun;
         private boolean givesWay;
         private volatile boolean closed;
-        // Guarded by this.
-        private long bytes;
+        private final ByteBudget.Charge held;
 
-        private Job(Line line) {
+        private Job(Line line, ByteBudget.Charge held) {
+            this.held = held;
             this.line = line;
             line.jobs++;
             line.coming++;
@@ -347,35 +364,31 @@ public final class FairQueue {
         }
 
         /**
-         * Counts memory until the job is closed. If this gives false, let go of it and fail the request. A line may have
-         * half of what the others leave. Any thread.
+         * Counts memory until the job is closed. If this gives false, let go of it and fail the request. Any thread.
          */
         public boolean hold(long more) {
-            return more < LEAST_COUNTED_BYTES || take(more);
+            return more < LEAST_COUNTED_BYTES || held.add(more);
         }
 
-        private synchronized boolean take(long more) {
-            if (closed || line.ownBytes.get() + heldBytes.get() + 2 * more > mostBytes) {
-                return false;
-            }
-            bytes += more;
-            line.ownBytes.addAndGet(more);
-            heldBytes.addAndGet(more);
-            return true;
+        /** Stops counting memory, as it was given to {@link #hold}. */
+        public void release(long bytes) {
+            held.force(bytes < LEAST_COUNTED_BYTES ? 0 : -bytes);
+        }
+
+        /** The most that it could hold if it were alone. */
+        public long mostBytes() {
+            return held.mostBytes();
         }
 
         public boolean isClosed() {
             return closed;
         }
 
-        public synchronized void close() {
+        public void close() {
             if (!closed) {
                 closed = true;
                 line.jobs--;
-                if (bytes > 0) {
-                    line.ownBytes.addAndGet(-bytes);
-                    heldBytes.addAndGet(-bytes);
-                }
+                held.close();
             }
         }
     }

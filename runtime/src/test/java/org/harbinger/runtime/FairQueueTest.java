@@ -16,7 +16,7 @@ class FairQueueTest implements Loop, Clock {
     private final Deque<Runnable> tasks = new ArrayDeque<>();
     private final List<App> apps = new ArrayList<>();
     private long nowNanos = 1;
-    private final FairQueue queue = new FairQueue(this, this, Uplink.ENDLESS, 1_000_000);
+    private final FairQueue queue = new FairQueue(this, this, Uplink.ENDLESS, new ByteBudget(1_000_000));
 
     private final class App {
         final String name;
@@ -54,6 +54,26 @@ class FairQueueTest implements Loop, Clock {
             longestNanos = Math.max(longestNanos, nowNanos - sentNanos);
             job.close();
         }
+    }
+
+    @Test
+    void aStepThatThrowsEndsOnlyItsOwnJob() {
+        List<String> ended = new ArrayList<>();
+        List<FairQueue.Job> jobs = List.of(queue.admit("app", false), queue.admit("app", false));
+        for (FairQueue.Job job : jobs) {
+            Runnable work = () -> {
+                if (ended.isEmpty()) {
+                    throw new IllegalStateException("a bug");
+                }
+                ended.add("ran");
+            };
+            job.queue(step(work, () -> ended.add("dropped")));
+        }
+        run(1);
+
+        assertThat(ended).containsExactly("dropped", "ran");
+        assertThat(jobs).extracting(FairQueue.Job::isClosed).containsExactly(true, false);
+        assertThat(queue.inStep()).isFalse();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
@@ -19,7 +20,7 @@ class EchoWindowTest {
     private final Simulation simulation = new Simulation(1);
     private final Loop loop = simulation.observer().loops().getFirst();
     private final EchoWindow window = new EchoWindow(simulation.observer().clock(), this::echo);
-    private final FairQueue queue = new FairQueue(loop, simulation.observer().clock(), window, 0);
+    private final FairQueue queue = new FairQueue(loop, simulation.observer().clock(), window, new ByteBudget(0));
 
     private long roundTripNanos = MILLI;
     private boolean cutOff;

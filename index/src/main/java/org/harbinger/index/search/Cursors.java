@@ -38,7 +38,7 @@ final class Cursors {
         Refusal.require(
                 cursor.getQuery() == fingerprint(query),
                 "cursor",
-                "belongs to a query with another kind, area or range");
+                "belongs to a query with another kind, area, range or where");
         return cursor;
     }
 
@@ -74,7 +74,8 @@ final class Cursors {
     }
 
     private static int fingerprint(Query query) {
-        return Checksum.crc32c(PartCodec.encode(Query.of(query.kind(), query.area(), query.range(), Mode.RELIABLE))
+        return Checksum.crc32c(PartCodec.encode(Query.of(query.kind(), query.area(), query.range(), Mode.RELIABLE)
+                        .withWhere(query.where()))
                 .toByteArray());
     }
 }

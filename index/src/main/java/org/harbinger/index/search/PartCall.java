@@ -46,6 +46,7 @@ final class PartCall extends ReplicaCall<ShardPart> {
 
     @Override
     void read(ByteString reply, Attempt attempt) {
+        job.release(heapBytes(reply)); // Its round counts it from here on.
         ShardPart part = PartCodec.decode(Futures.parse(PartReply.parser(), reply), attempt.sentNanos());
         boolean unconfirmed = part.standing() == ShardPart.Standing.UNCONFIRMED;
         if (part.standing() == ShardPart.Standing.MISSING || (unconfirmed && wantsSecondOpinion())) {

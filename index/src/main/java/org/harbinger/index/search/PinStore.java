@@ -4,8 +4,13 @@ import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
@@ -21,38 +26,48 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the pins of listings over many shards, so that a cursor need only name them. Thread-safe.
  *
- * <p>They are named by their hash, so listings with no registration between them share one copy. Each page sends them
- * to the memory of a few servers, which forget the least recently used. If all have, the cursor has expired.
+ * <p>They are named by their hash, so an app's listings with no registration between them share one copy. Each page sends them
+ * to the memory of a few servers, which forget the least recently used of the app that has most. If all have, the cursor has expired.
  */
 final class PinStore {
     private static final int HASH_BYTES = 16;
     private static final int MOST_KEEPERS = 3;
-    private static final int ENTRY_BYTES = 128;
+    private static final int ENTRY_BYTES = 192;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private final Rpc rpc;
     private final long mostBytes;
     // Guarded by this.
-    private final LinkedHashMap<ByteString, ByteString> byHash = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<String, Kept> byApp = new TreeMap<>();
+    private final Map<ByteString, Kept> owners = new HashMap<>();
     private long bytes;
+
+    private static final class Kept {
+        final LinkedHashMap<ByteString, ByteString> byHash = new LinkedHashMap<>(16, 0.75f, true);
+        long bytes;
+    }
 
     PinStore(Rpc rpc, long mostBytes) {
         this.rpc = rpc;
         this.mostBytes = mostBytes;
-        rpc.register(Service.KEEP_PINS.number(), (_, pins) -> CompletableFuture.completedFuture(put(pins)));
+        rpc.register(
+                Service.KEEP_PINS.number(),
+                (_, pins) -> CompletableFuture.completedFuture(
+                        put(Futures.parse(Pins.parser(), pins).getApp(), pins)));
         rpc.register(Service.FIND_PINS.number(), (_, hash) -> CompletableFuture.completedFuture(get(hash)));
     }
 
     /** Has this server keep some pins, and the first of {@code others}. */
-    KeptPins keep(List<Pin> pins, List<String> others) {
-        ByteString encoded = Pins.newBuilder().addAllPins(pins).build().toByteString();
+    KeptPins keep(List<Pin> pins, String app, List<String> others) {
+        ByteString encoded =
+                Pins.newBuilder().addAllPins(pins).setApp(app).build().toByteString();
         List<String> keepers = Stream.concat(Stream.of(rpc.self()), others.stream())
                 .distinct()
                 .limit(MOST_KEEPERS)
                 .toList();
         keepers.stream().skip(1).forEach(keeper -> rpc.send(keeper, Service.KEEP_PINS.number(), encoded));
         return KeptPins.newBuilder()
-                .setHash(put(encoded))
+                .setHash(put(app, encoded))
                 .addAllKeepers(keepers)
                 .build();
     }
@@ -94,18 +109,29 @@ final class PinStore {
 
     /** Empty if they are not here. */
     private synchronized ByteString get(ByteString hash) {
-        return byHash.getOrDefault(hash, ByteString.EMPTY);
+        Kept owner = owners.get(hash);
+        return owner == null ? ByteString.EMPTY : owner.byHash.getOrDefault(hash, ByteString.EMPTY);
     }
 
-    private synchronized ByteString put(ByteString pins) {
+    private synchronized ByteString put(String app, ByteString pins) {
         ByteString hash = hashOf(pins);
-        if (byHash.putIfAbsent(hash, pins) == null) {
-            bytes += ENTRY_BYTES + pins.size();
+        Kept own = byApp.computeIfAbsent(app, _ -> new Kept());
+        if (own.byHash.putIfAbsent(hash, pins) == null) {
+            owners.put(hash, own);
+            count(own, ENTRY_BYTES + pins.size());
         }
         while (bytes > mostBytes) {
-            bytes -= ENTRY_BYTES + byHash.pollFirstEntry().getValue().size();
+            Kept largest = Collections.max(byApp.values(), Comparator.comparingLong(kept -> kept.bytes));
+            Map.Entry<ByteString, ByteString> oldest = largest.byHash.pollFirstEntry();
+            owners.remove(oldest.getKey());
+            count(largest, -(ENTRY_BYTES + oldest.getValue().size()));
         }
         return hash;
+    }
+
+    private void count(Kept owner, long more) {
+        owner.bytes += more;
+        bytes += more;
     }
 
     private static ByteString hashOf(ByteString pins) {

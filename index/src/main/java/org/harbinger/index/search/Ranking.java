@@ -51,13 +51,13 @@ final class Ranking {
 
     private void look(Consumer<List<ShardPart>> then) {
         if (!(query.area() instanceof Area.Circle circle)) {
-            gathering.fetchAll(query, Coordinator.rangesOf(query, topology), query.limit(), 1, then);
+            gathering.fetchAll(round(then), query, Coordinator.rangesOf(query, topology), query.limit(), 1);
             return;
         }
         ShardRange home = topology.shardAt(query.kind(), Cells.of(circle.lat(), circle.lon()));
         Round atHome = new Round(gathering, first -> {
             Query nearer = narrowed(circle, best(first));
-            Round around = new Round(gathering, then);
+            Round around = round(then);
             first.forEach(around::add);
             for (ShardRange range : Coordinator.rangesOf(nearer, topology)) {
                 if (range.group() != home.group()) {
@@ -70,6 +70,10 @@ final class Ranking {
         atHome.done();
     }
 
+    private Round round(Consumer<List<ShardPart>> then) {
+        return new Round(gathering, query.limit(), this::best, then);
+    }
+
     private Query narrowed(Area.Circle circle, Rows found) {
         int last = query.limit() - 1;
         if (found.size() <= last || tier(found, last) > 0) {
@@ -78,12 +82,13 @@ final class Ranking {
         return query.withArea(new Area.Circle(circle.lat(), circle.lon(), found.distanceMeters(last)));
     }
 
-    /** The first {@code limit} rows by rank, each id once. */
     private Rows best(List<ShardPart> parts) {
         Rows all = new Parts(parts).rows();
-        if (parts.size() == 1) {
-            return all;
-        }
+        return parts.size() == 1 ? all : best(all);
+    }
+
+    /** The first {@code limit} rows by rank, each id once. */
+    private Rows best(Rows all) {
         boolean byDistance = query.area() instanceof Area.Circle;
         Comparator<Integer> rank = Comparator.<Integer>comparingInt(row -> tier(all, row))
                 .thenComparingDouble(row -> byDistance ? all.distanceMeters(row) : -all.probability(row))

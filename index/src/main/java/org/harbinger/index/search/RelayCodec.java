@@ -2,6 +2,7 @@ package org.harbinger.index.search;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Projection;
@@ -39,6 +40,7 @@ final class RelayCodec {
                 .setTotals(PartCodec.totals(answer.counts(), answer.expectedMatches()))
                 .setRows(RowCodec.encode(answer.rows(), rejected, arrivedNanos))
                 .setComplete(answer.complete());
+        answer.countedUntilNanos().ifPresent(until -> reply.setCountedForNs(until - arrivedNanos));
         for (Area.Box box : answer.missing()) {
             reply.addAllMissing(List.of(box.west(), box.south(), box.east(), box.north()));
         }
@@ -59,7 +61,8 @@ final class RelayCodec {
                 reply.getComplete(),
                 missing,
                 reply.hasNextCursor() ? reply.getNextCursor() : null,
-                nowMillis);
+                nowMillis,
+                reply.hasCountedForNs() ? OptionalLong.of(askedNanos + reply.getCountedForNs()) : OptionalLong.empty());
     }
 
     static QueryReply encode(Refusal refusal) {

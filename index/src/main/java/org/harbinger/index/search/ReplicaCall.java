@@ -93,10 +93,14 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
 
     /** On the network's thread, so that replies cannot pile up before a busy loop. Decoding doubles their size. */
     private ByteString keep(ByteString reply) {
-        if (!job.hold(2L * reply.size())) {
+        if (!job.hold(heapBytes(reply))) {
             throw LocalParts.busy();
         }
         return reply;
+    }
+
+    static long heapBytes(ByteString reply) {
+        return 2L * reply.size();
     }
 
     private void lose(ClusterException failure, Attempt attempt) {

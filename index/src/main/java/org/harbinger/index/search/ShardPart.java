@@ -59,6 +59,24 @@ record ShardPart(
                 "");
     }
 
+    /** With other rows, which may be those of other parts. Over all of them, as many are listed or left as before. */
+    ShardPart withRows(Rows others) {
+        int left = rowsLeft + rows.size() - others.size();
+        return new ShardPart(
+                standing,
+                fromCell,
+                toCell,
+                change,
+                counts,
+                expectedMatches,
+                others,
+                left,
+                movers,
+                successors,
+                wants,
+                leader);
+    }
+
     boolean wantsReads() {
         return wants.getReadsCount() > 0;
     }
