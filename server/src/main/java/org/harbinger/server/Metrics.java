@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,8 +30,8 @@ import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.QualitySurvey;
 import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.server.http.HttpFront;
-import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Route;
+import org.harbinger.server.http.SharedBody;
 import org.jspecify.annotations.Nullable;
 
 /** One server's figures, for Prometheus. Thread-safe. No label holds anything that a client chose. */
@@ -44,6 +45,9 @@ final class Metrics implements HttpFront.Observer {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<Series, Timer> requests = new ConcurrentHashMap<>();
     private final List<Runnable> beforeScrape = new ArrayList<>();
+    private final AtomicLong scrapesBegun = new AtomicLong();
+    // Guarded by scrapesBegun.
+    private @Nullable SharedBody lastScrape;
 
     Metrics() {
         new JvmMemoryMetrics().bindTo(registry);
@@ -82,9 +86,18 @@ final class Metrics implements HttpFront.Observer {
                 .toList()));
     }
 
-    private byte[] scrape() {
-        beforeScrape.forEach(Runnable::run);
-        return registry.scrape().getBytes(StandardCharsets.UTF_8);
+    /** One runs at a time, and serves all who asked before it began, so no number of callers takes more than a core. */
+    private SharedBody scrape() {
+        long begunBefore = scrapesBegun.get();
+        synchronized (scrapesBegun) {
+            if (lastScrape == null || scrapesBegun.get() == begunBefore) {
+                lastScrape = null;
+                scrapesBegun.incrementAndGet();
+                beforeScrape.forEach(Runnable::run);
+                lastScrape = new SharedBody(registry.scrape().getBytes(StandardCharsets.UTF_8));
+            }
+            return lastScrape;
+        }
     }
 
     /** Of the shards that this server leads. To pool servers, weigh them by {@code queries} or {@code sensors}. */
@@ -152,6 +165,6 @@ final class Metrics implements HttpFront.Observer {
         return Route.of(
                 "GET /metrics",
                 Route.Access.ANYONE,
-                _ -> Reply.of("text/plain; version=0.0.4; charset=utf-8", scrape()));
+                request -> scrape().passing(request, "text/plain; version=0.0.4; charset=utf-8"));
     }
 }

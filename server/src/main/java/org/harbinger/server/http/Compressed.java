@@ -1,79 +1,56 @@
 package org.harbinger.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.harbinger.api.Refusal;
+import org.harbinger.wire.Format;
 
-/** A body that holds nothing that could expire, in gzip, a piece at a time. */
-final class Compressed implements Content {
-    private static final int LEAST_BYTES = 1024;
+/** Puts a body that holds nothing that could expire in gzip, all at once. Not for a loop to do. */
+final class Compressed {
+    /** Of a body of a kilobyte. */
+    private static final int LEAST_HEAP_BYTES = 2048;
 
-    private final Content plain;
-    private final ByteArrayOutputStream packed = new ByteArrayOutputStream();
-    private final GZIPOutputStream gzip;
+    private Compressed() {}
 
-    private Compressed(Content plain, ByteBuf firstPiece) throws IOException {
-        this.plain = plain;
-        this.gzip = new GZIPOutputStream(packed, 8 << 10, true) {
+    /** Refuses a header that cannot be read. */
+    static boolean isAccepted(HttpHeaders request) {
+        try {
+            return Format.weightIn(request.get(HttpHeaderNames.ACCEPT_ENCODING, ""), "gzip") > 0;
+        } catch (Refusal _) {
+            throw Refusal.invalid("Accept-Encoding", "has a weight that is not a number");
+        }
+    }
+
+    static Reply ifLong(Reply reply) {
+        if (reply.content().heapBytes() < LEAST_HEAP_BYTES
+                || reply.headers().contains(HttpHeaderNames.CONTENT_ENCODING)) {
+            return reply;
+        }
+        return new Reply(reply.status(), reply.headers(), Content.of(pack(reply.content())))
+                .with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
+    }
+
+    static byte[] pack(Content plain) {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try (GZIPOutputStream gzip = new GZIPOutputStream(packed, 8 << 10) {
             {
                 def.setLevel(Deflater.BEST_SPEED);
             }
-        };
-        pack(firstPiece);
-    }
-
-    /** What to send in place of the reply's content. It sets the reply's encoding. */
-    static Content ifLong(Reply reply, ByteBufAllocator allocator) {
-        ByteBuf first = reply.content().nextPiece(allocator);
-        try {
-            if (reply.content().isDone() && first.readableBytes() < LEAST_BYTES) {
-                return Content.of(ByteBufUtil.getBytes(first));
-            }
-            reply.with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
-            return new Compressed(reply.content(), first.retain());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } finally {
-            first.release();
-        }
-    }
-
-    @Override
-    public ByteBuf nextPiece(ByteBufAllocator allocator) {
-        try {
-            if (packed.size() == 0) {
-                pack(plain.nextPiece(allocator));
-            }
+        }) {
+            do {
+                ByteBuf piece = plain.nextPiece(UnpooledByteBufAllocator.DEFAULT);
+                piece.readBytes(gzip, piece.readableBytes()).release();
+            } while (!plain.isDone());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        ByteBuf piece = Unpooled.wrappedBuffer(packed.toByteArray());
-        packed.reset();
-        return piece;
-    }
-
-    private void pack(ByteBuf piece) throws IOException {
-        try {
-            piece.readBytes(gzip, piece.readableBytes());
-        } finally {
-            piece.release();
-        }
-        if (plain.isDone()) {
-            gzip.close();
-        } else {
-            gzip.flush();
-        }
-    }
-
-    @Override
-    public boolean isDone() {
-        return plain.isDone();
+        return packed.toByteArray();
     }
 }

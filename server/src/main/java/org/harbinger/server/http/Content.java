@@ -15,12 +15,22 @@ public interface Content {
     /** Whether the piece just made was the last. */
     boolean isDone();
 
-    /** The moment, by {@link System#nanoTime}, after which the last piece must not reach the reader. */
+    /** The moment, by {@link System#nanoTime}, after which the last piece must not reach the reader. A
+     * suspend brings it forward, so ask again before each decision. */
     default OptionalLong expiresNanos() {
         return OptionalLong.empty();
     }
 
+    /** The most memory that it holds until it has been sent, a piece included. */
+    default long heapBytes() {
+        return PIECE_BYTES;
+    }
+
     static Content of(byte[] bytes) {
+        return of(bytes, bytes.length + (long) Math.min(bytes.length, PIECE_BYTES));
+    }
+
+    static Content of(byte[] bytes, long heapBytes) {
         ByteBuf rest = Unpooled.wrappedBuffer(bytes);
         return new Content() {
             @Override
@@ -31,6 +41,11 @@ public interface Content {
             @Override
             public boolean isDone() {
                 return !rest.isReadable();
+            }
+
+            @Override
+            public long heapBytes() {
+                return heapBytes;
             }
         };
     }

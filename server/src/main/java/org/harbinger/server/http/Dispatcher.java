@@ -5,7 +5,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.harbinger.api.Refusal;
+import org.harbinger.index.map.ApiKey;
 
 /** Takes whole requests from the connections, and runs their handlers. A search queues for its loop in the index. */
 final class Dispatcher implements AutoCloseable {
@@ -13,11 +15,13 @@ final class Dispatcher implements AutoCloseable {
 
     private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
     private final Semaphore blockingSlots = new Semaphore(MAX_BLOCKING_REQUESTS);
+    /** Half of those that are not kept for the operator are kept for apps with keys. */
+    private final Semaphore keylessSlots = new Semaphore(MAX_BLOCKING_REQUESTS / 4);
 
-    /** Runs a request's handler if there is room, and replies on the connection's loop. */
-    void serve(Route route, Request request) {
+    /** Runs a request's handler if there is room, and hands over its reply on the connection's loop. */
+    void serve(Route route, Request request, Consumer<Reply> handled) {
         start(route, request)
-                .whenComplete((reply, failure) -> request.reply(failure == null ? reply : Reply.failure(failure)));
+                .whenComplete((reply, failure) -> handled.accept(failure == null ? reply : Reply.failure(failure)));
     }
 
     private CompletableFuture<Reply> start(Route route, Request request) {
@@ -35,19 +39,27 @@ final class Dispatcher implements AutoCloseable {
         // Half of the slots are kept for the operator.
         boolean crowded =
                 access != Route.Access.OPERATOR && blockingSlots.availablePermits() < MAX_BLOCKING_REQUESTS / 2;
-        if (crowded || !blockingSlots.tryAcquire()) {
-            throw overloaded();
+        int keylessTaken = request.caller().equals(ApiKey.ANONYMOUS) ? 1 : 0;
+        if (crowded || !keylessSlots.tryAcquire(keylessTaken)) {
+            throw Refusal.overloaded();
         }
-        return CompletableFuture.supplyAsync(() -> asReply(handler.handle(request)), workers)
-                .whenCompleteAsync((_, _) -> blockingSlots.release(), request.loop());
+        if (!blockingSlots.tryAcquire()) {
+            keylessSlots.release(keylessTaken);
+            throw Refusal.overloaded();
+        }
+        return CompletableFuture.supplyAsync(() -> replyOf(handler, request), workers)
+                .whenCompleteAsync(
+                        (_, _) -> {
+                            blockingSlots.release();
+                            keylessSlots.release(keylessTaken);
+                        },
+                        request.loop());
     }
 
-    private static Reply asReply(Object result) {
-        return result instanceof Reply reply ? reply : Reply.json(HttpResponseStatus.OK, result);
-    }
-
-    static Refusal overloaded() {
-        return Refusal.overloaded();
+    private static Reply replyOf(Route.Blocking handler, Request request) {
+        Object result = handler.handle(request);
+        Reply reply = result instanceof Reply made ? made : Reply.json(HttpResponseStatus.OK, result);
+        return Compressed.isAccepted(request.headers()) ? Compressed.ifLong(reply) : reply;
     }
 
     @Override

@@ -18,7 +18,7 @@ final class Door extends ChannelInboundHandlerAdapter {
     static final AttributeKey<Turn> TURN = AttributeKey.valueOf("turn");
 
     /** The longest that a client may take to send a request, body included, or to read a reply. */
-    private static final long CLIENT_PATIENCE_NANOS = 60_000_000_000L;
+    static final long CLIENT_PATIENCE_NANOS = 60_000_000_000L;
 
     private static final long CHECK_PERIOD_SECONDS = 5;
 

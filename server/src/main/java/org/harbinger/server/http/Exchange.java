@@ -1,14 +1,15 @@
 package org.harbinger.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Objects;
 import org.harbinger.api.Refusal;
-import org.harbinger.wire.Format;
+import org.harbinger.runtime.ByteBudget;
+import org.harbinger.runtime.FairQueue;
 import org.harbinger.wire.Parameters;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
@@ -16,28 +17,59 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request and its reply, in either version of HTTP, on their connection's loop: head, body, handler, reply.
  *
- * <p>A request is judged by its head, so a body is kept only for a caller who may send one.
+ * <p>A request is judged by its head, so a body is kept only for a caller who may send one. What it holds is charged to
+ * that caller until it is {@linkplain #finish finished} and its handler has returned.
  */
 abstract class Exchange {
+    /** The objects of a request, its stream and its reply. */
+    private static final int OWN_BYTES = 2 << 10;
+
+    /** A health check or a reply of up to this much goes on even if the budget has no room for it. */
+    private static final int LITTLE_BYTES = 5 << 10;
+
+    /** Beside its bytes, a part of a body is an array in a list. */
+    private static final int BODY_PART_BYTES = 32;
+
+    /** While its caller is short of memory, an exchange is cut once its client has done nothing for this long. */
+    private static final long SHORT_PATIENCE_NANOS = 1_000_000_000;
+
     private final HttpFront front;
     private final HttpLane lane;
     private final Turn turn;
-    private final HttpHeaders headers;
+    private final Footprint footprint;
     private final long arrivedNanos = System.nanoTime();
     private @Nullable Route route;
     /** Null unless the request was let in, and has no reply yet. */
     private @Nullable Request request;
 
-    private long bodyBytes;
-    private boolean handling;
-    private boolean over;
+    private String account = HttpFront.STRANGER;
+    private ByteBudget.Charge charge;
+    /** How much of the charge the footprint has been told of. */
+    private long toldBytes;
+    /** Null for a search, which has its own, and for writes, the operator's requests and health checks, which never wait. */
+    private FairQueue.@Nullable Job job;
 
-    Exchange(HttpFront front, HttpLane lane, Turn turn, HttpHeaders headers) {
+    private long bodyBytes;
+    /** The room that has been charged for the rest of the body. */
+    private long roomBytes;
+
+    private long clientsTurnFromNanos = arrivedNanos;
+    private long progressedNanos = arrivedNanos;
+    /** Whether its caller has run short of memory since then. */
+    private boolean lacking;
+
+    private boolean handling;
+    private boolean replied;
+    private boolean finished;
+
+    Exchange(HttpFront front, HttpLane lane, Turn turn, Footprint footprint) {
         this.front = front;
         this.lane = lane;
         this.turn = turn;
-        this.headers = headers;
+        this.footprint = footprint;
+        this.charge = lane.queue().budget().open(account, ByteBudget.Share.STRANGER);
         turn.progressed(arrivedNanos);
+        lane.opened(this);
     }
 
     /** Starts to send the one reply. */
@@ -46,8 +78,11 @@ abstract class Exchange {
     /** Making or sending the reply has thrown. */
     abstract void broke(RuntimeException cause);
 
+    /** Gives up on the client, which finishes this. */
+    abstract void cut();
+
     /** Gives the refusal of a request that is not let in. */
-    final @Nullable Reply open(HttpMethod method, String target, long declaredBytes) {
+    final @Nullable Reply open(HttpMethod method, String target, HttpHeaders headers, long declaredBytes) {
         try {
             Url url = Url.parse(target);
             Router.Match match = front.router().match(url);
@@ -56,23 +91,23 @@ abstract class Exchange {
                 return Cors.replyToOtherMethod(method, match);
             }
             String caller = front.guard().check(route.access(), headers);
+            chargeTo(caller, route.access());
             if (route.handler() instanceof Route.OnLoop handler && handler.turnsAway(caller, lane.loop())) {
                 return Reply.failure(Refusal.overloaded());
             }
-            if (!headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity").equals("identity")) {
+            if (!headers.getAll(HttpHeaderNames.CONTENT_ENCODING).stream().allMatch("identity"::equalsIgnoreCase)) {
                 return Reply.problem(
                         HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE, "send the body uncompressed", "Content-Encoding");
             }
-            if (!headers.get(HttpHeaderNames.TRANSFER_ENCODING, "chunked").equalsIgnoreCase("chunked")) {
-                return Reply.problem(
-                        HttpResponseStatus.NOT_IMPLEMENTED, "send the body uncompressed", "Transfer-Encoding");
-            }
+            // It may refuse, which must come before a write and not after.
+            var _ = Compressed.isAccepted(headers);
             requireBodyFits(route, declaredBytes);
-            Parameters parameters = url.parameters();
+            holdHead(route, OWN_BYTES + Heads.heapBytes(target, headers), declaredBytes);
             // Links to pages may carry anything.
-            if (route.access() != Route.Access.ANYONE || !route.parameters().isEmpty()) {
-                parameters.allowOnly(route.parameters());
-            }
+            boolean heeded =
+                    route.access() != Route.Access.ANYONE || !route.parameters().isEmpty();
+            Parameters parameters = (heeded ? url : new Url(url.path(), "")).parameters();
+            parameters.allowOnly(route.parameters());
             request =
                     new Request(caller, headers, parameters, match.pathValue(), this::reply, lane.loop(), arrivedNanos);
             return null;
@@ -81,14 +116,51 @@ abstract class Exchange {
         }
     }
 
+    private void chargeTo(String caller, Route.Access access) {
+        if (access != Route.Access.ANYONE) {
+            ByteBudget.Share share = access == Route.Access.APP ? ByteBudget.Share.SMALL : ByteBudget.Share.OPERATOR;
+            account = caller;
+            charge = charge.movedTo(caller, share);
+            footprint.usedBy(caller, access == Route.Access.APP ? ByteBudget.Share.CONNECTION : share);
+        }
+    }
+
+    /** A declared body is charged at once, so that of several which do not fit together, the first goes through. */
+    private void holdHead(Route taken, long headBytes, long declaredBytes) {
+        roomBytes = declaredBytes + declaredBytes / 16;
+        if (taken.isHealthCheck() && headBytes <= LITTLE_BYTES) {
+            if (!charge.add(headBytes)) {
+                lane.leftUncharged(this);
+            }
+        } else {
+            require(headBytes + roomBytes);
+        }
+    }
+
+    /** Charges for more, or refuses the request. Any thread. */
+    private void require(long bytes) {
+        if (charge.add(bytes)) {
+            return;
+        }
+        throw isOperators() && charge.bytes() + bytes > charge.mostBytes()
+                ? new Refusal(
+                        Refusal.Code.TOO_LARGE, "body", "body is too large for this server's heap; send it in parts")
+                : Refusal.overloaded();
+    }
+
     /** Takes a part of the body, or drops it if the request has been refused. */
     final void read(ByteBuf part) {
         int length = part.readableBytes();
         if (route != null && request != null && length > 0) {
             try {
-                requireBodyFits(route, bodyBytes + length);
-                front.reserveBodyBytes(length);
+                progressed();
                 bodyBytes += length;
+                requireBodyFits(route, bodyBytes);
+                roomBytes -= length + BODY_PART_BYTES;
+                if (roomBytes < 0) {
+                    require(-roomBytes);
+                    roomBytes = 0;
+                }
                 request.append(ByteBufUtil.getBytes(part));
             } catch (Refusal refusal) {
                 reply(Reply.failure(refusal));
@@ -98,32 +170,121 @@ abstract class Exchange {
 
     /** The request is whole. */
     final void dispatch() {
-        if (route != null && request != null) {
-            handling = true;
-            turn.handlingBegan();
-            front.dispatcher().serve(route, request);
+        Route taken = route;
+        Request whole = request;
+        if (taken == null || whole == null) {
+            return;
+        }
+        handling = true;
+        turn.handlingBegan();
+        if (taken.handler() instanceof Route.OnLoop
+                || isOperators()
+                || !taken.method().equals(HttpMethod.GET)) {
+            front.dispatcher().serve(taken, whole, this::handled);
+            return;
+        }
+        Runnable refuse = () -> handled(Reply.failure(Refusal.overloaded()));
+        job = lane.queue().admit(account, false);
+        if (job == null) {
+            refuse.run();
+        } else {
+            inTurn(() -> front.dispatcher().serve(taken, whole, reply -> inTurn(() -> handled(reply), refuse)), refuse);
+        }
+    }
+
+    /** Whether each piece of the reply waits {@link #inTurn}. */
+    final boolean takesTurns() {
+        return job != null && !job.isClosed();
+    }
+
+    /** Runs some work when the loop's queue gets to it, unless the exchange has been finished by then. */
+    final void inTurn(Runnable work) {
+        inTurn(work, () -> {});
+    }
+
+    private void inTurn(Runnable work, Runnable dropped) {
+        Objects.requireNonNull(job).queue(new FairQueue.Step() {
+            @Override
+            public void run() {
+                work.run();
+            }
+
+            @Override
+            public void drop() {
+                dropped.run();
+            }
+
+            @Override
+            public void threw(RuntimeException bug) {
+                broke(bug);
+            }
+        });
+    }
+
+    private void handled(Reply reply) {
+        handling = false;
+        turn.handlingEnded();
+        if (finished) {
+            charge.close();
+        } else {
+            reply(reply);
         }
     }
 
     /** Does nothing after the first reply, or once the client has left. */
-    final void reply(Reply reply) {
-        if (over) {
+    final void reply(Reply made) {
+        if (replied || finished) {
             return;
         }
-        end();
-        if (route != null && route.access() == Route.Access.APP) {
-            Cors.allowAnyOrigin(reply);
-        }
+        replied = true;
+        request = null;
+        progressed();
+        clientsTurnFromNanos = progressedNanos;
         try {
-            // A search compresses its own answer, before its last look at the clock.
-            boolean compressing = route != null
-                    && route.handler() instanceof Route.Blocking
-                    && Format.weightIn(headers.get(HttpHeaderNames.ACCEPT_ENCODING, ""), "gzip") > 0;
-            Content content = compressing ? Compressed.ifLong(reply, ByteBufAllocator.DEFAULT) : reply.content();
-            transmit(reply.status(), reply.headers(), content);
+            Reply reply = hold(made);
+            if (route != null && route.access() == Route.Access.APP) {
+                Cors.allowAnyOrigin(reply);
+            }
+            transmit(reply.status(), reply.headers(), reply.content());
         } catch (RuntimeException e) {
             broke(e);
         }
+    }
+
+    /** Charges for a reply in place of its request, and gives it, or else a refusal if there is no room for it. */
+    private Reply hold(Reply reply) {
+        long bytes = OWN_BYTES + reply.content().heapBytes();
+        toldBytes = bytes;
+        Reply held = reply;
+        if (!charge.add(bytes - charge.bytes())) {
+            if (bytes > LITTLE_BYTES && isOperators() && !account.equals(HttpFront.STRANGER)) {
+                // It may tell of a write that has been made.
+                charge.force(bytes - charge.bytes());
+            } else {
+                held = bytes > LITTLE_BYTES ? Reply.failure(Refusal.overloaded()) : reply;
+                toldBytes = LITTLE_BYTES;
+                lane.leftUncharged(this);
+            }
+        }
+        footprint.exchangeGrew(toldBytes);
+        return held;
+    }
+
+    private boolean isOperators() {
+        return route != null && route.access() == Route.Access.OPERATOR;
+    }
+
+    /** The client has sent more of the request, or taken more of the reply. */
+    final void progressed() {
+        progressedNanos = System.nanoTime();
+        lacking = false;
+    }
+
+    final boolean isOverdue(long nowNanos) {
+        lacking |= charge.callerRanShort() && !isOperators();
+        return !handling
+                && (nowNanos - clientsTurnFromNanos >= Door.CLIENT_PATIENCE_NANOS
+                        || (lacking && nowNanos - progressedNanos >= SHORT_PATIENCE_NANOS));
     }
 
     /** The socket has taken the whole reply. */
@@ -133,24 +294,24 @@ abstract class Exchange {
         front.observer().served(route, status.code(), nowNanos - arrivedNanos);
     }
 
-    final void clientLeft() {
+    /** All has been read and sent, or else the client has left. */
+    final void finish() {
+        if (finished) {
+            return;
+        }
+        finished = true;
+        lane.finished(this);
+        footprint.exchangeGrew(-toldBytes);
+        if (job != null) {
+            job.close();
+        }
+        if (!handling) {
+            charge.close();
+        }
         Request left = request;
-        end();
+        request = null;
         if (left != null) {
             left.abandon();
-        }
-    }
-
-    private void end() {
-        over = true;
-        request = null;
-        if (bodyBytes > 0) {
-            front.releaseBodyBytes(bodyBytes);
-            bodyBytes = 0;
-        }
-        if (handling) {
-            handling = false;
-            turn.handlingEnded();
         }
     }
 

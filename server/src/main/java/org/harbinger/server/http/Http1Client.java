@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
 
     private final HttpFront front;
     private final Turn turn;
+    private final Footprint footprint;
     /** Requests sent ahead of their turn. Reading stops while there are any, so this holds one read's worth. */
     private final Deque<HttpObject> early = new ArrayDeque<>(1);
 
@@ -39,7 +41,8 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
     private @Nullable Current current;
     private @Nullable Transfer transfer;
 
-    Http1Client(HttpFront front, Turn turn) {
+    Http1Client(HttpFront front, Turn turn, Footprint footprint) {
+        this.footprint = footprint;
         this.front = front;
         this.lane = front.reserve();
         this.turn = turn;
@@ -49,7 +52,7 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
     public void handlerAdded(ChannelHandlerContext context) {
         context.channel().closeFuture().addListener(_ -> {
             if (current != null) {
-                current.clientLeft();
+                current.finish();
             }
         });
     }
@@ -84,7 +87,7 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
                     transfer = null;
                 }
                 current = new Current(context, head);
-                current.begin();
+                current.begin(head);
             }
             if (current != null && part.decoderResult().isFailure()) {
                 current.refuseMalformed(part.decoderResult().cause());
@@ -134,30 +137,34 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
     /** One request and its reply. It ends when the first is fully read and the second fully sent, in either order. */
     private final class Current extends Exchange {
         private final ChannelHandlerContext context;
-        private final HttpRequest head;
+        private final boolean http11;
         private boolean keepAlive;
         /** Whether the client may still be sending bytes that will never be parsed. */
         private boolean abandoned;
 
         private boolean fullyRead;
         private boolean fullySent;
+        private boolean ended;
 
         Current(ChannelHandlerContext context, HttpRequest head) {
-            super(front, lane, turn, head.headers());
+            super(front, lane, turn, footprint);
             this.context = context;
-            this.head = head;
-            this.keepAlive = HttpUtil.isKeepAlive(head) && isHttp11();
+            this.http11 = head.protocolVersion().equals(HttpVersion.HTTP_1_1);
+            this.keepAlive = HttpUtil.isKeepAlive(head) && http11;
         }
 
-        private boolean isHttp11() {
-            return head.protocolVersion().equals(HttpVersion.HTTP_1_1);
-        }
-
-        void begin() {
+        void begin(HttpRequest head) {
             if (head.decoderResult().isFailure()) {
                 return;
             }
-            Reply refusal = open(head.method(), head.uri(), HttpUtil.getContentLength(head, 0L));
+            List<String> codings = head.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING);
+            if (!codings.isEmpty() && !String.join(",", codings).equalsIgnoreCase("chunked")) {
+                abandon(); // Nobody knows where its body ends.
+                reply(Reply.problem(
+                        HttpResponseStatus.NOT_IMPLEMENTED, "send the body uncompressed", "Transfer-Encoding"));
+                return;
+            }
+            Reply refusal = open(head.method(), head.uri(), head.headers(), HttpUtil.getContentLength(head, 0L));
             boolean waitsToSend = HttpUtil.is100ContinueExpected(head);
             if (refusal != null) {
                 if (waitsToSend) { // The client may now send its body, or not.
@@ -177,21 +184,25 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
 
         void refuseMalformed(Throwable cause) {
             abandon();
-            HttpResponseStatus status = switch (cause) {
-                case TooLongHttpLineException _ -> HttpResponseStatus.REQUEST_URI_TOO_LONG;
-                case TooLongHttpHeaderException _ -> HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE;
-                default -> HttpResponseStatus.BAD_REQUEST;
-            };
             endIfDone();
-            reply(Reply.problem(status, "the request is not valid HTTP, or its address or headers are too long", null));
+            reply(
+                    switch (cause) {
+                        case TooLongHttpLineException _ -> Heads.tooLong(HttpResponseStatus.REQUEST_URI_TOO_LONG);
+                        case TooLongHttpHeaderException _ ->
+                            Heads.tooLong(HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE);
+                        default -> Reply.problem(HttpResponseStatus.BAD_REQUEST, "the request is not valid HTTP", null);
+                    });
         }
 
         void take(HttpContent content) {
             read(content.content());
             if (content instanceof LastHttpContent) {
                 fullyRead = true;
-                endIfDone();
+                if (early.isEmpty()) {
+                    footprint.caughtUp();
+                }
                 dispatch();
+                endIfDone();
             }
         }
 
@@ -201,18 +212,23 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
             if (!keepAlive) {
                 headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
             }
-            transfer = new Transfer(context, lane, content, () -> {
+            transfer = new Transfer(context, lane, this, content, () -> {
                 sent(status);
                 fullySent = true;
                 forgetTransferUnlessItMayExpire();
                 endIfDone();
             });
-            transfer.start(status, headers, isHttp11());
+            transfer.start(status, headers, http11);
         }
 
         @Override
         void broke(RuntimeException cause) {
             exceptionCaught(context, cause);
+        }
+
+        @Override
+        void cut() {
+            Transfer.cut(context.channel());
         }
 
         /** An idle connection would otherwise keep its last answer on the heap. */
@@ -223,9 +239,11 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
         }
 
         private void endIfDone() {
-            if (!fullyRead || !fullySent) {
+            if (!fullyRead || !fullySent || ended) {
                 return;
             }
+            ended = true;
+            finish();
             if (abandoned && context.channel() instanceof DuplexChannel socket) {
                 socket.shutdownOutput(); // Closing over unread bytes would reset the connection, and lose the reply.
                 lane.loop().schedule(LINGER_NANOS, context::close);

@@ -46,6 +46,7 @@ final class Http2Client extends Http2ConnectionHandler {
     private final HttpFront front;
     private final HttpLane lane;
     private final Turn turn;
+    private final Footprint footprint;
     private final Http2Connection.PropertyKey exchangeKey = connection().newKey();
     private @Nullable Http2Replies replies;
 
@@ -55,8 +56,10 @@ final class Http2Client extends Http2ConnectionHandler {
             Http2Settings settings,
             HttpFront front,
             HttpLane lane,
-            Turn turn) {
+            Turn turn,
+            Footprint footprint) {
         super(decoder, encoder, settings);
+        this.footprint = footprint;
         this.front = front;
         this.lane = lane;
         this.turn = turn;
@@ -65,12 +68,12 @@ final class Http2Client extends Http2ConnectionHandler {
         connection().addListener(frames);
     }
 
-    static Http2Client create(HttpFront front, HttpLane lane, Turn turn) {
+    static Http2Client create(HttpFront front, HttpLane lane, Turn turn, Footprint footprint) {
         final class Builder extends AbstractHttp2ConnectionHandlerBuilder<Http2Client, Builder> {
             @Override
             protected Http2Client build(
                     Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
-                return new Http2Client(decoder, encoder, settings, front, lane, turn);
+                return new Http2Client(decoder, encoder, settings, front, lane, turn, footprint);
             }
 
             Http2Client finish() {
@@ -82,7 +85,7 @@ final class Http2Client extends Http2ConnectionHandler {
                 return connection(connection)
                         .initialSettings(new Http2Settings()
                                 .maxConcurrentStreams(MAX_STREAMS)
-                                .maxHeaderListSize(Versions.MAX_LINE_BYTES + Versions.MAX_HEADER_BYTES)
+                                .maxHeaderListSize(Heads.MAX_LINE_BYTES + Heads.MAX_HEADER_BYTES)
                                 .initialWindowSize(BODY_WINDOW_BYTES))
                         .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_A_SECOND, 1)
                         .encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_A_SECOND, 1)
@@ -142,6 +145,7 @@ final class Http2Client extends Http2ConnectionHandler {
                 int padding,
                 boolean last)
                 throws Http2Exception {
+            footprint.caughtUp();
             Http2Stream stream = connection().stream(id);
             StreamExchange exchange = stream.getProperty(exchangeKey);
             if (exchange == null) {
@@ -169,10 +173,13 @@ final class Http2Client extends Http2ConnectionHandler {
             if (head.authority() != null) {
                 headers.set(HttpHeaderNames.HOST, head.authority());
             }
-            StreamExchange exchange = new StreamExchange(context, stream, method, headers);
+            StreamExchange exchange = new StreamExchange(context, stream, method);
             stream.setProperty(exchangeKey, exchange);
-            Reply refusal =
-                    exchange.open(method, String.valueOf(head.path()), head.getLong(HttpHeaderNames.CONTENT_LENGTH, 0));
+            String target = String.valueOf(head.path());
+            Reply refusal = Heads.refusalOf(target, headers);
+            if (refusal == null) {
+                refusal = exchange.open(method, target, headers, head.getLong(HttpHeaderNames.CONTENT_LENGTH, 0));
+            }
             if (refusal != null) {
                 exchange.reply(refusal);
             }
@@ -195,7 +202,7 @@ final class Http2Client extends Http2ConnectionHandler {
         public void onStreamClosed(Http2Stream stream) {
             StreamExchange exchange = stream.getProperty(exchangeKey);
             if (exchange != null) {
-                exchange.clientLeft();
+                exchange.streamClosed();
             }
         }
     }
@@ -204,9 +211,10 @@ final class Http2Client extends Http2ConnectionHandler {
         private final ChannelHandlerContext context;
         private final Http2Stream stream;
         private final HttpMethod method;
+        private Http2Replies.@Nullable Outgoing outgoing;
 
-        StreamExchange(ChannelHandlerContext context, Http2Stream stream, HttpMethod method, HttpHeaders headers) {
-            super(front, lane, turn, headers);
+        StreamExchange(ChannelHandlerContext context, Http2Stream stream, HttpMethod method) {
+            super(front, lane, turn, footprint);
             this.context = context;
             this.stream = stream;
             this.method = method;
@@ -219,8 +227,9 @@ final class Http2Client extends Http2ConnectionHandler {
                     .iteratorCharSequence()
                     .forEachRemaining(
                             header -> head.add(AsciiString.of(header.getKey()).toLowerCase(), header.getValue()));
-            Objects.requireNonNull(replies)
+            outgoing = Objects.requireNonNull(replies)
                     .send(
+                            this,
                             stream,
                             head,
                             method.equals(HttpMethod.HEAD) ? Content.of(new byte[0]) : content,
@@ -228,6 +237,18 @@ final class Http2Client extends Http2ConnectionHandler {
             if (front.isDraining() && !connection().goAwaySent()) {
                 context.channel().close();
             }
+        }
+
+        @Override
+        void cut() {
+            Objects.requireNonNull(replies).cut(stream);
+        }
+
+        void streamClosed() {
+            if (outgoing != null) {
+                outgoing.forget();
+            }
+            finish();
         }
 
         @Override

@@ -7,11 +7,10 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Stream;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,7 @@ final class Http2Replies {
     private final ChannelHandlerContext context;
     private final HttpLane lane;
     private final Loop loop;
-    private final Deque<Outgoing> waiting = new ArrayDeque<>();
+    private final SequencedSet<Outgoing> waiting = new LinkedHashSet<>();
     private final List<Outgoing> expiring = new ArrayList<>();
     private final Set<Outgoing> unsent = new LinkedHashSet<>();
     private int unsentBytes;
@@ -54,21 +53,26 @@ final class Http2Replies {
     }
 
     /** {@code whenSent} runs once the socket has taken everything; never, if the stream or the connection breaks. */
-    void send(Http2Stream stream, Http2Headers head, Content content, Runnable whenSent) {
-        Outgoing reply = new Outgoing(stream, head, content, whenSent);
-        if (waiting.isEmpty() && hasRoom()) {
-            reply.writePiece();
-        } else if (lane.mayWait()) {
-            await(reply);
-        } else {
-            reply.reset(Http2Error.ENHANCE_YOUR_CALM);
-        }
-        wantTurn();
+    Outgoing send(Exchange exchange, Http2Stream stream, Http2Headers head, Content content, Runnable whenSent) {
+        Outgoing reply = new Outgoing(exchange, stream, head, content, whenSent);
+        reply.goOn();
+        return reply;
     }
 
-    private void await(Outgoing reply) {
-        waiting.add(reply);
-        lane.countWaiting(1);
+    /** Ends a stream whose client takes too long. If the client is not even reading its socket, it ends them all. */
+    void cut(Http2Stream stream) {
+        context.channel().flush();
+        if (Footprint.unsentBytes(context) > 0) {
+            Transfer.cut(context.channel());
+        } else {
+            reset(stream);
+            wantTurn();
+        }
+    }
+
+    private void reset(Http2Stream stream) {
+        codec.resetStream(context, stream.id(), Http2Error.CANCEL.code(), context.newPromise());
+        stream.close(); // Drops what flow control holds now, and not once the reset has been written.
     }
 
     private boolean hasRoom() {
@@ -89,8 +93,7 @@ final class Http2Replies {
         turnDue = false;
         try {
             while (!waiting.isEmpty() && (!context.channel().isOpen() || hasRoom())) {
-                lane.countWaiting(-1);
-                waiting.remove().writePiece();
+                waiting.removeFirst().writePiece();
             }
             context.channel().flush();
         } catch (RuntimeException e) {
@@ -115,7 +118,7 @@ final class Http2Replies {
     void dropExpired() {
         long nowNanos = expiring.isEmpty() ? 0 : System.nanoTime();
         for (int i = expiring.size() - 1; i >= 0; i = Math.min(i, expiring.size()) - 1) {
-            if (expiring.get(i).expiresNanos - nowNanos <= EXPIRY_CHECK_NANOS) {
+            if (expiring.get(i).expiresNanos() - nowNanos <= EXPIRY_CHECK_NANOS) {
                 expiring.remove(i).expire();
             }
         }
@@ -131,25 +134,56 @@ final class Http2Replies {
         }
     }
 
-    private final class Outgoing implements HttpLane.Blocked {
+    final class Outgoing implements HttpLane.Blocked {
+        private final Exchange exchange;
         private final Http2Stream stream;
         private final Content content;
         private final Runnable whenSent;
         private @Nullable Http2Headers head;
-        private long expiresNanos;
         private int pieceBytes;
 
-        Outgoing(Http2Stream stream, Http2Headers head, Content content, Runnable whenSent) {
+        private Outgoing(Exchange exchange, Http2Stream stream, Http2Headers head, Content content, Runnable whenSent) {
+            this.exchange = exchange;
             this.stream = stream;
             this.head = head;
             this.content = content;
             this.whenSent = whenSent;
         }
 
-        void writePiece() {
-            if (!stream.state().localSideOpen()
-                    || stream.isResetSent()
-                    || !context.channel().isOpen()) {
+        private boolean isWanted() {
+            return stream.state().localSideOpen()
+                    && !stream.isResetSent()
+                    && context.channel().isOpen();
+        }
+
+        /** Writes the next piece if nothing is in its way, and otherwise waits for room. */
+        private void goOn() {
+            if (waiting.isEmpty() && hasRoom()) {
+                writePiece();
+                wantTurn();
+            } else {
+                await();
+            }
+        }
+
+        private void await() {
+            if (isWanted()) {
+                waiting.add(this);
+                wantTurn();
+            }
+        }
+
+        /** Its stream has closed. */
+        void forget() {
+            waiting.remove(this);
+        }
+
+        private long expiresNanos() {
+            return content.expiresNanos().orElseThrow();
+        }
+
+        private void writePiece() {
+            if (!isWanted()) {
                 return;
             }
             ByteBuf piece = content.nextPiece(context.alloc());
@@ -157,7 +191,6 @@ final class Http2Replies {
             boolean last = content.isDone();
             boolean mayExpire = last && content.expiresNanos().isPresent();
             if (mayExpire) {
-                expiresNanos = content.expiresNanos().getAsLong();
                 expiring.add(this);
             }
             if (head != null) {
@@ -175,20 +208,20 @@ final class Http2Replies {
                         if (mayExpire) {
                             expiring.remove(this);
                         }
+                        exchange.progressed();
                         if (done.isSuccess() && last) {
                             whenSent.run();
+                        } else if (done.isSuccess() && exchange.takesTurns()) {
+                            exchange.inTurn(this::goOn);
                         } else if (done.isSuccess()) {
                             // Unlike a plain task, a timer lets the loop read its sockets first.
-                            loop.schedule(0, () -> {
-                                await(this);
-                                wantTurn();
-                            });
+                            loop.schedule(0, this::await);
                         }
                         if (!waiting.isEmpty()) {
                             wantTurn();
                         }
                     });
-            if (mayExpire && expiresNanos - System.nanoTime() < URGENT_NANOS) {
+            if (mayExpire && expiresNanos() - System.nanoTime() < URGENT_NANOS) {
                 context.channel().flush();
             }
         }
@@ -214,15 +247,10 @@ final class Http2Replies {
 
         void expire() {
             if (codec.encoder().flowController().hasFlowControlled(stream)) {
-                reset(Http2Error.CANCEL);
-                stream.close(); // Drops what flow control holds now, and not once the reset has been written.
+                reset(stream);
             } else {
                 Transfer.cut(context.channel());
             }
-        }
-
-        void reset(Http2Error why) {
-            codec.resetStream(context, stream.id(), why.code(), context.newPromise());
         }
     }
 }

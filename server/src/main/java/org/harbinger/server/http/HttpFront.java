@@ -28,14 +28,18 @@ import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
+import org.harbinger.runtime.ByteBudget;
+import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.NettyLoop;
 import org.harbinger.runtime.NettyTransport;
 import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.Uplink;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,9 +56,16 @@ public final class HttpFront implements AutoCloseable {
     /** An event for a connection's pipeline. */
     static final Object CLOSE_IF_IDLE = new Object();
 
+    /** The caller of what needs no key and has no quota, and of whatever is refused at the door. */
+    static final String STRANGER = "(stranger)";
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpFront.class);
     private static final int MAX_CONNECTIONS = 50_000;
-    private static final long MAX_BODY_BYTES_HELD = 256 << 20;
+    /** Connections may take this part of the heap between them, beside what they are charged for. */
+    private static final int CONNECTIONS_HEAP_PART = 8;
+
+    private static final int CONNECTION_BYTES = 2 * Footprint.FREE_BYTES;
+    private static final int TLS_CONNECTION_BYTES = 32 << 10;
     /** Left to itself the kernel would take a whole page, and hide a slow reader. */
     private static final int SEND_BUFFER_BYTES = 192 << 10;
 
@@ -83,11 +94,19 @@ public final class HttpFront implements AutoCloseable {
     private final ExecutorService handshakes;
 
     private final Dispatcher dispatcher = new Dispatcher();
-    private final AtomicLong bodyBytesHeld = new AtomicLong();
+    private final ByteBudget budget;
 
     private volatile boolean draining;
 
+    /** For routes that have no queues of their own. */
     public HttpFront(RealHost host, List<Route> routes, Guard guard, Observer observer) {
+        this(host, queuesOn(host, ByteBudget.ofHeap(host.heapBytes())), routes, guard, observer);
+    }
+
+    /** {@code queues} gives that of each loop for queries. They must share one budget. */
+    public HttpFront(
+            RealHost host, Function<Loop, FairQueue> queues, List<Route> routes, Guard guard, Observer observer) {
+        this.budget = queues.apply(host.queryLoops().getFirst()).budget();
         this.host = host;
         this.router = new Router(routes);
         this.guard = guard;
@@ -95,13 +114,19 @@ public final class HttpFront implements AutoCloseable {
         this.handshakes = Executors.newFixedThreadPool(
                 Math.ceilDiv(host.queryLoops().size(), 2),
                 new DefaultThreadFactory("https-handshake", true, Thread.MIN_PRIORITY + 1));
-        this.reserve = new HttpLane(new NettyLoop(reserveLoop.next(), host::halt));
-        host.queryLoops().forEach(loop -> lanes.put(loop, new HttpLane(loop)));
+        this.reserve = new HttpLane(queuesOn(host, budget).apply(new NettyLoop(reserveLoop.next(), host::halt)));
+        host.queryLoops().forEach(loop -> lanes.put(loop, new HttpLane(queues.apply(loop))));
+    }
+
+    static Function<Loop, FairQueue> queuesOn(RealHost host, ByteBudget budget) {
+        return loop -> new FairQueue(loop, host.clock(), Uplink.ENDLESS, budget);
     }
 
     /** Starts to serve, over TLS unless {@code tls} is null, and returns the port. */
     public int listen(HostPort address, @Nullable SslContext tls) throws IOException {
-        return listen(address, tls, connectionLimit());
+        long fitInHeap =
+                host.heapBytes() / CONNECTIONS_HEAP_PART / (tls == null ? CONNECTION_BYTES : TLS_CONNECTION_BYTES);
+        return listen(address, tls, (int) Math.min(fitInHeap, connectionLimit()));
     }
 
     /** Clients may take three quarters of the process's descriptors. The rest are for the log, snapshots and peers. */
@@ -138,7 +163,7 @@ public final class HttpFront implements AutoCloseable {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
         }
-        channel.pipeline().addLast(new Versions(this));
+        channel.pipeline().addLast(new Footprint(budget), new Versions(this));
     }
 
     HttpLane reserve() {
@@ -152,7 +177,7 @@ public final class HttpFront implements AutoCloseable {
                 guard.check(route.access(), head.headers());
                 return true;
             }
-            return route != null && route.access() == Route.Access.ANYONE && route.handler() instanceof Route.OnLoop;
+            return route != null && route.isHealthCheck();
         } catch (Refusal refused) {
             return false;
         }
@@ -173,17 +198,6 @@ public final class HttpFront implements AutoCloseable {
                         }
                     }
                 }));
-    }
-
-    void reserveBodyBytes(long bytes) {
-        if (bodyBytesHeld.addAndGet(bytes) > MAX_BODY_BYTES_HELD) {
-            releaseBodyBytes(bytes);
-            throw Dispatcher.overloaded();
-        }
-    }
-
-    void releaseBodyBytes(long bytes) {
-        bodyBytesHeld.addAndGet(-bytes);
     }
 
     /** Clients drop connections and fail handshakes all day. Anything else is worth a line. */
@@ -211,6 +225,17 @@ public final class HttpFront implements AutoCloseable {
 
     public int connections() {
         return channels.size();
+    }
+
+    /** What requests and replies hold of the budget. */
+    public long heldBytes() {
+        return budget.heldBytes();
+    }
+
+    /** Has every loop cut the exchanges that are overdue at a moment, as each does by itself every so often. */
+    void cutOverdue(long nowNanos) {
+        Stream.concat(Stream.of(reserve), lanes.values().stream())
+                .forEach(lane -> lane.loop().execute(() -> lane.cutOverdue(nowNanos)));
     }
 
     /** How far behind the slowest loop is. */

@@ -1,6 +1,8 @@
 package org.harbinger.server.http;
 
 import java.util.LinkedHashSet;
+import java.util.Set;
+import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
 
 /** What the connections of one event loop share. Not thread-safe. */
@@ -11,9 +13,10 @@ final class HttpLane {
     /** So does each of these. With no bound, a burst of large answers would all be half sent at once. */
     private static final int MAX_YIELDING_TRANSFERS = 16;
 
-    /** And so does each reply that waits for room on an HTTP/2 connection. */
-    private static final int MAX_WAITING_REPLIES = 1024;
+    /** Refusals and health checks that the budget had no room for. Each holds little, and most leave at once. */
+    private static final int MAX_UNCHARGED_EXCHANGES = 2048;
 
+    private static final long SWEEP_PERIOD_NANOS = 250_000_000;
     private static final long LAG_PERIOD_NANOS = 100_000_000;
 
     /** A reply that waits for its reader. */
@@ -22,14 +25,18 @@ final class HttpLane {
     }
 
     private final Loop loop;
+    private final FairQueue queue;
+    private final Set<Exchange> exchanges = new LinkedHashSet<>();
+    private final LinkedHashSet<Exchange> uncharged = new LinkedHashSet<>();
     private final LinkedHashSet<Blocked> blocked = new LinkedHashSet<>();
     private int yielding;
-    private int waiting;
     private long tickedNanos = System.nanoTime();
     private volatile long lagNanos;
 
-    HttpLane(Loop loop) {
-        this.loop = loop;
+    HttpLane(FairQueue queue) {
+        this.queue = queue;
+        this.loop = queue.loop();
+        loop.repeat(SWEEP_PERIOD_NANOS, () -> cutOverdue(System.nanoTime()));
         loop.repeat(LAG_PERIOD_NANOS, () -> {
             long nowNanos = System.nanoTime();
             lagNanos = Math.max(0, nowNanos - tickedNanos - LAG_PERIOD_NANOS);
@@ -39,6 +46,34 @@ final class HttpLane {
 
     Loop loop() {
         return loop;
+    }
+
+    FairQueue queue() {
+        return queue;
+    }
+
+    void opened(Exchange exchange) {
+        exchanges.add(exchange);
+    }
+
+    /** If too many exchanges are charged to nobody, the oldest is cut. */
+    void leftUncharged(Exchange exchange) {
+        uncharged.add(exchange);
+        if (uncharged.size() > MAX_UNCHARGED_EXCHANGES) {
+            uncharged.removeFirst().cut();
+        }
+    }
+
+    void finished(Exchange exchange) {
+        exchanges.remove(exchange);
+        uncharged.remove(exchange);
+    }
+
+    void cutOverdue(long nowNanos) {
+        exchanges.stream()
+                .filter(exchange -> exchange.isOverdue(nowNanos))
+                .toList()
+                .forEach(Exchange::cut);
     }
 
     /** How late the loop's last timer was. Any thread may ask. */
@@ -57,14 +92,6 @@ final class HttpLane {
 
     void resumed() {
         yielding--;
-    }
-
-    boolean mayWait() {
-        return waiting < MAX_WAITING_REPLIES;
-    }
-
-    void countWaiting(int more) {
-        waiting += more;
     }
 
     /** Notes that a reader's socket or window is full. If too many are, the one that has been full for longest is cut. */

@@ -57,6 +57,11 @@ public record Route(
         return new Route(HttpMethod.valueOf(words[0]), words[1], access, List.of(), maxBodyBytes, handler);
     }
 
+    /** Such a request costs next to nothing, and is served whatever the load. */
+    boolean isHealthCheck() {
+        return access == Access.ANYONE && handler instanceof OnLoop;
+    }
+
     public Route taking(String... names) {
         return new Route(method, path, access, List.of(names), maxBodyBytes, handler);
     }

@@ -33,7 +33,11 @@ final class Transfer implements HttpLane.Blocked {
     /** A reader that has kept the socket full for this long in all is slow. */
     private static final long SLOW_NANOS = 250_000_000;
 
+    /** A timer stands still while the machine is suspended, so the content is asked again this often. */
+    private static final long EXPIRY_CHECK_NANOS = 20_000_000;
+
     private final ChannelHandlerContext context;
+    private final Exchange exchange;
     private final HttpLane lane;
     private final Content content;
     private final Runnable whenSent;
@@ -41,7 +45,8 @@ final class Transfer implements HttpLane.Blocked {
     private @Nullable Cancellable expiry;
 
     /** {@code whenSent} runs once the socket has taken everything; never, if the connection breaks. */
-    Transfer(ChannelHandlerContext context, HttpLane lane, Content content, Runnable whenSent) {
+    Transfer(ChannelHandlerContext context, HttpLane lane, Exchange exchange, Content content, Runnable whenSent) {
+        this.exchange = exchange;
         this.context = context;
         this.lane = lane;
         this.content = content;
@@ -72,9 +77,9 @@ final class Transfer implements HttpLane.Blocked {
         ChannelFuture written = context.writeAndFlush(message);
         boolean taken = written.isDone();
         if (content.isDone() && (!taken || isSlow())) {
-            content.expiresNanos().ifPresent(at -> expiry = lane.loop().schedule(at - System.nanoTime(), this::cut));
+            content.expiresNanos().ifPresent(this::watchExpiry);
         }
-        if (written.isSuccess() && !content.isDone() && lane.isCrowded()) {
+        if (written.isSuccess() && !content.isDone() && lane.isCrowded() && !exchange.takesTurns()) {
             writeNext();
             return;
         }
@@ -94,11 +99,25 @@ final class Transfer implements HttpLane.Blocked {
         });
     }
 
+    private void watchExpiry(long expiresNanos) {
+        expiry = lane.loop().schedule(Math.min(expiresNanos - System.nanoTime(), EXPIRY_CHECK_NANOS), () -> {
+            long atNanos = content.expiresNanos().orElseThrow();
+            if (atNanos - System.nanoTime() <= 0) {
+                cut();
+            } else if (context.channel().isOpen()) {
+                watchExpiry(atNanos);
+            }
+        });
+    }
+
     private void carryOn(boolean written) {
+        exchange.progressed();
         if (!written) {
             cut();
         } else if (content.isDone()) {
             whenSent.run();
+        } else if (exchange.takesTurns()) {
+            exchange.inTurn(this::writeNext);
         } else {
             // Unlike a plain task, a scheduled one lets the loop read its sockets first.
             lane.yielded();

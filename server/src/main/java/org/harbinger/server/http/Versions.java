@@ -4,17 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import java.util.List;
 
 /** Tells HTTP/2 from HTTP/1 by a connection's first bytes, with TLS or without, and then leaves the pipeline. */
 final class Versions extends ByteToMessageDecoder {
-    static final int MAX_HEADER_BYTES = 8 << 10;
-    /** A cursor names the sensors that were changing shards during its first page. */
-    static final int MAX_LINE_BYTES = 32 << 10;
-
     private static final ByteBuf PREFACE = Http2CodecUtil.connectionPrefaceBuf();
 
     private final HttpFront front;
@@ -28,20 +23,19 @@ final class Versions extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
         int compared = Math.min(in.readableBytes(), PREFACE.readableBytes());
         Turn turn = context.channel().attr(Door.TURN).get();
+        Footprint footprint = context.pipeline().get(Footprint.class);
         if (!ByteBufUtil.equals(in, in.readerIndex(), PREFACE, 0, compared)) {
-            HttpDecoderConfig limits = new HttpDecoderConfig()
-                    .setMaxInitialLineLength(MAX_LINE_BYTES)
-                    .setMaxHeaderSize(MAX_HEADER_BYTES)
-                    .setMaxChunkSize(Content.PIECE_BYTES);
             context.pipeline()
-                    .addLast(new HttpServerCodec(limits), new Http1Client(front, turn))
+                    .addLast(
+                            new HttpServerCodec(Heads.decoderLimits(footprint)),
+                            new Http1Client(front, turn, footprint))
                     .remove(this);
         } else if (compared == PREFACE.readableBytes() && !moving) {
             moving = true;
             front.leaveReserve(context.channel(), lane -> {
                 if (context.channel().isActive()) {
                     context.pipeline()
-                            .addLast(Http2Client.create(front, lane, turn))
+                            .addLast(Http2Client.create(front, lane, turn, footprint))
                             .remove(this);
                     context.channel().config().setAutoRead(true);
                 }

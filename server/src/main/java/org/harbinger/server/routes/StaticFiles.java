@@ -10,7 +10,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.harbinger.api.Refusal;
 import org.harbinger.server.http.Reply;
+import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
+import org.harbinger.server.http.SharedBody;
 
 /** Serves {@code web/} from the class path at {@code /}, and bundled WebJars at {@code /webjars/NAME/VERSION/}. */
 public final class StaticFiles {
@@ -33,34 +35,35 @@ public final class StaticFiles {
             + " style-src 'self' 'unsafe-inline'; frame-ancestors 'none'; base-uri 'none'";
 
     /** Only files that exist are kept, so the class path bounds it. */
-    private static final Map<String, byte[]> CACHE = new ConcurrentHashMap<>();
+    private static final Map<String, SharedBody> CACHE = new ConcurrentHashMap<>();
 
     private StaticFiles() {}
 
     public static Route route() {
-        return Route.of("GET /*", Route.Access.ANYONE, request -> serve(request.pathValue()));
+        return Route.of("GET /*", Route.Access.ANYONE, StaticFiles::serve);
     }
 
-    private static Reply serve(String requested) {
-        String path = requested.isEmpty() ? "index.html" : requested;
+    private static Reply serve(Request request) {
+        String path = request.pathValue().isEmpty() ? "index.html" : request.pathValue();
         Matcher file = FILE.matcher(path);
         String mediaType = file.matches() ? MEDIA_TYPES.get(file.group(1)) : null;
         if (mediaType == null) {
             throw notFound();
         }
-        return Reply.of(mediaType, CACHE.computeIfAbsent(path, StaticFiles::read))
+        return CACHE.computeIfAbsent(path, StaticFiles::read)
+                .lasting(request, mediaType)
                 .with(HttpHeaderNames.CACHE_CONTROL, path.startsWith("webjars/") ? "max-age=86400" : "no-cache")
                 .with(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING)
                 .with(HttpHeaderNames.CONTENT_SECURITY_POLICY, POLICY);
     }
 
-    private static byte[] read(String path) {
+    private static SharedBody read(String path) {
         String folder = path.startsWith("webjars/") ? "/META-INF/resources/" : "/web/";
         try (InputStream in = StaticFiles.class.getResourceAsStream(folder + path)) {
             if (in == null) {
                 throw notFound();
             }
-            return in.readAllBytes();
+            return new SharedBody(in.readAllBytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
