@@ -75,10 +75,8 @@ final class Following {
     }
 
     void accept(Seat leader, long lastIndex, long flow) {
-        Accepted.Builder accepted = Accepted.newBuilder()
-                .setLastIndex(lastIndex)
-                .setFlow(flow)
-                .setGated(!replica.gate.isOpen() || replica.lane.isLeaving());
+        Accepted.Builder accepted =
+                Accepted.newBuilder().setLastIndex(lastIndex).setFlow(flow).setGated(!replica.gate.isOpen());
         reply(leader, replica.envelope().setAccepted(accepted));
     }
 

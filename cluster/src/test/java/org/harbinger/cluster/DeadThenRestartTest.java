@@ -1,0 +1,92 @@
+package org.harbinger.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One server dies for good, and another is disturbed before the group has dropped the first. At first a leads. */
+class DeadThenRestartTest {
+    private static final long GROUP = 1;
+
+    private final RegisterCluster cluster = new RegisterCluster(3);
+
+    @BeforeEach
+    void write() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.write("a", GROUP, 7);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, b", "a, c", "b, a", "c, a", "b, c", "c, b"})
+    void anOrderlyStopFirstHasTheDeadServerDropped(String dead, String stopped) {
+        for (int millis = 0; millis < 5_000; millis += 50 + millis / 2) {
+            RegisterCluster each = new RegisterCluster(millis, 3, 4_096);
+            each.create(GROUP, "a", "b", "c");
+            each.write("a", GROUP, 7);
+            each.simulation.runFor(Duration.ofSeconds(1));
+            each.machine(dead).losePower();
+            each.simulation.runFor(Duration.ofMillis(millis));
+            each.await(each.on(stopped).leave());
+            each.crash(stopped);
+            each.boot(stopped);
+
+            assertThat(each.read(stopped, GROUP)).isEqualTo(7);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, b", "c, a", "c, a b"})
+    void theOperatorsWordLetsTheOthersGoOnWithBothCopies(String dead, String restarted) {
+        List<String> others =
+                cluster.names.stream().filter(name -> !name.equals(dead)).toList();
+        cluster.machine(dead).losePower();
+        cluster.crash(restarted.split(" "));
+        List.of(restarted.split(" ")).forEach(cluster::boot);
+        cluster.assertStuck(GROUP);
+
+        cluster.await(cluster.on("b").countAsEmpty(GROUP, others, dead));
+
+        assertThat(others)
+                .allSatisfy(name -> assertThat(cluster.read(name, GROUP)).isEqualTo(7));
+    }
+
+    @Test
+    void theOperatorsWordDoesNotCoverASecondBadDisk() {
+        cluster.crash("a", "b");
+        cluster.machine("b").disk().wipe();
+        cluster.boot("b");
+        cluster.assertStuck(GROUP);
+
+        cluster.await(cluster.on("c").countAsEmpty(GROUP, List.of("b", "c"), "a"));
+
+        cluster.assertStuck(GROUP);
+    }
+
+    @Test
+    @ExpectedToFail("three replicas cannot tell this from a run in which only a has a write: journal/restart-gate.md")
+    void aCrashJustAfterADeathNeedsNoOperator() {
+        cluster.machine("a").losePower();
+        cluster.crash("b");
+        cluster.boot("b");
+
+        cluster.runUntil(() -> cluster.leader(GROUP).isPresent());
+    }
+
+    @Test
+    @ExpectedToFail("two voters need each other, and the dropped server has no vote until they take it back")
+    void aDeathWhileAPausedServerIsDroppedNeedsNoOperator() {
+        cluster.machine("c").pause();
+        cluster.simulation.runFor(Duration.ofSeconds(7));
+        cluster.machine("a").losePower();
+        cluster.machine("c").resume();
+
+        cluster.runUntil(() -> cluster.leader(GROUP).isPresent());
+    }
+}
