@@ -37,4 +37,8 @@ final class Lossiness {
     long excusedNanos(long nowNanos) {
         return lossyUntilNanos - nowNanos > 0 ? EXCUSED_NANOS : 0;
     }
+
+    long excusedTicks(long nowNanos) {
+        return excusedNanos(nowNanos) / ReplicaLane.TICK_NANOS;
+    }
 }
