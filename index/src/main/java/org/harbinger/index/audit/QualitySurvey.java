@@ -1,17 +1,22 @@
 package org.harbinger.index.audit;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.harbinger.api.Quality;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.core.plan.QualityPool;
 import org.harbinger.core.plan.QualityReport;
 import org.harbinger.core.plan.wire.ServerQuality;
 import org.harbinger.core.plan.wire.ShardQuality;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.Surveys;
+import org.harbinger.index.map.wire.SurveyReplies;
 import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +36,7 @@ public final class QualitySurvey {
         this.led = led;
         this.clock = clock;
         this.surveys = surveys;
+        surveys.pool(Service.QUALITY, QualitySurvey::pooled);
         rpc.register(
                 Service.QUALITY.number(),
                 (_, _) -> CompletableFuture.completedFuture(ServerQuality.newBuilder()
@@ -56,13 +62,31 @@ public final class QualitySurvey {
         return latest;
     }
 
+    /** The first server's reply becomes one sum for each kind, and the others' become empty. */
+    private static SurveyReplies pooled(SurveyReplies replies) {
+        SortedMap<String, ByteString> byServer = new TreeMap<>(replies.getByServerMap());
+        if (byServer.isEmpty()) {
+            return replies;
+        }
+        List<ShardQuality> shards = byServer.values().stream()
+                .flatMap(reply -> Futures.parse(ServerQuality.parser(), reply).getShardsList().stream())
+                .toList();
+        ServerQuality.Builder sums = ServerQuality.newBuilder();
+        grouped(shards).values().forEach(kind -> sums.addShards(QualityPool.of(kind)));
+        byServer.replaceAll((_, _) -> ByteString.EMPTY);
+        byServer.put(byServer.firstKey(), sums.build().toByteString());
+        return SurveyReplies.newBuilder().putAllByServer(byServer).build();
+    }
+
     private static List<Quality> byKind(List<ShardQuality> shards) {
-        return shards.stream()
-                .filter(shard -> shard.getSensors() > 0)
-                .collect(Collectors.groupingBy(ShardQuality::getKind, TreeMap::new, Collectors.toList()))
-                .entrySet()
-                .stream()
+        return grouped(shards).entrySet().stream()
                 .map(kind -> QualityReport.of(kind.getKey(), kind.getValue()))
                 .toList();
+    }
+
+    private static SortedMap<String, List<ShardQuality>> grouped(List<ShardQuality> shards) {
+        return shards.stream()
+                .filter(shard -> shard.getSensors() > 0)
+                .collect(Collectors.groupingBy(ShardQuality::getKind, TreeMap::new, Collectors.toList()));
     }
 }

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
@@ -22,6 +24,7 @@ import org.harbinger.index.map.wire.SurveyReplies;
  *
  * <p>In a large cluster the map's leader asks on behalf of all, so that the servers need not connect to one another, and
  * callers share its rounds, so that no number of them adds to its work. If it does not answer, each asks for itself.
+ * A caller also asks the few holders of replicas that the leader could not reach, since only that link may be broken.
  */
 public final class Surveys {
     static final int MOST_ASKED_DIRECTLY = 32;
@@ -35,12 +38,24 @@ public final class Surveys {
     /** Keeps the leader to 500 calls a second for each question. */
     private static final long ROUND_NANOS_PER_SERVER = 2_000_000;
 
+    /** Each caller gets a whole round, so the leader sends them at 64 MB a second, and queues no more than it sends. */
+    private static final long NANOS_PER_REPLY_BYTE = 16;
+
+    private static final long TURN_BYTES = 1 << 20;
+
+    /** Time for every server to be sent the reports of all. */
+    private static final long SENDING_NANOS_PER_SERVER = 5_000_000;
+
     private final Rpc rpc;
     private final MapCache map;
     private final MapWatch watch;
 
     /** The rounds that have callers and have not begun. */
-    private final Map<Service, CompletableFuture<SurveyReplies>> comingRounds = new EnumMap<>(Service.class);
+    private final Map<Service, CompletableFuture<ByteString>> comingRounds = new EnumMap<>(Service.class);
+
+    private final Map<Service, UnaryOperator<SurveyReplies>> poolings = new ConcurrentHashMap<>();
+    private CompletableFuture<Void> nextTurn = Futures.done();
+    private long bytesInTurn;
 
     public Surveys(Rpc rpc, MapCache map, MapWatch watch) {
         this.rpc = rpc;
@@ -52,8 +67,13 @@ public final class Surveys {
                     .filter(service -> service.number() == number)
                     .findFirst()
                     .orElseThrow(() -> new IllegalArgumentException("service " + number + " takes no survey"));
-            return comingRound(question).thenApply(SurveyReplies::toByteString);
+            return comingRound(question).thenCompose(this::inTurn);
         });
+    }
+
+    /** Has the leader shrink a round's replies to one question before it hands them out. Every server must stay listed. */
+    public void pool(Service question, UnaryOperator<SurveyReplies> pooling) {
+        poolings.put(question, pooling);
     }
 
     /** The replies that come in time, by server. Never fails. */
@@ -66,9 +86,16 @@ public final class Surveys {
             return of(servers, question, parser);
         }
         Survey survey = Survey.newBuilder().setService(question.number()).build();
-        Duration timeout = timeout(servers.size()).plus(TIMEOUT).plusNanos(ROUND_NANOS_PER_SERVER * servers.size());
+        Duration timeout = timeout(servers.size())
+                .plus(TIMEOUT)
+                .plusNanos((ROUND_NANOS_PER_SERVER + SENDING_NANOS_PER_SERVER) * servers.size());
         return rpc.call(leader, Service.SURVEY.number(), survey.toByteString(), timeout)
                 .thenApply(reply -> parse(Futures.parse(SurveyReplies.parser(), reply), parser))
+                .thenCompose(replies -> of(holdersMissingFrom(replies), question, parser)
+                        .thenApply(more -> {
+                            replies.putAll(more);
+                            return replies;
+                        }))
                 .exceptionallyCompose(_ -> of(servers, question, parser));
     }
 
@@ -78,14 +105,36 @@ public final class Surveys {
         return ask(servers, question).thenApply(replies -> parse(replies, parser));
     }
 
-    private synchronized CompletableFuture<SurveyReplies> comingRound(Service question) {
+    private List<String> holdersMissingFrom(Map<String, ?> replies) {
+        return map.topology().groups().stream()
+                .flatMap(group -> group.getMembersList().stream())
+                .filter(server -> !replies.containsKey(server))
+                .distinct()
+                .limit(MOST_ASKED_DIRECTLY)
+                .toList();
+    }
+
+    private synchronized CompletableFuture<ByteString> inTurn(ByteString reply) {
+        CompletableFuture<Void> turn = nextTurn;
+        bytesInTurn += reply.size();
+        if (bytesInTurn >= TURN_BYTES) {
+            long sendingNanos = NANOS_PER_REPLY_BYTE * bytesInTurn;
+            bytesInTurn = 0;
+            nextTurn = turn.thenCompose(_ -> Futures.after(map.loop(), sendingNanos));
+        }
+        return turn.thenApply(_ -> reply);
+    }
+
+    private synchronized CompletableFuture<ByteString> comingRound(Service question) {
         return comingRounds.computeIfAbsent(
                 question,
                 _ -> Futures.after(
                                 map.loop(),
                                 ROUND_NANOS_PER_SERVER
                                         * map.topology().servers().size())
-                        .thenComposeAsync(_ -> beginRound(question), map.loop()));
+                        .thenComposeAsync(_ -> beginRound(question), map.loop())
+                        .thenApply(poolings.getOrDefault(question, UnaryOperator.identity()))
+                        .thenApply(SurveyReplies::toByteString));
     }
 
     /** The leader hears within a second from a server that is back, so it need not wait for those that are down. */
