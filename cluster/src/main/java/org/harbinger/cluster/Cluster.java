@@ -4,18 +4,42 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.replica.LocalReplicas;
+import org.harbinger.cluster.rpc.Doorkeeper;
 import org.harbinger.cluster.rpc.NetworkRpc;
 import org.harbinger.cluster.store.LogRecovery;
 import org.harbinger.cluster.store.ServerIdentity;
 import org.harbinger.cluster.store.SnapshotFiles;
+import org.harbinger.cluster.store.WrittenOffFiles;
 import org.harbinger.runtime.Host;
 
 /** One server's part in replication: its {@link Rpc} and its {@link Replicas}. Thread-safe. */
 public final class Cluster {
     private final NetworkRpc rpc;
     private final LocalReplicas replicas;
+    private final Contents folder;
 
-    private Cluster(NetworkRpc rpc, LocalReplicas replicas) {
+    /** The replicas, once they have been loaded. */
+    private record Contents(Host host, CompletableFuture<LocalReplicas> loaded) implements Doorkeeper.Folder {
+        Contents(Host host) {
+            this(host, new CompletableFuture<>());
+        }
+
+        @Override
+        public CompletableFuture<Void> restartReplicas() {
+            return loaded.thenCompose(LocalReplicas::restartAll);
+        }
+
+        @Override
+        public CompletableFuture<Void> setAside(long epoch) {
+            return loaded.thenCompose(replicas -> (replicas.groups().isEmpty()
+                            ? CompletableFuture.allOf()
+                            : new WrittenOffFiles(host, epoch).keep())
+                    .thenCompose(_ -> replicas.dropAll("a recovery has written this server off")));
+        }
+    }
+
+    private Cluster(NetworkRpc rpc, LocalReplicas replicas, Contents folder) {
+        this.folder = folder;
         this.rpc = rpc;
         this.replicas = replicas;
     }
@@ -31,14 +55,19 @@ public final class Cluster {
         ServerIdentity identity = ServerIdentity.open(host, config);
         SnapshotFiles snapshots = new SnapshotFiles(host);
         LogRecovery recovery = LogRecovery.read(host.disk(), snapshots, identity.hasPeers(seeds));
-        NetworkRpc rpc = new NetworkRpc(host, config, identity);
+        Contents folder = new Contents(host);
+        NetworkRpc rpc = new NetworkRpc(host, config, seeds, identity, folder);
         LocalReplicas replicas = new LocalReplicas(host, config, rpc, snapshots, recovery);
         rpc.onUnreachable(replicas::suspect);
-        return new Cluster(rpc, replicas);
+        return new Cluster(rpc, replicas, folder);
     }
 
     public Rpc rpc() {
         return rpc;
+    }
+
+    public Roster roster() {
+        return rpc.roster();
     }
 
     public Replicas replicas() {
@@ -47,7 +76,9 @@ public final class Cluster {
 
     /** Loads the stored replicas, each behind its restart gate, and then takes part in their groups. Call it once. */
     public CompletableFuture<Void> start(StateMachine.Factory machines, Witnesses witnesses) {
-        return replicas.start(machines, witnesses);
+        CompletableFuture<Void> started = replicas.start(machines, witnesses);
+        rpc.start();
+        return started.thenRun(() -> folder.loaded.complete(replicas));
     }
 
     /** Stops listening and writing at once. The future completes when every machine has been closed on its loop. */

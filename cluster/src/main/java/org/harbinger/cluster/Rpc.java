@@ -42,7 +42,7 @@ public interface Rpc {
     /** The address book: {@code host:port} by name, this server included. It is kept on disk across restarts. */
     SortedMap<String, String> addresses();
 
-    /** Adds servers to the address book, or changes their addresses. Cheap when nothing is new. */
+    /** Adds addresses to try for servers that have not been heard. See {@link Roster} for how one changes. */
     void learnAddresses(Map<String, String> hostPortByServer);
 
     /** Takes a server that has left for good out of the address book. */

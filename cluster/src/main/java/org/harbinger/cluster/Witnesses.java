@@ -13,7 +13,7 @@ public interface Witnesses {
      * Called on any loop, about once a second for each replica that has no leader. Must complete or fail in bounded time.
      *
      * @return for a group that a map places, its last confirmed servers and those it is moving to, from a read of the
-     *     map that was confirmed after this call; for the map's own group, every known server. Fails if the map cannot
+     *     map that was confirmed after this call; for the map's own group, every known server that can have held it. Fails if the map cannot
      *     be read or has no such group.
      */
     CompletableFuture<List<String>> of(long groupId);

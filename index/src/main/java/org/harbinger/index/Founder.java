@@ -7,8 +7,11 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Kind;
+import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Roster;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Patience;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
@@ -31,12 +34,14 @@ final class Founder {
     private static final long LISTEN_NANOS = 3_000_000_000L;
 
     private final Replicas replicas;
+    private final Roster roster;
     private final MapCache map;
     private final MapWatch watch;
     private final List<String> founders;
 
-    Founder(Replicas replicas, MapCache map, MapWatch watch, NodeConfig config) {
-        this.replicas = replicas;
+    Founder(Cluster cluster, MapCache map, MapWatch watch, NodeConfig config) {
+        this.replicas = cluster.replicas();
+        this.roster = cluster.roster();
         this.map = map;
         this.watch = watch;
         TreeSet<String> names = new TreeSet<>(config.seeds().keySet());
@@ -56,16 +61,31 @@ final class Founder {
                     if (map.topology().version() > 0) {
                         return Futures.done();
                     }
-                    List<Entry> entries = firstEntries(founding, replies);
+                    long id = idOf(replies);
+                    if (roster.clusterId() != 0 && roster.clusterId() != id) {
+                        throw Patience.notYet("this server has been called by a cluster, whose map it awaits");
+                    }
+                    List<Entry> entries = firstEntries(id, founding, replies);
                     List<String> members = draft(entries).membersOf(Topology.MAP_GROUP);
-                    return replicas.create(Topology.MAP_GROUP, GroupRole.MAP.descriptor(), members, TIMEOUT)
+                    return roster.belongTo(id)
+                            .thenCompose(_ ->
+                                    replicas.create(Topology.MAP_GROUP, GroupRole.MAP.descriptor(), members, TIMEOUT))
                             .thenCompose(_ -> Futures.discard(map.write(Topology.EMPTY, entries)));
                 });
     }
 
-    private static List<Entry> firstEntries(Founding founding, List<WatchReply> founders) {
+    /** As random as the ids of the founders' folders, and the same for a second try, even by another founder. */
+    private static long idOf(List<WatchReply> founders) {
+        return founders.stream()
+                        .mapToLong(reply -> reply.getServer().getFolder())
+                        .sum()
+                | Long.MIN_VALUE;
+    }
+
+    private static List<Entry> firstEntries(long id, Founding founding, List<WatchReply> founders) {
         List<Entry> entries = new ArrayList<>();
         entries.add(Entries.of(Entries.withSettings(ClusterEntry.getDefaultInstance(), founding.settings())
+                .setId(id)
                 .setOperatorTokenHash(founding.operatorTokenHash())));
         founders.forEach(reply -> entries.add(Entries.of(Entries.server(reply.getServer()))));
         PlacementDraft layout = new PlacementDraft(draft(entries), Map.of(), _ -> true);

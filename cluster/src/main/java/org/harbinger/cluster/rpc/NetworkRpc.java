@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -16,7 +17,10 @@ import java.util.stream.Stream;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.ClusterException.Reason;
+import org.harbinger.cluster.Holder;
+import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.replica.Strangers;
 import org.harbinger.cluster.store.ServerIdentity;
 import org.harbinger.cluster.wire.Frame;
 import org.harbinger.runtime.Cancellable;
@@ -51,35 +55,47 @@ public final class NetworkRpc implements Rpc {
     private final Host host;
     private final List<Loop> allLoops;
     private final String self;
-    private final ClusterMark mark;
     private final ServerIdentity identity;
     private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicLong lastCall;
     private final Endpoint endpoint;
-    private final String address;
+    private final Doorkeeper door;
     private volatile Consumer<String> onUnreachable = _ -> {};
     private volatile boolean listening;
+    private volatile boolean started;
     private final EchoWindow window;
     private volatile @Nullable Caller lastHeard;
 
-    /** Starts listening. */
-    public NetworkRpc(Host host, ClusterConfig config, ServerIdentity identity) {
+    /** Starts listening, and turns every frame away until {@link #start}. */
+    public NetworkRpc(
+            Host host,
+            ClusterConfig config,
+            Collection<String> seeds,
+            ServerIdentity identity,
+            Doorkeeper.Folder folder) {
         this.host = host;
         this.allLoops = Stream.concat(host.queryLoops().stream(), host.loops().stream())
                 .distinct()
                 .toList();
         this.self = config.server();
-        this.mark = new ClusterMark(config.clusterId());
         this.identity = identity;
         // A random start keeps a reply to the previous process from matching a call of this one.
         this.lastCall = new AtomicLong(host.newRandom().nextLong());
         this.window = new EchoWindow(host.clock(), this::echo);
         handlers.put(ECHO_SERVICE, (_, request) -> CompletableFuture.completedFuture(request));
         this.endpoint = host.network().listen(config.address(), new Inbound());
-        this.address = endpoint.address();
-        identity.learn(Map.of(self, address));
+        this.door = new Doorkeeper(host, config, endpoint.address(), seeds, identity, folder, this::dial);
         listening = true;
+    }
+
+    /** Call it once the {@link #roster} has been told what the stored map says. */
+    public void start() {
+        started = true;
+    }
+
+    public Roster roster() {
+        return door;
     }
 
     /** Sets who hears, on any loop, that the connection to a server broke. */
@@ -109,8 +125,10 @@ public final class NetworkRpc implements Rpc {
     @Override
     public CompletableFuture<ByteString> call(String server, int service, ByteString request, Duration timeout) {
         CompletableFuture<ByteString> reply = new CompletableFuture<>();
-        String target = identity.addresses().get(server);
-        if (server.equals(self)) {
+        Holder target = identity.holderOf(server);
+        if (!door.isOpen()) {
+            reply.completeExceptionally(unavailable("server " + self + " is waiting to join its cluster"));
+        } else if (server.equals(self)) {
             handle(self, service, request).whenComplete((result, failure) -> {
                 if (failure == null) {
                     reply.complete(result);
@@ -125,21 +143,24 @@ public final class NetworkRpc implements Rpc {
         } else if (calls.size() >= MAX_OPEN_CALLS) {
             reply.completeExceptionally(new ClusterException(Reason.BUSY, "too many calls await a reply"));
         } else {
-            endpoint.send(target, open(server, service, request, reply));
+            dial(server, target.address(), open(server, service, request, reply));
         }
         return limit(reply, server, timeout);
     }
 
+    private void dial(String server, String address, Frame frame) {
+        endpoint.send(address, frame.toByteArray());
+    }
+
     /** Notes a call that awaits {@code reply}, and gives the frame that makes it. */
-    private byte[] open(String server, int service, ByteString request, CompletableFuture<ByteString> reply) {
+    private Frame open(String server, int service, ByteString request, CompletableFuture<ByteString> reply) {
         long id = lastCall.incrementAndGet();
         calls.put(id, new Call(server, reply));
         reply.whenComplete((_, _) -> calls.remove(id));
         return frame(server, Frame.Kind.REQUEST, request)
                 .setService(service)
                 .setCall(id)
-                .build()
-                .toByteArray();
+                .build();
     }
 
     private CompletableFuture<ByteString> limit(CompletableFuture<ByteString> reply, String server, Duration timeout) {
@@ -156,12 +177,12 @@ public final class NetworkRpc implements Rpc {
 
     @Override
     public void send(String server, int service, ByteString message) {
-        String target = identity.addresses().get(server);
+        Holder target = identity.holderOf(server);
         if (server.equals(self)) {
             handle(self, service, message);
-        } else if (target != null && listening) {
+        } else if (target != null && listening && door.isOpen()) {
             Frame.Builder frame = frame(server, Frame.Kind.MESSAGE, message);
-            endpoint.send(target, frame.setService(service).build().toByteArray());
+            dial(server, target.address(), frame.setService(service).build());
         }
     }
 
@@ -177,7 +198,8 @@ public final class NetworkRpc implements Rpc {
             return CompletableFuture.completedFuture(false);
         }
         CompletableFuture<ByteString> reply = new CompletableFuture<>();
-        caller.peer.send(open(caller.server, ECHO_SERVICE, ByteString.EMPTY, reply));
+        caller.peer.send(
+                open(caller.server, ECHO_SERVICE, ByteString.EMPTY, reply).toByteArray());
         return limit(reply, caller.server, ECHO_TIMEOUT).handle((_, failure) -> failure == null);
     }
 
@@ -188,9 +210,7 @@ public final class NetworkRpc implements Rpc {
 
     @Override
     public void learnAddresses(Map<String, String> hostPortByServer) {
-        if (!identity.addresses().entrySet().containsAll(hostPortByServer.entrySet())) {
-            identity.learn(hostPortByServer);
-        }
+        hostPortByServer.forEach(door::hearOf);
     }
 
     @Override
@@ -209,13 +229,7 @@ public final class NetworkRpc implements Rpc {
     }
 
     private Frame.Builder frame(String to, Frame.Kind kind, ByteString payload) {
-        return Frame.newBuilder()
-                .setCluster(mark.value())
-                .setFrom(self)
-                .setFromAddress(address)
-                .setTo(to)
-                .setKind(kind)
-                .setPayload(payload);
+        return door.sign(to).setKind(kind).setPayload(payload);
     }
 
     private CompletableFuture<ByteString> handle(String from, int service, ByteString request) {
@@ -275,12 +289,50 @@ public final class NetworkRpc implements Rpc {
         @Override
         public void receive(Peer peer, byte[] bytes) {
             Frame frame = listening && peer.role() == Role.SERVER ? parse(bytes) : null;
-            if (frame == null || !mark.isOn(frame) || !frame.getTo().equals(self)) {
+            if (frame == null || !door.understands(frame)) {
                 return;
             }
-            if (!identity.addresses().containsKey(frame.getFrom())) {
-                identity.learn(Map.of(frame.getFrom(), frame.getFromAddress()));
+            if (!started) {
+                turnAway(peer, frame);
+            } else if (frame.getKind() == Frame.Kind.DISOWNED) {
+                handle(frame.getFrom(), frame.getService(), frame.getPayload());
+            } else if (door.isForeign(frame)) {
+                disown(peer, frame);
+                turnAway(peer, frame);
+            } else if (door.admits(peer, frame)) {
+                take(peer, frame);
+            } else {
+                turnAway(peer, frame);
             }
+        }
+
+        /** Spares a caller its timeout. */
+        private void turnAway(Peer peer, Frame frame) {
+            Call call = calls.get(frame.getCall());
+            if (frame.getKind() == Frame.Kind.REQUEST) {
+                reply(
+                        peer,
+                        frame,
+                        null,
+                        unavailable("server " + self + " is starting, or does not know this one as a member"));
+            } else if (call != null) {
+                call.reply.completeExceptionally(unavailable("server " + call.server + " is not a member now"));
+            }
+        }
+
+        private void disown(Peer peer, Frame frame) {
+            if (frame.getKind() == Frame.Kind.MESSAGE && door.clusterId() != 0) {
+                ByteString answer = Strangers.answer(frame.getService(), frame.getPayload());
+                if (!answer.isEmpty()) {
+                    peer.send(frame(frame.getFrom(), Frame.Kind.DISOWNED, answer)
+                            .setService(frame.getService())
+                            .build()
+                            .toByteArray());
+                }
+            }
+        }
+
+        private void take(Peer peer, Frame frame) {
             noteCaller(frame.getFrom(), peer);
             switch (frame.getKind()) {
                 case MESSAGE -> handle(frame.getFrom(), frame.getService(), frame.getPayload());
@@ -288,7 +340,7 @@ public final class NetworkRpc implements Rpc {
                     handle(frame.getFrom(), frame.getService(), frame.getPayload())
                             .whenComplete((result, failure) -> reply(peer, frame, result, failure));
                 case REPLY, FAILURE -> complete(frame);
-                case UNRECOGNIZED -> LOG.warn("Server {} sent a frame of an unknown kind", frame.getFrom());
+                default -> LOG.warn("Server {} sent a frame of an unknown kind", frame.getFrom());
             }
         }
 

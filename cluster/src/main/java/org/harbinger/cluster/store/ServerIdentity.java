@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.harbinger.cluster.ClusterConfig;
+import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.wire.ServerAddress;
 import org.harbinger.cluster.wire.ServerFile;
 import org.harbinger.runtime.AppendFile;
@@ -18,44 +20,56 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file that says whose data folder this is, and where the other servers were last known to be. The addresses are
- * here because a cluster that restarts needs them before any group can be read. Thread-safe.
+ * The file that says whose data folder this is, and who the other servers were last known to be. They are here because
+ * a cluster that restarts needs them before any group can be read. Changes are saved in the background. Thread-safe.
  */
 public final class ServerIdentity {
-    private static final Logger LOG = LoggerFactory.getLogger(ServerIdentity.class);
     private static final String FILE = "server";
+
+    private static final Logger LOG = LoggerFactory.getLogger(ServerIdentity.class);
     private static final String DRAFT = "server.new";
     private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Host host;
     private final ClusterConfig config;
-    private volatile SortedMap<String, String> addresses = Collections.emptySortedMap();
-    private boolean saving;
+    private final long folder;
+    private final Map<String, Holder> holders = new ConcurrentHashMap<>();
+    private volatile @Nullable SortedMap<String, String> addresses;
+    private volatile long cluster;
+    private volatile long epoch;
+    private volatile long rejoinedEpoch;
+    private volatile boolean epochIsKnown;
+
+    /** Completes once all changes so far are saved. */
+    private CompletableFuture<Void> saved = CompletableFuture.allOf();
+
+    private boolean changed;
     private boolean closed;
 
-    private ServerIdentity(Host host, ClusterConfig config) {
+    private ServerIdentity(Host host, ClusterConfig config, @Nullable ServerFile found) {
+        ServerFile stored = found == null ? ServerFile.getDefaultInstance() : found;
         this.host = host;
         this.config = config;
+        this.folder = stored.getFolder() == 0 ? host.newRandom().nextLong() | 1 : stored.getFolder();
+        this.cluster = stored.getCluster();
+        this.epoch = stored.getEpoch();
+        this.rejoinedEpoch = stored.getRejoinedEpoch();
+        this.epochIsKnown = found != null;
+        stored.getAddressesList().forEach(entry -> holders.put(entry.getServer(), holder(entry)));
     }
 
     /** Claims an empty folder, or checks a used one. Throws, changing nothing, if it belongs to someone else. */
     public static ServerIdentity open(Host host, ClusterConfig config) throws IOException {
-        ServerIdentity identity = new ServerIdentity(host, config);
-        SortedMap<String, String> known = new TreeMap<>();
         ServerFile stored = host.disk().list().contains(FILE) ? read(host) : null;
-        if (stored != null) {
-            if (!stored.getClusterId().equals(config.clusterId())) {
-                throw new IOException("the data folder belongs to another cluster (" + stored.getClusterId() + ", not "
-                        + config.clusterId() + "); use that cluster's credentials, or an empty folder");
-            }
-            if (!stored.getServer().equals(config.server())) {
-                throw new IOException("the data folder belongs to server " + stored.getServer() + ", not "
-                        + config.server() + "; use that name, or an empty folder");
-            }
-            stored.getAddressesList().forEach(entry -> known.put(entry.getServer(), entry.getAddress()));
+        if (stored != null && !stored.getClusterId().equals(config.clusterId())) {
+            throw new IOException("the data folder belongs to another cluster (" + stored.getClusterId() + ", not "
+                    + config.clusterId() + "); use that cluster's credentials, or an empty folder");
         }
-        identity.addresses = Collections.unmodifiableSortedMap(known);
-        return identity;
+        if (stored != null && !stored.getServer().equals(config.server())) {
+            throw new IOException("the data folder belongs to server " + stored.getServer() + ", not " + config.server()
+                    + "; use that name, or an empty folder");
+        }
+        return new ServerIdentity(host, config, stored);
     }
 
     private static @Nullable ServerFile read(Host host) throws IOException {
@@ -68,39 +82,111 @@ public final class ServerIdentity {
         return null;
     }
 
+    public static Holder holder(ServerAddress entry) {
+        return new Holder(entry.getServer(), entry.getAddress(), entry.getFolder(), entry.getTenure());
+    }
+
+    public static ServerAddress entry(Holder holder) {
+        return ServerAddress.newBuilder()
+                .setServer(holder.server())
+                .setAddress(holder.address())
+                .setFolder(holder.folder())
+                .setTenure(holder.tenure())
+                .build();
+    }
+
+    public long folder() {
+        return folder;
+    }
+
+    /** The id of the cluster that this folder belongs to, or 0. */
+    public long cluster() {
+        return cluster;
+    }
+
+    /** The last recovery that this folder's contents are part of. */
+    public long epoch() {
+        return epoch;
+    }
+
+    /** False while the file was missing or damaged, and nothing has stood in for it. */
+    public boolean knowsEpoch() {
+        return epochIsKnown;
+    }
+
+    /** The recovery for which this folder was last emptied, or 0. */
+    public long rejoinedEpoch() {
+        return rejoinedEpoch;
+    }
+
+    public @Nullable Holder holderOf(String server) {
+        return holders.get(server);
+    }
+
     public SortedMap<String, String> addresses() {
-        return addresses;
+        SortedMap<String, String> known = addresses;
+        return known == null ? listAddresses() : known;
+    }
+
+    private synchronized SortedMap<String, String> listAddresses() {
+        SortedMap<String, String> known = new TreeMap<>();
+        holders.forEach((server, holder) -> known.put(server, holder.address()));
+        SortedMap<String, String> listed = Collections.unmodifiableSortedMap(known);
+        addresses = listed;
+        return listed;
     }
 
     /** Whether another server could have copies of what this one holds. The seeds stand in for a file that is lost. */
     public boolean hasPeers(Collection<String> seeds) {
-        return (addresses.isEmpty() ? seeds : addresses.keySet())
+        return (holders.isEmpty() ? seeds : holders.keySet())
                 .stream().anyMatch(server -> !server.equals(config.server()));
     }
 
-    public synchronized void learn(Map<String, String> hostPortByServer) {
-        SortedMap<String, String> next = new TreeMap<>(addresses);
-        next.putAll(hostPortByServer);
-        replace(next);
+    public synchronized void put(Holder holder) {
+        if (!holder.equals(holders.put(holder.server(), holder))) {
+            addresses = null;
+            change();
+        }
     }
 
     public synchronized void forget(String server) {
-        SortedMap<String, String> next = new TreeMap<>(addresses);
-        next.remove(server);
-        replace(next);
+        if (holders.remove(server) != null) {
+            addresses = null;
+            change();
+        }
+    }
+
+    public synchronized CompletableFuture<Void> setCluster(long id) {
+        if (id != cluster) {
+            cluster = id;
+            change();
+        }
+        return saved;
+    }
+
+    public synchronized void raiseEpoch(long reached) {
+        epochIsKnown = true;
+        if (reached > epoch) {
+            epoch = reached;
+            change();
+        }
+    }
+
+    /** Notes that the folder now holds nothing from before a recovery. */
+    public synchronized CompletableFuture<Void> rejoinAt(long recovery) {
+        rejoinedEpoch = recovery;
+        raiseEpoch(recovery);
+        return saved;
     }
 
     public synchronized void close() {
         closed = true;
     }
 
-    private void replace(SortedMap<String, String> next) {
-        if (next.equals(addresses)) {
-            return;
-        }
-        addresses = Collections.unmodifiableSortedMap(next);
-        if (!saving) {
-            saving = true;
+    private void change() {
+        changed = true;
+        if (saved.isDone()) {
+            saved = new CompletableFuture<>();
             host.background().execute(this::save);
         }
     }
@@ -109,23 +195,35 @@ public final class ServerIdentity {
         if (closed) {
             return;
         }
-        SortedMap<String, String> saved = addresses;
-        write(saved).thenCompose(_ -> host.disk().rename(DRAFT, FILE)).whenComplete((_, failure) -> {
-            synchronized (this) {
-                saving = failure != null || !saved.equals(addresses);
-                if (saving) {
-                    Runnable again = () -> host.background().execute(this::save);
-                    host.loops().getFirst().schedule(failure == null ? 0 : RETRY_NANOS, again);
-                }
-            }
-        });
+        changed = false;
+        write().thenCompose(_ -> host.disk().rename(DRAFT, FILE))
+                .whenCompleteAsync(
+                        (_, failure) -> afterSave(failure == null), host.loops().getFirst());
     }
 
-    private CompletableFuture<Void> write(SortedMap<String, String> book) {
-        ServerFile.Builder content =
-                ServerFile.newBuilder().setClusterId(config.clusterId()).setServer(config.server());
-        book.forEach((server, address) -> content.addAddresses(
-                ServerAddress.newBuilder().setServer(server).setAddress(address)));
+    private void afterSave(boolean succeeded) {
+        CompletableFuture<Void> done;
+        synchronized (this) {
+            if (changed || !succeeded) {
+                Runnable again = () -> host.background().execute(this::save);
+                host.loops().getFirst().schedule(succeeded ? 0 : RETRY_NANOS, again);
+                return;
+            }
+            done = saved;
+            saved = CompletableFuture.allOf();
+        }
+        done.complete(null);
+    }
+
+    private CompletableFuture<Void> write() {
+        ServerFile.Builder content = ServerFile.newBuilder()
+                .setClusterId(config.clusterId())
+                .setServer(config.server())
+                .setCluster(cluster)
+                .setFolder(folder)
+                .setEpoch(epoch)
+                .setRejoinedEpoch(rejoinedEpoch);
+        new TreeMap<>(holders).values().forEach(holder -> content.addAddresses(entry(holder)));
         try (AppendFile file = host.disk().append(DRAFT)) {
             file.truncate(0);
             file.write(Blocks.encode(content.build(), 0, 0));

@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This server's copy of the map, which only moves forward, and the way to read or change the real one. Thread-safe.
+ * This server's copy of the map, which only moves forward unless the server is written off, and the way to read or change the real one. Thread-safe.
  * The copy is also on disk, so a server can restart and answer queries while the map's group is down.
  */
 public final class MapCache {
@@ -47,6 +47,8 @@ public final class MapCache {
     private volatile Topology topology;
     /** Whether a save is planned or under way; owned by the loop. */
     private boolean saving;
+
+    private CompletableFuture<Topology> lastSave = CompletableFuture.completedFuture(Topology.EMPTY);
 
     public MapCache(Host host, Rpc rpc, Replicas replicas) throws IOException {
         this.host = host;
@@ -103,7 +105,7 @@ public final class MapCache {
     /** Brings this copy up to date with every change acknowledged before the call. Tries once. */
     public CompletableFuture<Topology> refresh() {
         Watch since = Watch.newBuilder().setVersion(topology.version()).build();
-        return reads.ask(Topology.MAP_GROUP, hints(), since).thenApply(this::adopt);
+        return reads.ask(Topology.MAP_GROUP, hints(), since).thenApply(delta -> adopt(since, delta));
     }
 
     /**
@@ -139,10 +141,21 @@ public final class MapCache {
     /** Takes changes that another copy has. They must be all of those since some version that this copy has had. */
     public synchronized Topology adopt(Delta delta) {
         if (delta.getVersion() > topology.version()) {
-            topology = topology.with(delta);
+            topology = (MapFile.isLeap(topology.version(), delta.getVersion()) ? Topology.EMPTY : topology).with(delta);
             loop.execute(() -> listeners.forEach(listener -> listener.accept(delta)));
         }
         return topology;
+    }
+
+    /** Takes the answer to a question, unless this copy has been forgotten since it was asked. */
+    synchronized Topology adopt(Watch asked, Delta delta) {
+        return asked.getVersion() <= topology.version() ? adopt(delta) : topology;
+    }
+
+    /** Empties this copy, which is of a history that a recovery gave up. Completes once the disk has none either. */
+    public synchronized CompletableFuture<Void> forget() {
+        topology = Topology.EMPTY;
+        return Futures.discard(save());
     }
 
     /** The servers that may hold the map: its members or, for a server that has yet to hear of them, its seeds. */
@@ -157,14 +170,19 @@ public final class MapCache {
                 .since(Futures.parse(Watch.parser(), watch).getVersion());
     }
 
+    private synchronized CompletableFuture<Topology> save() {
+        lastSave = lastSave.handle((_, _) -> topology)
+                .thenComposeAsync(due -> file.save(due).thenApply(_ -> due), host.background());
+        return lastSave;
+    }
+
     private void saveSoon() {
         if (saving) {
             return;
         }
         saving = true;
         Futures.after(loop, SAVE_DELAY_NANOS)
-                .thenApply(due -> topology)
-                .thenComposeAsync(due -> file.save(due).thenApply(saved -> due), host.background())
+                .thenCompose(_ -> save())
                 .whenCompleteAsync(
                         (saved, failure) -> {
                             saving = false;

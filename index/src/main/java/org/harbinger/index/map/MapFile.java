@@ -34,6 +34,14 @@ final class MapFile {
         this.disk = disk;
     }
 
+    /**
+     * Whether the map was revived by a forced recovery between two versions. Every entry is then written again, and one
+     * that only the earlier copy has belongs to a history that was given up.
+     */
+    static boolean isLeap(long version, long laterVersion) {
+        return laterVersion - version > Integer.MAX_VALUE;
+    }
+
     /** The stored map as far as it is intact, which may be the empty one. */
     Topology load() throws IOException {
         ByteBuffer whole = read(WHOLE);
@@ -66,9 +74,10 @@ final class MapFile {
         long roomBefore = roomBytes;
         roomBytes = 0;
         try {
-            CompletableFuture<Long> roomAfter = roomBefore > 0
-                    ? appendChanges(topology).thenApply(sizeBytes -> roomBefore - sizeBytes)
-                    : replaceWhole(topology);
+            CompletableFuture<Long> roomAfter =
+                    roomBefore > 0 && topology.version() >= savedVersion && !isLeap(savedVersion, topology.version())
+                            ? appendChanges(topology).thenApply(sizeBytes -> roomBefore - sizeBytes)
+                            : replaceWhole(topology);
             return roomAfter.thenAccept(room -> {
                 savedVersion = topology.version();
                 roomBytes = room;

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
@@ -41,6 +43,8 @@ public final class MapWatch {
     private final MapCache map;
     private final Rpc rpc;
     private final Replicas replicas;
+    private final Roster roster;
+    private final Absence absence;
     private final Server self;
     private final Loop loop;
     private final RandomGenerator random;
@@ -50,12 +54,14 @@ public final class MapWatch {
     private volatile @Nullable String reportedLeader;
     private volatile long heardLeaderNanos;
 
-    public MapWatch(Host host, MapCache map, Rpc rpc, Replicas replicas, Server self) {
+    public MapWatch(Host host, MapCache map, Cluster cluster, Server self) {
         this.clock = host.clock();
         this.heardLeaderNanos = clock.monotonicNanos() - TIMEOUT.toNanos();
         this.map = map;
-        this.rpc = rpc;
-        this.replicas = replicas;
+        this.rpc = cluster.rpc();
+        this.replicas = cluster.replicas();
+        this.roster = cluster.roster();
+        this.absence = new Absence(host, replicas);
         this.self = self;
         this.loop = map.loop();
         this.random = host.newRandom();
@@ -65,6 +71,24 @@ public final class MapWatch {
 
     public void start() {
         loop.execute(this::poll);
+        absence.start();
+    }
+
+    /** This server as it was started, with its present claim to its name. */
+    public Server self() {
+        return self.heldBy(roster.self());
+    }
+
+    /** The map's voters according to this server's replica; none if it has no replica, or one that has lost data. */
+    public List<String> soundVoters() {
+        Group replica = replicas.local(Topology.MAP_GROUP);
+        return replica == null || replica.status().incomplete()
+                ? List.of()
+                : replica.status().voters();
+    }
+
+    public Absence.Length absence() {
+        return absence.length();
     }
 
     /** The server that is believed to lead the map. Any thread may ask. */
@@ -74,7 +98,7 @@ public final class MapWatch {
     }
 
     /** Whether the map's leader has been heard from lately. Any thread may ask. */
-    boolean hearsLeader() {
+    public boolean hearsLeader() {
         return localLeader() != null || clock.monotonicNanos() - heardLeaderNanos < TIMEOUT.toNanos();
     }
 
@@ -128,7 +152,7 @@ public final class MapWatch {
         return rpc.call(server, Service.WATCH_MAP.number(), watch.toByteString(), TIMEOUT)
                 .thenApply(bytes -> {
                     WatchReply reply = Futures.parse(WatchReply.parser(), bytes);
-                    map.adopt(reply.getDelta());
+                    map.adopt(watch, reply.getDelta());
                     if (reply.getLeader().equals(server)) {
                         heardLeaderNanos = clock.monotonicNanos();
                     }
@@ -155,7 +179,9 @@ public final class MapWatch {
             return WatchReply.newBuilder()
                     .setDelta(map.topology().since(watch.getVersion()))
                     .setLeader(leader == null ? "" : leader)
-                    .setServer(Entries.of(self).getServer())
+                    .setServer(Entries.of(self()).getServer())
+                    .addAllMapVoters(soundVoters())
+                    .setWasAway(absence() != Absence.Length.SHORT)
                     .build()
                     .toByteString();
         });

@@ -1,0 +1,156 @@
+package org.harbinger.cluster.rpc;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.harbinger.cluster.Holder;
+import org.harbinger.cluster.store.ServerIdentity;
+import org.harbinger.cluster.wire.Notice;
+import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This process's claim to its name. Thread-safe.
+ *
+ * <ul>
+ *   <li><b>Holding,</b> as it assumes at its start, until another server tells it of another holder.
+ *   <li><b>Waiting.</b> It takes no part in anything, and keeps asking those servers how long the holder has been silent.
+ *   <li><b>Taking over,</b> once none has heard the holder for long enough, or at once if it is this process that
+ *       answers at the holder's address. Its replicas start again behind their gates, since the holder has used their
+ *       seats. Then it holds the name with the next tenure, and whoever hears that stops hearing the earlier holder.
+ * </ul>
+ */
+final class OwnName {
+    private static final Logger LOG = LoggerFactory.getLogger(OwnName.class);
+
+    /** For a holder with this very folder, which has moved, unless the folder is a copy and the holder answers. */
+    private static final long MOVED_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** A holder that no server has named for this long, while one names this process, has been removed. */
+    private static final long FORGOTTEN_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private static final int MOST_INFORMERS = 8;
+
+    private final Clock clock;
+    private final ServerIdentity identity;
+    private final Supplier<CompletableFuture<Void>> restartReplicas;
+    private final boolean hasHistory;
+    /** The addresses of the last servers that named another holder. */
+    private final SequencedMap<String, String> informers = new LinkedHashMap<>();
+
+    private volatile Holder self;
+    private volatile @Nullable Holder rival;
+    private long rivalHeardNanos;
+    private long rivalNamedNanos;
+    private boolean takingOver;
+    private boolean isInMap;
+
+    OwnName(
+            Clock clock,
+            ServerIdentity identity,
+            String server,
+            String address,
+            Supplier<CompletableFuture<Void>> restartReplicas) {
+        this.clock = clock;
+        this.identity = identity;
+        this.restartReplicas = restartReplicas;
+        Holder stored = identity.holderOf(server);
+        Holder fresh = new Holder(server, address, identity.folder(), 0);
+        this.hasHistory = stored != null && stored.folder() == 0;
+        this.self = stored != null && fresh.is(stored) ? fresh.withTenure(stored.tenure()) : fresh;
+        identity.put(self);
+    }
+
+    Holder self() {
+        return self;
+    }
+
+    boolean isWaiting() {
+        return rival != null;
+    }
+
+    synchronized Map<String, String> informers() {
+        return new LinkedHashMap<>(informers);
+    }
+
+    /** Of two processes that have never taken the name over, the one that the map names has it. */
+    synchronized void follow(Holder inMap) {
+        isInMap = self.is(inMap) && inMap.folder() != 0;
+        recall(inMap);
+    }
+
+    /** Takes a tenure that this process had reached, and did not save. */
+    private void recall(Holder known) {
+        if (self.is(known) && known.tenure() > self.tenure()) {
+            hold(known.tenure());
+        }
+    }
+
+    synchronized void succeed(Holder gone) {
+        if (!self.outranks(gone) && rival == null) {
+            hold(gone.tenure() + 1);
+        }
+    }
+
+    /** Another server says who holds this name. */
+    synchronized void hear(Holder informer, Notice notice) {
+        Holder named = ServerIdentity.holder(notice.getHolder());
+        Holder known = rival;
+        long nowNanos = clock.monotonicNanos();
+        if (self.is(named)) {
+            recall(named);
+            if (known != null && nowNanos - rivalNamedNanos > FORGOTTEN_NANOS) {
+                beginTakeover(known);
+            }
+            return;
+        }
+        boolean outdated = self.outranks(named) || (named.tenure() == 0 && isInMap);
+        if (takingOver || outdated || (known != null && known.outranks(named))) {
+            return;
+        }
+        rivalNamedNanos = nowNanos;
+        long heardNanos = nowNanos - notice.getSilentNanos();
+        rival = named;
+        if (!named.equals(known) || heardNanos - rivalHeardNanos > 0) {
+            rivalHeardNanos = heardNanos;
+        }
+        informers.putLast(informer.server(), informer.address());
+        if (informers.size() > MOST_INFORMERS) {
+            informers.pollFirstEntry();
+        }
+        boolean moved = named.folder() == self.folder() || (named.folder() == 0 && hasHistory);
+        long patienceNanos = moved ? MOVED_NANOS : notice.getPatienceNanos();
+        if (notice.getSentToHolder() || nowNanos - rivalHeardNanos >= patienceNanos) {
+            beginTakeover(named);
+        } else if (!named.equals(known)) {
+            LOG.warn(
+                    "Another server, at {}, is called {}. This one joins once that one is down.",
+                    named.address(),
+                    named.server());
+        }
+    }
+
+    private void beginTakeover(Holder gone) {
+        if (!takingOver) {
+            takingOver = true;
+            restartReplicas.get().thenRun(() -> takeOver(gone));
+        }
+    }
+
+    private synchronized void takeOver(Holder gone) {
+        LOG.info("This server takes over from the {} that was at {}", gone.server(), gone.address());
+        hold(Math.max(gone.tenure(), self.tenure()) + 1);
+        takingOver = false;
+        rival = null;
+    }
+
+    private void hold(long tenure) {
+        self = self.withTenure(tenure);
+        identity.put(self);
+    }
+}

@@ -1,0 +1,129 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.index.map.Topology;
+import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** When the map goes on after a restart without servers that are absent, and when it must not. */
+class IdleWitnessesTest {
+    private static final List<String> FIRST = List.of("s0", "s1", "s2");
+
+    @Test
+    void shouldNotWaitForRetiredServers() {
+        TestCluster cluster = new TestCluster(1, 5);
+        List<Sensor> sensors = cluster.register(100);
+        retire(cluster, List.of("s3", "s4"));
+
+        powerCut(cluster, FIRST, 20);
+
+        cluster.assertHolds(sensors);
+    }
+
+    /** The servers cannot tell this from {@link #shouldWaitForRetiredServersThatHaveHeldTheMapSince}. */
+    @Test
+    @ExpectedToFail("the map waits for two idle servers after a long outage")
+    void shouldNotWaitForRetiredServersAfterALongPowerCut() {
+        TestCluster cluster = new TestCluster(1, 5);
+        retire(cluster, List.of("s3", "s4"));
+
+        powerCut(cluster, FIRST, 60);
+
+        assertThat(cluster.status().groups().getFirst().leader()).isNotEmpty();
+    }
+
+    /** With one disk empty, one old copy would be enough to hide that the map has moved. */
+    @Test
+    void shouldStillWaitForThemIfAVoterHasLostItsDiskAndSaySo() {
+        TestCluster cluster = new TestCluster(1, 5);
+        List<Sensor> sensors = cluster.register(100);
+        retire(cluster, List.of("s3", "s4"));
+        FIRST.forEach(server -> cluster.machine(server).losePower());
+        cluster.machine("s2").disk().wipe();
+
+        powerCut(cluster, FIRST, 0);
+
+        assertMapWaitsFor(cluster, "s3,s4");
+        cluster.start("s3");
+        cluster.runSeconds(20);
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldWaitForRetiredServersThatHaveHeldTheMapSince() {
+        TestCluster cluster = new TestCluster(1, 6);
+        List<String> later = List.of("s3", "s4", "s5");
+        retire(cluster, later);
+        Map<String, SimDisk.Image> old = new HashMap<>();
+        FIRST.forEach(server -> old.put(server, cluster.machine(server).disk().copy()));
+        for (String server : later) {
+            cluster.start(server);
+            cluster.await(cluster.admin().drain(server, false));
+        }
+        retire(cluster, FIRST);
+        assertThat(cluster.node().topology().membersOf(Topology.MAP_GROUP)).hasSameElementsAs(later);
+        cluster.runSeconds(20);
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+
+        old.forEach((server, image) -> cluster.machine(server).disk().restore(image));
+        powerCut(cluster, FIRST, 0);
+
+        assertMapWaitsFor(cluster, "s3,s4,s5");
+    }
+
+    @Test
+    void shouldLetTwoVotersRestartTogetherWhileTheThirdIsDead() {
+        TestCluster cluster = new TestCluster(1, 3);
+        List<Sensor> sensors = cluster.register(100);
+        cluster.machine("s2").losePower();
+        cluster.runSeconds(100);
+
+        powerCut(cluster, List.of("s0", "s1"), 25);
+
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldAskForTheThirdAfterAnOutageInWhichItMayHaveBeenRecovered() {
+        TestCluster cluster = new TestCluster(1, 3);
+        List<Sensor> sensors = cluster.register(100);
+        cluster.machine("s2").losePower();
+        cluster.runSeconds(100);
+
+        powerCut(cluster, List.of("s0", "s1"), 60);
+        powerCut(cluster, List.of("s0", "s1"), 0);
+
+        assertMapWaitsFor(cluster, "s2");
+        cluster.await(cluster.admin().forceRecovery(List.of("s2")));
+        cluster.runSeconds(20);
+        cluster.assertHolds(sensors);
+    }
+
+    private static void retire(TestCluster cluster, List<String> servers) {
+        servers.forEach(server -> cluster.await(cluster.admin().drain(server, true)));
+        cluster.runSeconds(5);
+        cluster.settle();
+        servers.forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(5);
+    }
+
+    private static void powerCut(TestCluster cluster, List<String> servers, int seconds) {
+        servers.forEach(server -> cluster.machine(server).losePower());
+        cluster.runSeconds(seconds);
+        servers.forEach(cluster::start);
+        cluster.runSeconds(20);
+    }
+
+    private static void assertMapWaitsFor(TestCluster cluster, String servers) {
+        ClusterStatus status = cluster.status();
+        assertThat(status.groups().getFirst().leader()).isEmpty();
+        assertThat(status.problems().getFirst().action()).contains("recover --lost " + servers);
+    }
+}
