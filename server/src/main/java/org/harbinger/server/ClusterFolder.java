@@ -1,6 +1,8 @@
 package org.harbinger.server;
 
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.harbinger.runtime.Credentials;
@@ -14,6 +16,17 @@ public final class ClusterFolder {
     public static void create(Path folder) throws IOException {
         Credentials.create(folder);
         PrivateFiles.write(tokenFile(folder), Secrets.newOperatorToken() + "\n");
+    }
+
+    /** The file that says that a server has been in a cluster, and so outlasts the loss of its data folder. */
+    public static Path creationMark(Path folder, String server) {
+        return folder.resolve("created-" + URLEncoder.encode(server, StandardCharsets.UTF_8));
+    }
+
+    public static void markCreation(Path folder, String server) throws IOException {
+        PrivateFiles.write(
+                creationMark(folder, server),
+                "While this file is here, " + server + " creates no cluster by itself.\n");
     }
 
     public static Path tokenFile(Path folder) {
