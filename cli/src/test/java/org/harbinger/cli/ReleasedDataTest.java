@@ -28,8 +28,10 @@ import org.junit.jupiter.params.provider.FieldSource;
  */
 @Timeout(120)
 class ReleasedDataTest {
-    static final List<Path> RELEASES =
-            List.of(Path.of("src/test/resources/released/47b4fe5"), Path.of("src/test/resources/released/5afd523"));
+    static final List<Path> RELEASES = List.of(
+            Path.of("src/test/resources/released/47b4fe5"),
+            Path.of("src/test/resources/released/5afd523"),
+            Path.of("src/test/resources/released/aa481e6"));
 
     private static final String TOKEN = "hbo_the-token-of-the-sample-data-folder";
     private static final List<Sensor> SENSORS = List.of(
