@@ -26,6 +26,7 @@ import org.harbinger.cluster.wire.Frame;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Endpoint;
 import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Identity;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Network;
 import org.harbinger.runtime.Peer;
@@ -149,7 +150,7 @@ public final class NetworkRpc implements Rpc {
     }
 
     private void dial(String server, String address, Frame frame) {
-        endpoint.send(address, frame.toByteArray());
+        endpoint.send(address, new Identity(Role.SERVER, server), frame.toByteArray());
     }
 
     /** Notes a call that awaits {@code reply}, and gives the frame that makes it. */
@@ -289,7 +290,7 @@ public final class NetworkRpc implements Rpc {
         @Override
         public void receive(Peer peer, byte[] bytes) {
             Frame frame = listening && peer.role() == Role.SERVER ? parse(bytes) : null;
-            if (frame == null || !door.understands(frame)) {
+            if (frame == null || !door.understands(frame) || !peer.mayBe(frame.getFrom())) {
                 return;
             }
             if (!started) {
