@@ -1,0 +1,16 @@
+# `--create` founded a second cluster
+
+**How it showed.** The first server kept the tutorial's command line, with `--create` and no seed. On a new disk it founded a second cluster, answered `complete: true` with none of 120 sensors, and then merged with the first.
+
+**Cause.** With no seed to ask, it could not tell a new disk from a first start. And nothing told the two clusters apart.
+
+**Fix.** Without seeds, `--create` leaves `created-NAME` beside the credentials, and creates nothing while that is there, or if it could not be written. The server then waits for its cluster to call.
+A cluster that a release created gets the mark at its next start. With seeds there is no mark: each has said that it belongs to no cluster, which is how one is created anew after a disaster.
+
+If the mark is lost with the disk, the second cluster is still founded, but [its id](cluster-identity.md) stops the merge.
+
+**What failed first.** With the id alone, the sound servers would wait for ever for the founder's vote. So a server answers another cluster's surveys as an empty disk does (`Strangers`), and they go on without it.
+
+**Test.** `CreationTest` for the mark, and `CreateLeftOnTest` for the merge.
+
+**Cost.** To create a lone server's cluster again with the same credentials, delete the mark. The first start without seeds needs a credentials folder that it can write.

@@ -1,0 +1,27 @@
+# Two absent servers that held nothing kept the map down
+
+**How it showed.** With two servers dead or drained, and not removed, a restart of two of the map's three servers left it without a leader for good. `status` said to wait.
+
+**Cause.** Before the map goes on without a leader, all known servers but one must confirm that its membership has not been replaced.
+
+**Why they cannot simply be left out.** These two runs look the same to s0, s1 and s2:
+
+1. s3, s4 and s5 are drained and stopped. The others lose power, and come back an hour later.
+2. The same, but the folders are copied. s3, s4 and s5 return, take the map over, and stop. The others start on the copies.
+
+In the second the map must wait. A first version left out every server that the newest map had as down or draining, and went on from the old copies.
+
+| Option | The first run | The second |
+|---|---|---|
+| Leave idle servers out whenever the voters are intact | Goes on | **Loses writes** |
+| **Leave them out only if the folders cannot be old copies** | Waits | Waits |
+
+**Fix.** A holder of the map notes the time in `map.held` every 5 s. Idle servers are left out if every voter is intact, they agree on who votes, all but one ran within 35 s, and no server that answers has a newer map that needs them.
+Any change of members reaches two voters, so one that is no old copy would know of it. Otherwise the gate is as it was, and `status` now names the servers and the command.
+
+**Test.** `MapWitnessesTest`, and `IdleWitnessesTest`, which has the second run.
+
+**Still open.** After two of the map's servers were stopped for longer, or at the upgrade from 0.1.0, it waits as before, until one of the absent servers starts or the operator recovers.
+`IdleWitnessesTest.shouldNotWaitForRetiredServersAfterALongPowerCut` is expected to fail. Removing absent servers avoids it.
+
+**Cost.** One small synced file every 5 s, on three servers.
