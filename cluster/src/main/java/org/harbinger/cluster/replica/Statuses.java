@@ -67,6 +67,9 @@ final class Statuses {
         if (!replica.gate.hasCaughtUp()) {
             return "catching up with " + replica.leader();
         }
-        return replica.isVoter() ? null : "waiting to be made a voter";
+        if (!replica.isVoter()) {
+            return "waiting to be made a voter";
+        }
+        return replica.reads.published().readable() ? null : "waiting for the new leader's first entry";
     }
 }
