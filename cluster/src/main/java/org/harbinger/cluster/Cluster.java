@@ -3,6 +3,7 @@ package org.harbinger.cluster;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.harbinger.cluster.replica.LocalReplicas;
 import org.harbinger.cluster.rpc.Doorkeeper;
 import org.harbinger.cluster.rpc.NetworkRpc;
@@ -52,11 +53,12 @@ public final class Cluster {
      *     cannot be read
      */
     public static Cluster open(Host host, ClusterConfig config, Collection<String> seeds) throws IOException {
-        ServerIdentity identity = ServerIdentity.open(host, config);
+        RandomGenerator random = host.newRandom();
+        ServerIdentity identity = ServerIdentity.open(host, config, random);
         SnapshotFiles snapshots = new SnapshotFiles(host);
         LogRecovery recovery = LogRecovery.read(host.disk(), snapshots, identity.hasPeers(seeds));
         Contents folder = new Contents(host);
-        NetworkRpc rpc = new NetworkRpc(host, config, seeds, identity, folder);
+        NetworkRpc rpc = new NetworkRpc(host, config, seeds, identity, folder, random);
         LocalReplicas replicas = new LocalReplicas(host, config, rpc, snapshots, recovery);
         rpc.onUnreachable(replicas::suspect);
         return new Cluster(rpc, replicas, folder);

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.ClusterException;
@@ -74,7 +75,8 @@ public final class NetworkRpc implements Rpc {
             ClusterConfig config,
             Collection<String> seeds,
             ServerIdentity identity,
-            Doorkeeper.Folder folder) {
+            Doorkeeper.Folder folder,
+            RandomGenerator random) {
         this.host = host;
         this.allLoops = Stream.concat(host.queryLoops().stream(), host.loops().stream())
                 .distinct()
@@ -82,7 +84,7 @@ public final class NetworkRpc implements Rpc {
         this.self = config.server();
         this.identity = identity;
         // A random start keeps a reply to the previous process from matching a call of this one.
-        this.lastCall = new AtomicLong(host.newRandom().nextLong());
+        this.lastCall = new AtomicLong(random.nextLong());
         this.window = new EchoWindow(host.clock(), this::echo);
         handlers.put(ECHO_SERVICE, (_, request) -> CompletableFuture.completedFuture(request));
         this.endpoint = host.network().listen(config.address(), new Inbound());

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.wire.ServerAddress;
@@ -46,11 +47,11 @@ public final class ServerIdentity {
     private boolean changed;
     private boolean closed;
 
-    private ServerIdentity(Host host, ClusterConfig config, @Nullable ServerFile found) {
+    private ServerIdentity(Host host, ClusterConfig config, @Nullable ServerFile found, RandomGenerator random) {
         ServerFile stored = found == null ? ServerFile.getDefaultInstance() : found;
         this.host = host;
         this.config = config;
-        this.folder = stored.getFolder() == 0 ? host.newRandom().nextLong() | 1 : stored.getFolder();
+        this.folder = stored.getFolder() == 0 ? random.nextLong() | 1 : stored.getFolder();
         this.cluster = stored.getCluster();
         this.epoch = stored.getEpoch();
         this.rejoinedEpoch = stored.getRejoinedEpoch();
@@ -59,7 +60,7 @@ public final class ServerIdentity {
     }
 
     /** Claims an empty folder, or checks a used one. Throws, changing nothing, if it belongs to someone else. */
-    public static ServerIdentity open(Host host, ClusterConfig config) throws IOException {
+    public static ServerIdentity open(Host host, ClusterConfig config, RandomGenerator random) throws IOException {
         ServerFile stored = host.disk().list().contains(FILE) ? read(host) : null;
         if (stored != null && !stored.getClusterId().equals(config.clusterId())) {
             throw new IOException("the data folder belongs to another cluster (" + stored.getClusterId() + ", not "
@@ -69,7 +70,7 @@ public final class ServerIdentity {
             throw new IOException("the data folder belongs to server " + stored.getServer() + ", not " + config.server()
                     + "; use that name, or an empty folder");
         }
-        return new ServerIdentity(host, config, stored);
+        return new ServerIdentity(host, config, stored, random);
     }
 
     private static @Nullable ServerFile read(Host host) throws IOException {
