@@ -552,7 +552,7 @@ components:
       properties:
         id: {type: string}
         label: {enum: [verified-match, predicted-match, unchecked], description: "A sensor is unchecked, however sure its forecast is, after two misses in a row, while stuck, and when unread for max_age_s"}
-        reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable], description: "budget includes the few seconds of rest after each read, and an app's spent ration. In a complete answer, shard-unavailable means that the shard could not start a read just then."}
+        reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable], description: "budget includes the few seconds of rest after each read, an app's spent ration, and a paused sensor or gateway. In a complete answer, shard-unavailable means that the shard could not start a read just then."}
         verified_for_ms: {type: integer, description: "How long it stays verified, counted from when the request reached the server. It passes 5000 if the search waited for the reading."}
         probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast, rounded down to four places, from 0.0001 to 0.9999; 0 if out of service, and null if there is no evidence. A verified entry has one to fall back on."}
         age_s: {type: integer, description: "The age of the newest reading behind the forecast, imported history included. A report counts as 10 s old when it is heard."}
@@ -800,6 +800,8 @@ components:
         sensors: {type: integer}
         poll_s: {type: number, description: "Answers aim to be as good as polling this often"}
         servers: {type: array, items: {$ref: "#/components/schemas/ServerOverview"}}
+        kinds: {type: array, items: {$ref: "#/components/schemas/Kind"}, description: "As this server last heard of them, so they are known without a majority too"}
+        silent_gateways: {type: array, items: {type: string}, description: "Those with sensors that have stopped answering the servers"}
         quality: {type: array, items: {$ref: "#/components/schemas/RecentQuality"}}
     RecentQuality:
       type: object
