@@ -99,6 +99,7 @@ public final class Reporter {
 
     private void beat() {
         Heartbeat heartbeat = report();
+        Abdication.ifDown(rpc.self(), map.topology(), replicas);
         String leader = watch.leader();
         if (leader != null) {
             rpc.send(leader, Service.HEARTBEAT.number(), heartbeat.toByteString());
