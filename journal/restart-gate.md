@@ -206,8 +206,5 @@ second of those and of 94f51c0.
 
 ## What is left
 
-- A second failure within 5 s of the first, or a power cut after which one machine does not boot, waits for that machine or the operator.
+- A second failure within 5 s of the first ([but for an orderly stop](bug-dead-then-restart.md)), or a power cut after which one machine does not boot, waits for that machine or the operator.
 - A group that has dropped a voter needs both of the others, even once the third is back, until it has been promoted again.
-- A replica that has just been promoted can get entries from before its promotion without the promotion itself, if they
-  fill a whole message. If the leader then loses power before its own fsync, the bar is on a learner again, and the
-  group waits for the operator. No seed has shown it.

@@ -1,0 +1,15 @@
+# One server dead, and another restarted
+
+**How it showed.** A server died, and another of its group restarted before the first was dropped. The group waited for the operator, whose only way on was a forced recovery.
+
+**Cause.** The gate asks every voter, and [must](restart-gate.md#why-three-replicas-cannot-reach-17): for a crash, the same messages and disks can come from a run in which only the dead server has a write.
+
+**Fixes.**
+- A server that gets SIGTERM calls the other voters of its groups. If one is silent it waits, within its usual 3 s, for that voter's removal, and leaders drop after 1.2 s instead of 5 while any voter is stopping.
+- `servers recover --lost` with one lost server of a group first has the gate count it as an empty disk, which is the one bad disk that the gate allows for. Two sound replicas then elect, with both copies and every write. If they are not a sound majority, the group is forced as before.
+
+**Tests.** `DeadThenRestartTest`. Its orderly stops fail 6 of 6 with only that fix taken out. It also shows that the operator's word does not cover a second bad disk.
+
+**Cost.** SIGTERM can take its full 3 s while a peer is silent. A server that was only paused for over 1.2 s just then is dropped, and those groups wait for the stopped one to return.
+
+**Open.** A *crash* within 5 s of a death, and a death while a server that was paused is still dropped, wait for the operator. Each has a test that is expected to fail. The first has no safe fix with three replicas; the second is the price of dropping, without which every restart beside a dead server would wait.

@@ -1,0 +1,11 @@
+# A learner outlived its lone voter's entry
+
+**How it showed.** A group was growing from one voter, which restarted and then lost power within one fsync. It elected nobody afterwards.
+
+**Cause.** MicroRaft lets a lone voter commit the first entry of its term before its fsync. The learner stored it, the voter lost it, and the gate's bar was then on a replica that cannot stand.
+
+**Fix.** A lone voter sends neither entries nor a snapshot until an entry of its term is on its disk.
+
+**Test.** `LoneVoterAndLearnerTest` failed before.
+
+**Cost.** Such a learner waits up to two heartbeats after an election.
