@@ -4,8 +4,11 @@
 
 **Cause.** Only 4.00 and 4.02 counted as a refusal, and every read of such a sensor carried an arm.
 
-**Fix.** 4.04 is a refusal too, unless the device had taken those conditions. And whatever a device does with an arm, after two misses the leader reads it without one.
+**Fix.** 4.04 is a refusal too. And whatever a device does with an arm, the leader stops sending one. If it has never taken an arm, it gets a cancel after two misses, and a plain read after four.
+If it has, every other try from the third miss on is a cancel.
 
-**Test.** `GatewayFaultsTest` (a device that never answers an arm) and `ObserveTest` (4.04). Both fail without the fix.
+**What failed first.** A plain read after any two misses. In four hours of stock air monitors the lab's checker found two reports numbered below an earlier read, since their arms had outlived it. No client saw them. Waiting for the seventh miss then left a device unread for over four hours.
 
-**Cost.** A sensor that comes back from silence is armed one read later. One that ignores arms gives a reading for every third contact.
+**Test.** `GatewayFaultsTest` (a device that never answers an arm, and one that stops) and `ObserveTest` (4.04). Both fail without the fix.
+
+**Cost.** A sensor that comes back from a long silence may be armed one read later. One that ignores arms gives a reading for every third to fifth contact, until `reports` is switched off.

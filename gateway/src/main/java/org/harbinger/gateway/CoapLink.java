@@ -115,8 +115,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         if (answer.filter(CoapLink::isObserved).isPresent()) {
             return armed(answer, Conditions.HOLD);
         }
-        boolean refused = answer.filter(response -> endsObserving(response) && (old == null || !isNotFound(response)))
-                .isPresent();
+        boolean refused = answer.filter(CoapLink::endsObserving).isPresent();
         return armed(answer, refused ? end(key, Hold.REFUSED) : Hold.UNKNOWN);
     }
 
@@ -153,11 +152,6 @@ final class CoapLink implements DeviceLink, AutoCloseable {
             case BAD_REQUEST, BAD_OPTION, NOT_FOUND -> true;
             default -> response.isSuccess() && !isObserved(response);
         };
-    }
-
-    /** From a device that has taken these very conditions, that is no refusal of them. */
-    private static boolean isNotFound(Response response) {
-        return response.getCode() == CoAP.ResponseCode.NOT_FOUND;
     }
 
     private Optional<Response> exchange(Request request, @Nullable Observation next, Duration patience)

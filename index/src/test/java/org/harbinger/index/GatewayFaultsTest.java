@@ -2,6 +2,7 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.harbinger.api.Rows;
@@ -59,8 +60,42 @@ class GatewayFaultsTest {
     }
 
     @Test
+    void shouldNotLeaveAnArmAliveBesideAPlainReadAndShouldCancelOneThatIsNoLongerAnswered() {
+        List<String> probes = new ArrayList<>();
+        boolean[] answersArms = {true};
+        arm(new Radio() {
+            @Override
+            public boolean reaches(String id) {
+                return true;
+            }
+
+            @Override
+            public void transmit(String id, long seq, Consumer<Reply> done) {
+                probes.add(dock.arm.getEdgesCount() > 0 ? "plain, beside an arm" : "plain");
+                docks.transmit(id, seq, done);
+            }
+
+            @Override
+            public void transmit(String id, long seq, Arm arm, Consumer<Reply> done) {
+                probes.add(arm.getEdgesCount() > 0 ? "arm" : "cancel");
+                if (answersArms[0] || arm.getEdgesCount() == 0) {
+                    docks.transmit(id, seq, arm, done);
+                } else {
+                    done.accept(Reply.NONE);
+                }
+            }
+        });
+        answersArms[0] = false;
+        dock.set(9);
+        askFor(4 * 3_600);
+
+        assertThat(look().value(0)).isEqualTo(9);
+        assertThat(probes).contains("cancel").doesNotContain("plain, beside an arm");
+    }
+
+    @Test
     void shouldNotDateAReportByWhenAPausedServerReadIt() {
-        arm();
+        arm(docks);
         cluster.machine("s0").pause();
 
         assertThatACrossingIsNoYoungerAfterHalfAMinute(cluster.machine("s0")::resume);
@@ -69,7 +104,7 @@ class GatewayFaultsTest {
     /** The outage is shorter than the kind's {@code max_age_s}, which would otherwise hide the difference. */
     @Test
     void shouldDoubtSilenceAfterAShortPowerCut() {
-        arm();
+        arm(docks);
         cluster.demand(sensor);
         cluster.runSeconds(1);
         cluster.gateway("north").crash();
@@ -96,8 +131,8 @@ class GatewayFaultsTest {
         assertThat(look().ageSeconds(0)).isBetween(33, 60);
     }
 
-    private void arm() {
-        useRadio(docks);
+    private void arm(Radio radio) {
+        useRadio(radio);
         cluster.await(cluster.registry().put(sensor));
         askFor(60);
         cluster.demand(sensor);

@@ -29,8 +29,13 @@ final class LeaderArms {
     /** A gateway keeps an arm this much longer than its silence is believed, so that no renewal finds it gone. */
     private static final long SPARE_LIFE_MILLIS = 3_600_000;
 
-    /** It may be the arm that a device does not answer, so after this many misses a read goes without. */
-    static final int MOST_UNANSWERED_ARMS = 2;
+    // It may be the arm that a device does not answer. After so many misses a read carries a cancel, and then nothing.
+    // That
+    // comes last, since the reports of an arm that a plain read had left alive would look older than the read.
+    private static final int MISSES_BEFORE_A_CANCEL = 2;
+    static final int MISSES_BEFORE_A_PLAIN_READ = 4;
+    /** One that has taken an arm before is far likelier to be down. Every other try is then a cancel. */
+    private static final int MISSES_BEFORE_DOUBTING_AN_ARMED_DEVICE = 3;
 
     private final ShardState state;
     private final ArmPolicy policy;
@@ -50,19 +55,25 @@ final class LeaderArms {
     ArmTerms choose(int slot, GatewayLink link, double pollSeconds, long wallMillis) {
         Contents contents = state.contents();
         SensorTable table = contents.table();
+        int misses = table.misses(slot);
+        boolean tookAnArm = state.arm(slot) != null;
         if (!table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING)
                 || !link.canArm()
                 || ArmBudgets.isStray(state, slot)
-                || table.misses(slot) >= MOST_UNANSWERED_ARMS) {
+                || (!tookAnArm && misses >= MISSES_BEFORE_A_PLAIN_READ)) {
             return null;
         }
+        boolean answersArms = tookAnArm
+                ? misses < MISSES_BEFORE_DOUBTING_AN_ARMED_DEVICE || misses % 2 == 0
+                : misses < MISSES_BEFORE_A_CANCEL;
         ArmPolicy.Setting setting = new ArmPolicy.Setting(
                 contents.planner().price(),
                 contents.search().evidence().maxAgeMillis(),
                 pollSeconds,
                 link.capacityPerSecond());
-        Terms terms =
-                ArmBudgets.isArmable(state, slot) ? policy.choose(slot, state.arm(slot), setting, wallMillis) : null;
+        Terms terms = answersArms && ArmBudgets.isArmable(state, slot)
+                ? policy.choose(slot, state.arm(slot), setting, wallMillis)
+                : null;
         if (terms != null) {
             return ArmRows.stored(terms);
         }

@@ -90,7 +90,7 @@ final class UnwantedArms {
         boolean worthAProbe = stray
                 || (sender.canArm()
                         && origin.failedTries() < ArmBudgets.MOST_TRIES
-                        && table.misses(slot) < LeaderArms.MOST_UNANSWERED_ARMS);
+                        && table.misses(slot) < LeaderArms.MISSES_BEFORE_A_PLAIN_READ);
         if (worthAProbe && sender.refusal(nowMillis, false) == null) {
             ender.end(slot, sender);
             due.set(slot, stray);
