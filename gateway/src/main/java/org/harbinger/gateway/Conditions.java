@@ -14,8 +14,6 @@ final class Conditions {
     /** They name two edges, and {@code c.pmin} is a bucket that holds one report and starts empty. */
     static final Hold HOLD = new Hold(Arming.ARMING_ARMED, 2, 1);
 
-    /** CoAP repeats a notification without waiting for {@code c.pmin}, so that leaves a tenth of the rate for repeats. */
-    private static final int GAP_PERCENT = 110;
     /** What a device's float can tell apart. */
     private static final int DIGITS = 7;
 
@@ -36,7 +34,7 @@ final class Conditions {
                 query.add("c.gt=" + decimal(Math.nextDown(limits.getLast()), RoundingMode.FLOOR));
             }
         }
-        query.add("c.pmin=" + Math.ceilDiv((long) arm.getGapMs() * GAP_PERCENT, 100_000));
+        query.add("c.pmin=" + Hold.singleGapMillis(arm.getGapMs()) / 1000);
         if (arm.getPeriodMs() > 0) {
             // The second must be greater, and without it the device may wait for as long as it likes.
             long seconds = Math.ceilDiv(arm.getPeriodMs(), 1000);

@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -37,6 +39,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Arms as CoAP observations: against libcoap's server, and against a script for what that never does. */
 @Timeout(120)
@@ -150,6 +153,30 @@ class ObserveTest implements Radio.Listener {
             }
 
             assertThat(tokens.getFirst()).isEqualTo(tokens.get(1)).isNotEqualTo(tokens.get(2));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a device confirms a cancel of a token that it does not know",
+            withExceptions = AssertionError.class)
+    void aCancelIsNotCalledConfirmedWhileAnArmUnderAFormerKeyLivesOn() throws Exception {
+        try (Script device = new Script()) {
+            Set<Token> observers = new HashSet<>();
+            Hold last = Hold.UNKNOWN;
+            for (Arm arm : List.of(ARM, CANCEL)) {
+                secret += ", replaced";
+                try (DeviceRadio radio = radio(device.url(), 0)) {
+                    CompletableFuture<Reply> reply = send(radio, 1, arm);
+                    Message request = device.receive();
+                    boolean registers = request.getOptions().getObserve() == 0;
+                    var _ = registers ? observers.add(request.getToken()) : observers.remove(request.getToken());
+                    device.send(CoAP.Type.ACK, request.getMID(), registers ? 1 : null, "7");
+                    last = reply.join().hold();
+                }
+            }
+
+            assertThat(last.equals(Hold.CANCELLED)).isEqualTo(observers.isEmpty());
         }
     }
 

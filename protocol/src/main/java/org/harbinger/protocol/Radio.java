@@ -54,6 +54,14 @@ public interface Radio {
         public static final Hold ARMED = new Hold(Arming.ARMING_ARMED, 0, 0);
         public static final Hold CANCELLED = new Hold(Arming.ARMING_CANCELLED, 0, 0);
         public static final Hold REFUSED = new Hold(Arming.ARMING_REFUSED, 0, 0);
+
+        /**
+         * The gap of a sensor that says it saves a single transmission. Its repeats may not wait for the gap, as CoAP's do
+         * not, so a tenth of its rate is left for them. In whole seconds.
+         */
+        public static int singleGapMillis(int gapMillis) {
+            return (int) (1000 * Math.ceilDiv(11L * gapMillis, 10_000));
+        }
     }
 
     /** How a transmission ended. */

@@ -112,8 +112,7 @@ public final class Accounts {
         if (close.getEnding() != Ending.ENDING_NOT_SENT) {
             table.setFullAtMillis(
                     slot,
-                    Ledger.afterContact(
-                            table.fullAtMillis(slot), state.time.getTickMs(), ArmBudgets.readsPerHour(state, slot)));
+                    Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), state.readsPerHour(slot)));
             ArmBudgets.closed(state, slot, close, charge);
             if (close.getEnding() == Ending.ENDING_UNKNOWN || charge.getSuperseded()) {
                 state.contents.planner().onLostOutcome(slot, charge.getChargedAtMs());

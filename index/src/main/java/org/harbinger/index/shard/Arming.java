@@ -5,12 +5,14 @@ import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.arm.Terms;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
 import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.protocol.Radio.Hold;
 
 /**
  * Applies what the log says of arms: their charges, the reports that they bring, and the gateways that must hear those.
@@ -51,11 +53,20 @@ public final class Arming {
             arms.set(slot, before == null ? null : before.overtaken(atMillis));
             return;
         }
-        Terms terms = arms.shared(ArmRows.terms(charge.getArm()).limitedTo(close.getEdges(), close.getBurst()));
+        Terms terms = arms.shared(termsTaken(close, charge));
         HeldArm arm = HeldArm.confirmed(
                 terms, close.getSeq(), state.table.value(slot), atMillis, charge.getSkipped() > 0 ? before : null);
         arms.set(slot, behind(gateway, arm));
         state.armedOdds.follow(slot);
+    }
+
+    /** A charge with no budget is from an older log, whose author took the gap to be as it had asked. */
+    private static Terms termsTaken(Close close, OpenCharge charge) {
+        ArmTerms.Builder terms = charge.getArm().toBuilder();
+        if (close.getBurst() == 1 && charge.getBudget() != 0) {
+            terms.setGapMs(Hold.singleGapMillis(terms.getGapMs()));
+        }
+        return ArmRows.terms(terms.build()).limitedTo(close.getEdges(), close.getBurst());
     }
 
     static Fate cross(ShardState state, Crossing crossing) {

@@ -15,7 +15,6 @@ import org.harbinger.core.arm.LossWatch;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.ledger.Ledger;
-import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.search.ShardSearch;
@@ -145,8 +144,7 @@ public final class ShardState {
 
     /** The part of a sensor's budget that is for reads. */
     public int readsPerHour(int slot) {
-        int budget = table.readsPerHour(slot);
-        return table.has(slot, SensorTable.REPORTING) ? SharedBudget.readsPerHour(budget) : budget;
+        return ArmBudgets.readsPerHour(this, slot);
     }
 
     /** Whether some ledger is waiting for a fresh tick. */

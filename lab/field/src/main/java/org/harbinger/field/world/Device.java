@@ -25,9 +25,6 @@ public final class Device {
     private static final int LEAST_ACK_WAIT_MILLIS = 2_000;
     private static final int TIMER_SLACK_MILLIS = 100;
     private static final int STOCK_EDGES = 2;
-    /** The reference gateway asks for a longer gap, to leave room for repeats. */
-    private static final int STOCK_GAP_PERCENT = 110;
-
     private static final long NOT_EARNING = Long.MAX_VALUE;
     private static final long NO_LEAP = Long.MAX_VALUE;
     private static final double[] UNARMED = {};
@@ -123,7 +120,7 @@ public final class Device {
         leap = stock ? 0 : arm.getLeap();
         leapMillis = arm.getLeapMs();
         leapDueMillis = NO_LEAP;
-        gapMillis = stock ? (long) arm.getGapMs() * STOCK_GAP_PERCENT / 100 : arm.getGapMs();
+        gapMillis = stock ? Hold.singleGapMillis(arm.getGapMs()) : arm.getGapMs();
         burst = stock ? 1 : arm.getBurst();
         spentUntilMillis = stock ? nowMillis : Math.min(spentUntilMillis, nowMillis);
         if (probe.outcome() == Outcome.RESTARTED) {

@@ -1,0 +1,125 @@
+package org.harbinger.index.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.harbinger.api.Family;
+import org.harbinger.core.arm.Origin;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.shard.wire.ArmNews;
+import org.harbinger.index.shard.wire.ArmOrigin;
+import org.harbinger.index.shard.wire.ArmTerms;
+import org.harbinger.index.shard.wire.Charge;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Ending;
+import org.harbinger.index.shard.wire.Held;
+import org.harbinger.index.shard.wire.KindSpec;
+import org.harbinger.index.shard.wire.Open;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Place;
+import org.harbinger.index.shard.wire.Registration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One stock CoAP dock behind north, in entries of today and in those of a log that has no budgets in its charges. */
+class ArmBudgetsTest {
+    private static final int OLDER_LOG = 0;
+    private static final ArmTerms CANCEL = ArmTerms.getDefaultInstance();
+    private static final ArmTerms ARM = ArmTerms.newBuilder()
+            .addEdges(4.5)
+            .setMostReports(63)
+            .setGapMs(303_334)
+            .setBurst(3)
+            .build();
+
+    private final ShardState state = ShardImage.empty(Open.newBuilder()
+                    .setKind(KindSpec.newBuilder()
+                            .setName("bike-dock")
+                            .setFamily(Family.COUNT.ordinal())
+                            .setMax(100))
+                    .setToCell(Cells.END)
+                    .build())
+            .toState(new SplittableRandom(1), 0);
+    private long version;
+    private long tickMillis;
+
+    @BeforeEach
+    void open() {
+        apply(Contacts.newBuilder().setOpensTerm(true));
+        placeBehind("north");
+    }
+
+    @Test
+    void anOlderLogAppliesAsItDid() {
+        probe("north", ARM, OLDER_LOG);
+        assertThat(state.arm(0).terms().gapMillis()).isEqualTo(303_334);
+        assertThat(ArmBudgets.origin(state, 0)).isEqualTo(Origin.NONE);
+
+        placeBehind("south");
+        assertThat(probe("south", CANCEL, OLDER_LOG)).isTrue();
+        assertThat(state.readsPerHour(0)).isEqualTo(30);
+    }
+
+    @Test
+    void onceAnOlderArmHasAnOriginOnlyThatGatewayMayCancelIt() {
+        probe("north", ARM, OLDER_LOG);
+        apply(Contacts.newBuilder()
+                .addArms(ArmNews.newBuilder()
+                        .setId("s")
+                        .setOrigin(ArmOrigin.newBuilder().setGateway("north").setBudget(30))));
+        placeBehind("south");
+
+        assertThat(List.of(probe("south", CANCEL, 30), probe("south", ARM, 30), probe("north", ARM, 30)))
+                .containsOnly(false);
+        assertThat(state.readsPerHour(0)).isEqualTo(15);
+        assertThat(probe("north", CANCEL, 30)).isTrue();
+        assertThat(state.readsPerHour(0)).isEqualTo(30);
+    }
+
+    @Test
+    void aDeviceThatSavesOneReportIsKnownToBeMuteForItsLongerGap() {
+        probe("north", ARM, 30);
+
+        assertThat(state.arm(0).terms().gapMillis()).isEqualTo(334_000);
+    }
+
+    private void placeBehind(String gateway) {
+        new Registrar(state, 0)
+                .place(Place.newBuilder()
+                        .addRows(Registration.newBuilder()
+                                .setId("s")
+                                .setVersion(++version)
+                                .setGateway(gateway)
+                                .setReadsPerHour(30)
+                                .setReports(true))
+                        .build());
+    }
+
+    /** Whether the charge was allowed. The device confirms what it is sent. */
+    private boolean probe(String gateway, ArmTerms terms, int budget) {
+        tickMillis += 3_600_000;
+        OpenCharge.Builder charge = OpenCharge.newBuilder()
+                .setGateway(gateway)
+                .setChargedAtMs(1_800_000_000_000L + tickMillis)
+                .setArm(terms)
+                .setBudget(budget);
+        long seq = apply(Contacts.newBuilder()
+                        .addCharges(Charge.newBuilder().setId("s").setCharge(charge)))
+                .getFirst();
+        apply(Contacts.newBuilder()
+                .addCloses(Close.newBuilder()
+                        .setId("s")
+                        .setSeq(seq)
+                        .setEnding(Ending.ENDING_READING)
+                        .setValue(7)
+                        .setHeld(terms.getEdgesCount() > 0 ? Held.HELD_ARMED : Held.HELD_CANCELLED)
+                        .setBurst(1)));
+        return seq != 0;
+    }
+
+    private List<Long> apply(Contacts.Builder entry) {
+        return Accounts.apply(state, entry.setTerm(1).setTickMs(tickMillis).build(), (_, _) -> {});
+    }
+}
