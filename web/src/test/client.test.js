@@ -44,6 +44,8 @@ const FAULTS = {
   "drops the connection": (response) => response.destroy(),
   "sends half a reply": (response) => response.end('{"candidates": ['),
   "sends something else": replies({}),
+  "has lost a row": replies({ ...answer([dock(1, 9)]), candidates: [] }),
+  "sends over 64 MB": replies({ ...answer([]), padding: "x".repeat(65 << 20) }),
   "answers 503": replies({ detail: "no leader" }, 503),
   "answers 429": replies({ detail: "overloaded" }, 429),
   "gives an incomplete answer": incomplete,

@@ -8,6 +8,8 @@ import { contactsPerSecond } from "../main/map/contact-rate.js";
  */
 const overview = (...servers) => ({
   health: "healthy",
+  kinds: [],
+  silent_gateways: [],
   sensors: 1,
   poll_s: 60,
   servers: servers.map(([up, query], i) => ({ name: `s${i}`, state: "up", up_ms: up * 1000, contacts: { query } })),

@@ -18,6 +18,7 @@ describe("the map page", { timeout: 300_000 }, () => {
   let page;
   /** @type {string[]} */
   const faults = [];
+  let key = "";
 
   /** @type {(selector: string, hasText: string | RegExp) => Promise<void>} */
   const sees = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
@@ -125,6 +126,36 @@ describe("the map page", { timeout: 300_000 }, () => {
     await page.getByLabel("Within").selectOption("500");
   });
 
+  it("names what is wrong in an edited link, and searches nothing else", async () => {
+    await sees("#headline", / among /);
+    const link = page.url();
+    for (const [from, to, said] of [
+      ["gte=5", "gte=five", "gte=five"],
+      ["radius=500", "radius=3000", "radius=3000"],
+      ["gte=5", "gt=5", "“gt”"],
+      ["lat=", "lat=x", "lat=x"],
+      [/lon=[^&]*&/, "", "no “lon”"],
+    ]) {
+      const edited = link.replace(from, String(to));
+      await page.goto(edited);
+      await page.reload();
+      await sees("#warning", said);
+      assert.deepEqual([page.url(), await page.locator("#sensors li").count()], [edited, 0]);
+    }
+    await page.goto(link);
+  });
+
+  it("takes an answer down while another number is typed", async () => {
+    await sees("#sensors li", "Predicted");
+    await page.getByLabel("At least").fill("30");
+    assert.deepEqual(
+      [await page.textContent("#headline"), await page.locator("#sensors li").count()],
+      ["Press Search", 0],
+    );
+    await page.getByLabel("At least").fill("5");
+    await page.getByLabel("At least").press("Enter");
+  });
+
   it("never leaves an answer up under another question", async () => {
     await sees("#sensors li", "Predicted");
     const lat = await page.inputValue("#lat");
@@ -165,7 +196,8 @@ describe("the map page", { timeout: 300_000 }, () => {
       const sensor =
         answer.candidates.find((/** @type {{id: string}} */ each) => each.id === id) ?? answer.candidates[0];
       const nearer = [0, 1, 2].map((index) => ({ ...sensor, id: `nearer-${index}`, distance_m: 0 }));
-      await route.fulfill({ json: { ...answer, candidates: [...nearer, { ...sensor, id }] } });
+      const counts = { ...answer.counts, in_scope: 4, rejected: 0 };
+      await route.fulfill({ json: { ...answer, counts, candidates: [...nearer, { ...sensor, id }] } });
     });
     await sees("#sensors li", "nearer-2");
     await page.unroute("**/v1/search?*");
@@ -218,6 +250,85 @@ describe("the map page", { timeout: 300_000 }, () => {
     await assertAccessible();
   });
 
+  describe("with scripted replies and a clock of its own", () => {
+    const sent_at = "2027-01-04T08:00:01.000Z";
+    const unread = { label: "unchecked", probability: 0.99, lat: 0, lon: 0, distance_m: 1 };
+    const fresh = { value: 9, seq: 1, taken_at: "2027-01-04T08:00:00.000Z" };
+
+    /**
+     * Opens a tab, and searches once in it.
+     * @param {import("node:test").TestContext} context
+     * @param {{mode?: string, candidates?: object[], delayMs?: number, overview?: object}} script
+     */
+    const open = async (context, { mode = "all", candidates = [], delayMs = 0, overview = {} }) => {
+      const tab = await browser.newPage();
+      context.after(async () => {
+        await tab.unrouteAll({ behavior: "ignoreErrors" });
+        await tab.close();
+      });
+      await tab.clock.install();
+      const counted = (/** @type {string} */ label) =>
+        candidates.filter((row) => "label" in row && row.label === label).length;
+      const counts = {
+        in_scope: candidates.length,
+        verified_match: counted("verified-match"),
+        predicted_match: 0,
+        unchecked: counted("unchecked"),
+        rejected: 0,
+      };
+      await tab.route("**/v1/search?*", async (route) => {
+        await tab.getByLabel("Repeat").evaluate((box) => Object.assign(box, { checked: false }));
+        await tab.clock.fastForward(delayMs);
+        const rest = { complete: true, missing: [], next: null, expected_matches: 1, sent_at };
+        await route.fulfill({ json: { candidates, counts, ...rest } });
+      });
+      await tab.route("**/v1/overview", async (route) => {
+        await route.fulfill({ json: { ...(await (await route.fetch()).json()), ...overview } });
+      });
+      await tab.goto(`${demo.servers[0].url}/#kind=bike-dock&gte=5&lat=0&lon=0&mode=${mode}`);
+      /** @type {(selector: string, hasText: string | RegExp) => Promise<void>} */
+      const shows = (selector, hasText) => tab.locator(selector, { hasText }).first().waitFor({ state: "attached" });
+      if (mode === "verified") {
+        await shows("#headline", "Press Search");
+        await tab.getByRole("button", { name: "Search" }).click();
+      }
+      return { tab, shows };
+    };
+
+    it("ages a forecast's evidence", async (context) => {
+      const { tab, shows } = await open(context, { candidates: [{ ...unread, id: "a", age_s: 420 }] });
+      await shows("#sensors li", "7 min old");
+      await tab.clock.fastForward("06:00");
+      await shows("#sensors li", "13 min old");
+    });
+
+    it("counts the time that a reply was on its way", async (context) => {
+      const candidates = [{ ...unread, id: "a", reading: fresh }];
+      const { tab, shows } = await open(context, { candidates, delayMs: 1400 });
+      await shows("#sensors li", "bikes");
+      assert.doesNotMatch(await tab.innerText("#sensors li"), /, [01] s ago/);
+    });
+
+    it("gives true reasons for what is not verified", async (context) => {
+      const lapsing = { ...unread, id: "a", label: "verified-match", verified_for_ms: 1, reading: fresh };
+      const paused = { ...unread, id: "b", reason: "budget" };
+      const some = await open(context, { mode: "verified", candidates: [lapsing, paused] });
+      await some.shows("#sensors li", "that has lapsed");
+      await some.shows("#sensors li", "it is paused, or");
+      await some.shows("#summary", "1 not verified");
+      const none = await open(context, { mode: "verified", candidates: [paused] });
+      await none.shows("#headline", "None could be verified");
+    });
+
+    it("names silent gateways, and claims no saving", async (context) => {
+      const { tab, shows } = await open(context, { overview: { health: "degraded", silent_gateways: ["g0", "g1"] } });
+      await shows("#health-detail", "g0, g1");
+      await shows("#saved-detail", "g0, g1");
+      assert.equal(await tab.textContent("#saved"), "Not known");
+      assert.doesNotMatch(String(await tab.textContent("#health-detail")), /Everything is served/);
+    });
+  });
+
   it("takes up another demo's link in an open tab", async () => {
     for (const link of [`${demo.link}-other`, demo.link]) {
       await page.evaluate("window.stale = true");
@@ -263,7 +374,10 @@ describe("the map page", { timeout: 300_000 }, () => {
 
     const renewed = await operate("PUT", "/v1/keys/page", { queries_per_s: 100, new_secret: true });
     await sees("#key-refused", "revoked");
-    await page.getByLabel("API key").fill(renewed.secret);
+    await sees("#health", "Unknown");
+    await sees("#rate", "Not known");
+    key = renewed.secret;
+    await page.getByLabel("API key").fill(key);
     await page.keyboard.press("Enter");
     await sees("#sensors li", "Predicted");
   });
@@ -278,5 +392,13 @@ describe("the map page", { timeout: 300_000 }, () => {
     await page.getByRole("button", { name: "Cluster" }).click();
     await sees("#health", "Impaired");
     await sees("#saved", "Not known");
+  });
+
+  it("opens on the last server of three", async () => {
+    await page.goto(page.url().replace(/^http:\/\/[^/]+/, demo.servers[2].url));
+    await page.getByLabel("API key").fill(key);
+    await page.keyboard.press("Enter");
+    await sees("#warning", "Incomplete answer");
+    await sees("#health", "Impaired");
   });
 });

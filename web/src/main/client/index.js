@@ -4,7 +4,7 @@ import { Servers } from "./servers.js";
 
 export { nowMs } from "./clock.js";
 export { demoteExpired } from "./delivery.js";
-export { HarbingerError } from "./servers.js";
+export { HarbingerError, Unanswered } from "./servers.js";
 
 /** Searches for one user: across its answers, in the order in which they resolve, no sensor's `seq` goes back. */
 export class HarbingerClient {
@@ -35,6 +35,7 @@ export class HarbingerClient {
       searchPath(
         spentMs === 0 || waitMs === 0 ? query : { ...query, wait_ms: Math.max(1, Math.floor(waitMs - spentMs)) },
       );
+    const isComplete = (/** @type {Answer} */ body) => requireRows(query, body).complete;
     const ticket = this.#delivery.begin();
     try {
       const { body, sentMs } = await this.#servers.get({ path, waitMs, isComplete, signal });
@@ -104,8 +105,16 @@ function parameters(pairs) {
   return new URLSearchParams(pairs.filter(([, value]) => value !== undefined).map((pair) => pair.map(String)));
 }
 
-/** @param {Answer} body */
-function isComplete(body) {
+/**
+ * JSON has no checksum, so a whole answer of one page is held to its own counts.
+ * @param {Query} query
+ * @param {Answer} body
+ */
+function requireRows({ mode, cursor, rejected }, body) {
   if (!Array.isArray(body.candidates)) throw new TypeError("the reply is not an answer");
-  return body.complete;
+  const { in_scope, rejected: unlikely } = body.counts;
+  const rows = body.candidates.length + (rejected === "count" ? unlikely : body.rejected.length);
+  const onePage = mode !== "count" && cursor === undefined && !body.next;
+  if (onePage && body.complete && rows < in_scope) throw new TypeError(`it counts ${in_scope} rows, and has ${rows}`);
+  return body;
 }

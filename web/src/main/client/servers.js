@@ -6,6 +6,7 @@ const FIRST_PAUSE_MS = 200;
 const LONGEST_PAUSE_MS = 1000;
 /** Outside a browser each takes a connection of its own. */
 const MOST_UNDER_WAY = 1024;
+const LONGEST_REPLY_BYTES = 64 << 20;
 
 /** A request that was refused, or that no server answered (status 503). */
 export class HarbingerError extends Error {
@@ -19,6 +20,14 @@ export class HarbingerError extends Error {
     this.name = "HarbingerError";
     this.status = status;
     this.parameter = parameter;
+  }
+}
+
+/** No server said anything of use. */
+export class Unanswered extends HarbingerError {
+  /** @param {string} message */
+  constructor(message) {
+    super(503, message);
   }
 }
 
@@ -101,7 +110,8 @@ export class Servers {
       last = next;
       underWay.set(next, this.#ask(next, request, nowMs() - startMs));
     };
-    let error = new HarbingerError(503, "no server answered in time");
+    /** @type {HarbingerError} */
+    let error = new Unanswered("no server answered in time");
     let deadlineMs = startMs + request.waitMs + this.#timeoutMs;
     let [opinionsLeft, failures, silences, freeMoves] = [Math.min(2, count), 0, 0, 1];
     while (nowMs() < deadlineMs) {
@@ -118,10 +128,12 @@ export class Servers {
       }
       underWay.delete(outcome.server);
       if ("error" in outcome) {
-        error = outcome.error;
-        if (error.status < 500 && error.status !== 429) throw error;
+        // A server's own refusal says more than another's silence.
+        if (!outcome.unreachable || error.status === 429 || error instanceof Unanswered) error = outcome.error;
+        const { status } = outcome.error;
+        if (status < 500 && status !== 429) throw error;
         if (this.#preferred === outcome.server) this.#preferred = (outcome.server + 1) % count;
-        if (error.status >= 500) {
+        if (status >= 500) {
           const free = outcome.unreachable && freeMoves-- > 0;
           if (++failures % count !== 0) askNext(() => free || this.#budget.trySpend(RETRY));
           continue;
@@ -154,15 +166,31 @@ export class Servers {
       // An answer from a cache would be verified from the wrong moment.
       const response = await fetch(url + path(spentMs), { headers: this.#headers, signal, cache: "no-store" });
       if (response.ok) {
-        const body = await response.json();
+        const body = await jsonOf(response);
         return { server, body, complete: isComplete(body), sentMs };
       }
-      const { detail = `${url} answered ${response.status}`, parameter } = await response.json().catch(() => ({}));
+      const { detail = `${url} answered ${response.status}`, parameter } = await jsonOf(response).catch(() => ({}));
       return { server, error: new HarbingerError(response.status, detail, parameter) };
     } catch (cause) {
-      return { server, error: new HarbingerError(503, `${url} gave no usable reply (${cause})`), unreachable: true };
+      return { server, error: new Unanswered(`${url} gave no usable reply (${cause})`), unreachable: true };
     }
   }
+}
+
+/**
+ * @param {Response} response
+ * @returns {Promise<any>}
+ */
+function jsonOf({ body }) {
+  let bytes = 0;
+  const bounded = new TransformStream({
+    transform(chunk, controller) {
+      bytes += chunk.byteLength;
+      if (bytes > LONGEST_REPLY_BYTES) throw new RangeError("the reply is over 64 MB");
+      controller.enqueue(chunk);
+    },
+  });
+  return new Response(body?.pipeThrough(bounded)).json();
 }
 
 /**

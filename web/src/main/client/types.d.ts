@@ -93,6 +93,10 @@ export interface Overview {
   health: "healthy" | "degraded" | "impaired";
   sensors: number;
   poll_s: number;
+  /** As this server last heard of them, so they are known without a majority too. */
+  kinds: Kind[];
+  /** Those with sensors that have stopped answering the servers. */
+  silent_gateways: string[];
   /** Estimates for the last minutes, as fractions; null where too little is known. */
   quality?: ({ kind: string; meets_aim: boolean } & Record<
     "missed" | "false" | "poller_missed" | "poller_false" | "unchecked",

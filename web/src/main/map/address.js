@@ -2,8 +2,12 @@
 
 const DEMO_NAMES = ["servers", "storm"];
 
-export function addressFields() {
+function addressFields() {
   return new URLSearchParams(location.hash.slice(1));
+}
+
+export function questionInAddress() {
+  return new URLSearchParams([...addressFields()].filter(([name]) => !DEMO_NAMES.includes(name)));
 }
 
 /**

@@ -8,6 +8,7 @@ import { duration, messageOf, number } from "./words.js";
 const REFRESH_MS = 2000;
 const KEPT_OVERVIEWS = 150;
 const AVERAGED_OVERVIEWS = 15;
+const MOST_NAMED = 8;
 
 const HEALTH = {
   healthy: ["✓ Healthy", "Every copy is up to date."],
@@ -44,23 +45,39 @@ export class ClusterView {
   /** Keeps refreshing behind the map too, so that the chart shows what a search cost. */
   async watch() {
     try {
-      if (!document.hidden) this.#show(await this.#connection.call((client) => client.overview()));
-      setText("cluster-warning", "");
+      if (document.hidden) {
+        this.#forget("this tab was hidden");
+      } else {
+        const refused = () => this.#forget("the cluster needs an API key");
+        this.#show(await this.#connection.call((client) => client.overview(), refused));
+      }
     } catch (error) {
-      setText("cluster-warning", `The figures below are out of date: ${messageOf(error)}`);
-      showHealth("unknown", "? Unknown", "No server has said.");
-      showQuality(undefined);
+      this.#forget(messageOf(error));
     }
     setTimeout(() => void this.watch(), REFRESH_MS);
   }
 
+  /** @param {string} why there is no word of the cluster now */
+  #forget(why) {
+    this.#history = [];
+    setText("cluster-warning", `The figures below are out of date: ${why}`);
+    showHealth("unknown", "? Unknown", "No server has said.");
+    showQuality(undefined);
+    showChart([]);
+    showNoSaving("There is no count of recent contacts.");
+  }
+
   /** @param {Overview} overview */
   #show(overview) {
+    setText("cluster-warning", "");
     this.#history = [...this.#history, overview].slice(-KEPT_OVERVIEWS);
     const [title, detail] = HEALTH[overview.health];
-    showHealth(overview.health, title, `${number(overview.sensors)} sensors. ${detail}`);
+    const silence = silenceOf(overview);
+    const whatIsSo = silence && overview.health !== "impaired" ? "" : detail;
+    showHealth(overview.health, title, `${number(overview.sensors)} sensors. ${silence} ${whatIsSo}`);
     byId("servers").replaceChildren(...overview.servers.map(serverRow));
-    showSaving(overview, contactsPerSecond(this.#history.slice(-AVERAGED_OVERVIEWS - 1, -1)[0], overview));
+    const [earlier] = this.#history.slice(-AVERAGED_OVERVIEWS - 1, -1);
+    if (earlier) showSaving(overview, contactsPerSecond(earlier, overview));
     showChart(this.#history.slice(1).map((later, index) => contactsPerSecond(this.#history[index], later)));
     showQuality(overview);
     showPurposes(overview);
@@ -89,13 +106,12 @@ function serverRow(server) {
  * @param {Overview} overview
  * @param {number} rate contacts a second
  */
-function showSaving({ health, sensors, servers, poll_s }, rate) {
+function showSaving(overview, rate) {
+  const { health, sensors, servers, poll_s, silent_gateways } = overview;
   if (health === "impaired" || servers.some(({ up_ms }) => up_ms === 0)) {
-    setText("saved", "Not known");
-    setText("saved-detail", "Part of the cluster is not answering, so a low count would be no saving.");
-    byId("comparison").replaceChildren();
-    return;
+    return showNoSaving("Part of the cluster is not answering, so a low count would be no saving.");
   }
+  if (silent_gateways.length > 0) return showNoSaving(`${silenceOf(overview)} A low count would be no saving.`);
   const pollingRate = sensors / poll_s;
   const saved = 100 * (1 - rate / pollingRate);
   const verdict = `${number(Math.floor(Math.abs(saved)))}% ${saved < 0 ? "more" : "fewer"} contacts`;
@@ -108,9 +124,27 @@ function showSaving({ health, sensors, servers, poll_s }, rate) {
   );
 }
 
+/** @param {string} why */
+function showNoSaving(why) {
+  setText("saved", "Not known");
+  setText("saved-detail", why);
+  byId("comparison").replaceChildren();
+}
+
+/** @param {Overview} overview */
+function silenceOf({ silent_gateways: silent }) {
+  if (silent.length === 0) return "";
+  const more = silent.length > MOST_NAMED ? ` and ${number(silent.length - MOST_NAMED)} more` : "";
+  return `The sensors behind these silent gateways cannot be read: ${silent.slice(0, MOST_NAMED).join(", ")}${more}.`;
+}
+
 /** @param {number[]} rates contacts a second, oldest first */
 function showChart(rates) {
-  if (rates.length === 0) return;
+  if (rates.length === 0) {
+    setText("rate", "Not known yet");
+    setText("peak", "");
+    return byId("chart-area").removeAttribute("points");
+  }
   const peak = Math.max(...rates);
   setText("rate", `${number(rates[rates.length - 1], 1)} a second`);
   setText("peak", `The peak was ${number(peak, 1)} a second.`);

@@ -57,7 +57,8 @@ demoUrls("storm").forEach(offerStorm);
 const connection = new Connection([
   ...new Set([new URL(".", location.href).href.slice(0, -1), ...demoUrls("servers")]),
 ]);
-const kinds = await persist(() => connection.call((client) => client.kinds()));
 void new ClusterView(connection).watch();
+// Unlike the list of kinds, the overview needs no majority.
+const { kinds } = await persist(() => connection.call((client) => client.overview()));
 const searchView = new SearchView(connection, kinds);
 await persist(() => searchView.open());

@@ -2,6 +2,7 @@
 import { byId, element, setText } from "./dom.js";
 
 const FIELDS = ["kind", "gte", "lte", "radius", "mode", "count", "lat", "lon"];
+const NEEDED = ["kind", "lat", "lon"];
 
 /** @type {Query["fields"]} */
 const SHOWN = ["id", "name", "label", "reason", "probability", "age_s", "lat", "lon", "distance_m", "reading"];
@@ -81,11 +82,23 @@ export class QueryForm {
     return Object.fromEntries(FIELDS.map((id) => [id, field(id).value]));
   }
 
-  /** @param {URLSearchParams} saved */
+  /**
+   * Fills in the form, and says in words what it could not take as it is; empty if nothing.
+   * @param {URLSearchParams} saved
+   */
   restore(saved) {
     /** @type {HTMLFormElement} */ (byId("query")).reset();
     for (const id of FIELDS) field(id).value = saved.get(id) ?? field(id).value;
     this.#fitToChoices();
+    for (const [name, value] of saved) {
+      if (!FIELDS.includes(name)) return `The link has “${name}”, which is none of ${FIELDS.join(", ")}.`;
+      if (saved.getAll(name).length > 1) return `The link has “${name}” more than once.`;
+      if (field(name).value !== value || !field(name).checkValidity()) {
+        return `The link has “${name}=${value}”. ${ADVICE[name]}`;
+      }
+    }
+    const lacking = NEEDED.find((name) => !saved.has(name));
+    return lacking ? `The link has no “${lacking}”.` : "";
   }
 
   /** Verifying spends the sensors' budgets, so it is done only when asked. */

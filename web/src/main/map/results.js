@@ -2,25 +2,25 @@
 import { demoteExpired, nowMs } from "../client/index.js";
 import { byId, element, setText } from "./dom.js";
 import { symbol } from "./symbols.js";
-import { LABELS, chance, distance, duration, evidence, number } from "./words.js";
+import { LABELS, VERIFIED_MS, chance, distance, duration, evidence, number } from "./words.js";
 
 const MOST_LISTED = 40;
 
 /** One answer on show. It goes on ageing: call `expire` before showing it again. */
 export class Results {
-  #arrivedMs = nowMs();
-  #matchesAtFirst;
+  #askedMs;
 
   /**
    * @param {Kind} kind
    * @param {Query} query
    * @param {Answer} answer
+   * @param {number} askedMs when its request left. Ages count from then, since the reply may have been long on its way.
    */
-  constructor(kind, query, answer) {
+  constructor(kind, query, answer, askedMs) {
+    this.#askedMs = askedMs;
     this.kind = kind;
     this.query = query;
     this.answer = answer;
-    this.#matchesAtFirst = matchesIn(answer);
     answer.candidates.sort((a, b) => (a.distance_m ?? 0) - (b.distance_m ?? 0));
   }
 
@@ -45,7 +45,8 @@ export class Results {
 
   /** @param {Candidate} sensor */
   describe(sensor) {
-    const serverUnixMs = Date.parse(this.answer.sent_at) + nowMs() - this.#arrivedMs;
+    const sentUnixMs = Date.parse(this.answer.sent_at);
+    const context = { sentUnixMs, sinceMs: nowMs() - this.#askedMs, lapsed: this.#wasVerified(sensor) };
     const likelihood = sensor.label === "verified-match" ? "" : chance(sensor.probability);
     return element(
       "span",
@@ -53,24 +54,39 @@ export class Results {
       symbol(sensor),
       element("span", {}, element("b", {}, sensor.name || sensor.id), ` · ${distance(sensor.distance_m ?? 0)} `),
       element("span", { className: "chance" }, `${LABELS[sensor.label]} ${likelihood} `),
-      element("span", { className: "quiet" }, evidence(sensor, this.kind, serverUnixMs)),
+      element("span", { className: "quiet" }, evidence(sensor, this.kind, context)),
     );
+  }
+
+  /** @param {Candidate} sensor */
+  #wasVerified({ label, reason, reading }) {
+    const { gte = -Infinity, lte = Infinity } = this.query;
+    if (label !== "unchecked" || reason !== "not-waited" || !reading) return label === "verified-match";
+    const fresh = Date.parse(this.answer.sent_at) - Date.parse(reading.taken_at) <= VERIFIED_MS;
+    return fresh && reading.value >= gte && reading.value <= lte;
   }
 
   /** @param {(sensor: Candidate) => void} onSensor */
   render(onSensor) {
     const { counts, candidates, complete, expected_matches } = this.answer;
-    const lapsed = this.query.confidence === 1 && matchesIn(this.answer) < this.#matchesAtFirst;
-    const matches = lapsed ? this.#matchesAtFirst : matchesIn(this.answer);
-    const found = `${number(matches)} ${lapsed ? "matched when read" : matches === 1 ? "match" : "matches"}`;
+    const verifying = this.query.confidence === 1;
+    const read = candidates.filter((sensor) => this.#wasVerified(sensor)).length;
+    const lapsed = verifying && matchesIn(this.answer) < read;
+    const matches = lapsed ? read : matchesIn(this.answer);
+    const unread = verifying ? candidates.length - matches : 0;
+    const found =
+      matches === 0 && unread > 0
+        ? "None could be verified"
+        : `${number(matches)} ${lapsed ? "matched when read" : matches === 1 ? "match" : "matches"}`;
     const scope = this.query.mode === "top" ? "" : ` among ${number(counts.in_scope)}`;
     const empty = complete && counts.in_scope === 0 && this.query.mode !== "top";
     setText("headline", empty ? "No such sensors here" : found + scope + (complete ? "" : ", incomplete"));
-    const age = duration(nowMs() - this.#arrivedMs);
-    setText(
-      "summary",
-      `${lapsed ? "Search again to verify" : `About ${number(expected_matches)} likely to match`} · ${age} ago`,
-    );
+    const summary = [
+      lapsed ? "Search again to verify" : `About ${number(expected_matches)} likely to match`,
+      unread > 0 && `${number(unread)} not verified`,
+      `${duration(nowMs() - this.#askedMs)} ago`,
+    ];
+    setText("summary", summary.filter(Boolean).join(" · "));
     const unlisted = candidates.length - MOST_LISTED;
     setText("more", unlisted > 0 ? `${number(unlisted)} more are on the map.` : "");
     byId("legend").replaceChildren(

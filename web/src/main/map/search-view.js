@@ -1,6 +1,7 @@
 /** @import { Connection } from "./connection.js" */
 /** @import { Candidate, Kind } from "../client/types.js" */
-import { addressFields, remember } from "./address.js";
+import { nowMs } from "../client/index.js";
+import { questionInAddress, remember } from "./address.js";
 import { byId, setText } from "./dom.js";
 import { QueryForm } from "./query-form.js";
 import { Results, clearResults } from "./results.js";
@@ -42,12 +43,16 @@ export class SearchView {
       },
     );
     document.addEventListener("visibilitychange", () => this.#render());
-    addEventListener("hashchange", () => addressFields().has("kind") && this.#restore());
+    addEventListener("hashchange", () => questionInAddress().size > 0 && this.#restore());
+    // A number counts only once it is entered, and until then the answer is to another question.
+    byId("query").addEventListener("input", ({ target }) => {
+      if (/** @type {HTMLInputElement} */ (target).type === "number") this.#stop("Press Search", "");
+    });
   }
 
   /** Opens on the question in the address, or else in the midst of the first kind that has sensors. */
   async open() {
-    if (addressFields().has("kind")) return this.#restore();
+    if (questionInAddress().size > 0) return this.#restore();
     for (const kind of this.#kinds.toSorted((a, b) => Number(b.name === FIRST_KIND) - Number(a.name === FIRST_KIND))) {
       const sample = { kind: kind.name, gte: kind.min, limit: 1000, wait_ms: 0, reject_below: 0 };
       const { candidates } = await this.#connection.call((client) => client.search(sample));
@@ -63,7 +68,8 @@ export class SearchView {
 
   /** Shows the question in the address. Arriving at one is no request to read sensors. */
   #restore() {
-    this.#form.restore(addressFields());
+    const problem = this.#form.restore(questionInAddress());
+    if (problem) return this.#stop("No answer", problem);
     remember(this.#form.save(), "replace");
     this.#ask(true, !this.#form.verifies);
   }
@@ -73,9 +79,7 @@ export class SearchView {
    * @param {boolean} mayRead
    */
   #ask(fit, mayRead = true) {
-    clearTimeout(this.#repeatTimer);
-    this.#searching.abort();
-    this.#searching = new AbortController();
+    this.#cancel();
     const problem = this.#form.problem();
     if (problem) return this.#withdraw("No answer", problem);
     remember(this.#form.save(), "push");
@@ -86,6 +90,21 @@ export class SearchView {
     if (JSON.stringify(query) !== this.#question) this.#withdraw("Searching…", "");
     this.#question = JSON.stringify(query);
     void this.#search(this.#form.kind, query);
+  }
+
+  #cancel() {
+    clearTimeout(this.#repeatTimer);
+    this.#searching.abort();
+    this.#searching = new AbortController();
+  }
+
+  /**
+   * @param {string} headline
+   * @param {string} warning
+   */
+  #stop(headline, warning) {
+    this.#cancel();
+    this.#withdraw(headline, warning);
   }
 
   /**
@@ -111,13 +130,13 @@ export class SearchView {
     const { signal } = this.#searching;
     byId("results").ariaBusy = "true";
     try {
-      const answer = await this.#connection.call(
-        (client) => client.search(query, { signal }),
+      const { askedMs, answer } = await this.#connection.call(
+        async (client) => ({ askedMs: nowMs(), answer: await client.search(query, { signal }) }),
         () => this.#withdraw("No answer", ""),
       );
       signal.throwIfAborted();
       if (!this.#results && query.mode === "top") this.#map.fitSensors(answer.candidates);
-      this.#results = new Results(kind, query, answer);
+      this.#results = new Results(kind, query, answer, askedMs);
       setText("warning", this.#results.warning());
       byId("results").ariaBusy = "false";
       this.#render();

@@ -1,15 +1,18 @@
 /** @import { Candidate, Kind } from "../client/types.js" */
-import { HarbingerError } from "../client/index.js";
+import { HarbingerError, Unanswered, nowMs } from "../client/index.js";
+
+export const VERIFIED_MS = 5000;
 
 export const LABELS = { "verified-match": "Verified", "predicted-match": "Predicted", unchecked: "Unchecked" };
 
 /** @type {Record<string, string>} */
 const REASONS = {
-  budget: "it has been read too often",
+  budget: "it is paused, or the reads allowed for it are used up",
   "gateway-busy": "its gateway is busy",
   "no-reply": "it did not reply",
   "not-waited": "no fresh reading in time",
   "not-worth-a-read": "not worth its battery",
+  lapsed: "it matched when read, but that has lapsed",
   "no-model": "no forecast yet",
   "shard-unavailable": "its servers are not answering",
 };
@@ -42,7 +45,7 @@ export function chance(probability) {
 export function messageOf(error) {
   if (error instanceof HarbingerError && error.status === 429)
     return "the cluster is too busy, or this key has used its quota";
-  if (error instanceof HarbingerError && error.status >= 500) return "no server is answering";
+  if (error instanceof Unanswered) return "no server is answering";
   return error instanceof Error ? error.message : String(error);
 }
 
@@ -50,13 +53,18 @@ export function messageOf(error) {
  * A sensor's last reading, its age, and why it is unchecked.
  * @param {Candidate} sensor
  * @param {Kind} kind
- * @param {number} serverUnixMs now, on the cluster's clock
+ * @param {{sentUnixMs: number, sinceMs: number, lapsed: boolean}} answer when it was sent, the longest ago that may be,
+ *   and whether it had a reading that verified this sensor
  */
-export function evidence({ reading, reason, probability, age_s }, kind, serverUnixMs) {
-  const why = reason ? ` · ${REASONS[reason] ?? reason}` : "";
-  if (!reading && age_s !== undefined) return `Forecast from a reading ${duration(1000 * age_s)} old${why}`;
+export function evidence({ reading, reason, probability, age_s, verified_until_ms }, kind, answer) {
+  const cause = reason && answer.lapsed ? "lapsed" : reason;
+  const why = cause ? ` · ${REASONS[cause] ?? cause}` : "";
+  if (!reading && age_s !== undefined)
+    return `Forecast from a reading ${duration(1000 * age_s + answer.sinceMs)} old${why}`;
   if (!reading) return (probability === null ? "No reading" : "Forecast only") + why;
   const state = reading.value === 1 ? kind.unit : `not ${kind.unit}`;
   const value = kind.family === "two-state" ? state : `${number(reading.value, 2)} ${kind.unit}`;
-  return `${value}, ${duration(serverUnixMs - Date.parse(reading.taken_at))} ago${why}`;
+  const verifiedAgeMs = verified_until_ms === undefined ? Infinity : VERIFIED_MS + nowMs() - verified_until_ms;
+  const ageMs = Math.min(answer.sentUnixMs + answer.sinceMs - Date.parse(reading.taken_at), verifiedAgeMs);
+  return `${value}, ${duration(ageMs)} ago${why}`;
 }

@@ -4,17 +4,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Quality;
 import org.harbinger.api.WireNames;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.audit.ContactTotals.Total;
+import org.harbinger.index.map.Topology;
 import org.harbinger.server.http.Route;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What apps may know of the cluster: its health and its contacts, but no addresses or problems. Callers share one
+ * What apps may know of the cluster: its health, kinds and contacts, but no addresses or problems. Callers share one
  * result a second, so that no number of them adds to the traffic between servers. Thread-safe.
  */
 public final class OverviewRoute {
@@ -23,12 +25,15 @@ public final class OverviewRoute {
     /** An overview lists every server, so a large cluster keeps it for longer. */
     private static final long KEEP_NANOS_PER_SERVER = 10_000_000;
 
+    /** {@code kinds} are as this server last heard of them, so that a page can open while the map has no majority. */
     record Overview(
             ClusterStatus.Health health,
             long sensors,
             double pollS,
             List<ServerOverview> servers,
-            List<QualityRoute.Brief> quality) {}
+            List<QualityRoute.Brief> quality,
+            List<Kind> kinds,
+            List<String> silentGateways) {}
 
     /** {@code contacts} is empty if the server did not answer. */
     record ServerOverview(String name, String state, long upMs, Map<String, Long> contacts) {}
@@ -60,14 +65,19 @@ public final class OverviewRoute {
     }
 
     private Overview combine(ClusterStatus status, List<Total> totals, List<Quality> kinds) {
+        Topology map = node.topology();
         return new Overview(
                 status.health(),
                 status.sensors(),
-                node.topology().settings().qualityPollSeconds(),
+                map.settings().qualityPollSeconds(),
                 status.servers().stream()
                         .map(server -> describe(server, totals))
                         .toList(),
-                kinds.stream().map(QualityRoute.Brief::of).toList());
+                kinds.stream().map(QualityRoute.Brief::of).toList(),
+                map.kinds().stream()
+                        .map(kind -> kind.withMaxAgeSeconds(map.maxAgeSeconds(kind.name())))
+                        .toList(),
+                status.silentGateways());
     }
 
     private static ServerOverview describe(ClusterStatus.ServerStatus server, List<Total> totals) {

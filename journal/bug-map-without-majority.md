@@ -1,0 +1,15 @@
+# The map would not open on the last server
+
+**How it showed.** With two of three servers dead, a reload said that no server was answering, while that one was.
+
+**Cause.** The page waited for `GET /v1/kinds`, which needs a majority, and worded every 5xx alike.
+
+**Fix.** The overview, which needs none, has the kinds, and the page opens on that. A server's own refusal is shown in its words.
+
+**What failed first.** The first attempt passed.
+
+**Test.** `page.test.js`, "opens on the last server of three", in Chromium.
+
+**Attempts to break it.** None yet.
+
+**Cost.** About 150 bytes for each kind in an overview.
