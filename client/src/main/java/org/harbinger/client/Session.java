@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Field;
 import org.harbinger.api.Query;
 import org.harbinger.client.transport.Line;
 import org.harbinger.wire.AnswerDecoder;
@@ -69,13 +70,15 @@ public final class Session {
         return lane.suspends().sleptMillis() == sleptBeforeMillis ? nowNanos : nowNanos + Long.MAX_VALUE / 2;
     }
 
-    private ApiRequest<Arrival> requestFor(Query query) {
+    private ApiRequest<Arrival> requestFor(Query asked) {
+        // Every row has a label, so one that was not sent would have to be made up.
+        Query query = asked.withProjection(asked.projection().withFields(Field.LABEL));
         return new ApiRequest<>(
                 ApiRequest.Kind.SEARCH,
                 waitMillis -> Line.Message.get(SearchUrl.of(query.withWaitMillis(waitMillis)), headers),
                 TimeUnit.MILLISECONDS.toNanos(query.waitMillis()),
                 (response, server, sentNanos) -> new Arrival(
-                        AnswerDecoder.decode(format, response.body(), response.length(), sentNanos),
+                        AnswerDecoder.decode(format, query, response.body(), response.length(), sentNanos),
                         server,
                         sentNanos,
                         response.sentBytes()),

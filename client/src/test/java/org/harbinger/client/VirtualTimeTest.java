@@ -8,8 +8,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
+import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.wire.Format;
@@ -66,6 +68,14 @@ class VirtualTimeTest {
         assertThat(world.targets.stream().filter(target -> target.startsWith("/v1/search")))
                 .map(target -> target.replaceFirst(".*wait_ms=", ""))
                 .containsExactly("30", "1");
+    }
+
+    @Test
+    void theLabelIsAskedForWhateverTheProjection() {
+        client.search(QUERY.withProjection(Projection.USUAL.only(Field.NAME)));
+        world.runMillis(5);
+
+        assertThat(world.targets.getFirst()).contains("fields=id,label,name");
     }
 
     @Test

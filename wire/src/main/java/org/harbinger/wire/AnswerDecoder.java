@@ -1,6 +1,9 @@
 package org.harbinger.wire;
 
 import org.harbinger.api.Answer;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
 
 /** Reads what {@link AnswerEncoder} wrote, in any form but GeoJSON. */
 public final class AnswerDecoder {
@@ -18,6 +21,20 @@ public final class AnswerDecoder {
             case JSON -> JsonAnswerReader.read(bytes, length, sentNanos);
             case GEOJSON -> throw new IllegalArgumentException("GeoJSON is for maps; ask for JSON or the binary form");
         };
+    }
+
+    /** As above, and refuses a whole answer of one page that has fewer rows than it counts: JSON has no checksum. */
+    public static Answer decode(Format format, Query query, byte[] bytes, int length, long sentNanos)
+            throws MalformedAnswerException {
+        Answer answer = decode(format, bytes, length, sentNanos);
+        Counts counts = answer.counts();
+        int listed = counts.inScope() - (query.projection().listsRejected() ? 0 : counts.rejected());
+        boolean onePage = query.mode() != Mode.COUNT && query.cursor() == null && answer.nextCursor() == null;
+        if (onePage && answer.complete() && answer.rows().size() < listed) {
+            throw new MalformedAnswerException(
+                    "it counts " + listed + " rows, and has " + answer.rows().size());
+        }
+        return answer;
     }
 
     static long verifiedUntilNanos(long sentNanos, int verifiedForMillis) {

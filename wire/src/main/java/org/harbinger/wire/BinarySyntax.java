@@ -4,14 +4,20 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Attributes;
+import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
+import org.harbinger.api.Projection;
 import org.harbinger.api.Rows;
 
 /** The binary form of an answer, in both directions. wire/README.md gives the layout. */
 final class BinarySyntax extends FramedSyntax {
-    /** "HBA" and the version, 1. */
-    private static final int MAGIC = 'H' | 'B' << 8 | 'A' << 16 | 1 << 24;
+    private static final int VERSION_AT = 3;
+    private static final int PLAIN = 1;
+
+    /** The version whose candidates have their name and attributes. It is sent only when those are asked for. */
+    private static final int WITH_TEXTS = 2;
 
     private static final int REASON_MASK = 0b1_1111;
     private static final int MIN_ROW_BYTES = 7;
@@ -22,10 +28,20 @@ final class BinarySyntax extends FramedSyntax {
     /** The tail's rows may be written twice. */
     private final BitSet aged = new BitSet();
 
+    private final Projection shown;
+
+    BinarySyntax(Projection shown) {
+        this.shown = shown;
+    }
+
+    private static int magic(boolean texts) {
+        return 'H' | 'B' << 8 | 'A' << 16 | (texts ? WITH_TEXTS : PLAIN) << 24;
+    }
+
     @Override
     public void open(Bytes out, int rowCount) {
         out.reserve(2 * Integer.BYTES);
-        out.putInt(MAGIC);
+        out.putInt(magic(shown.hasTexts()));
         out.putInt(rowCount);
     }
 
@@ -55,6 +71,11 @@ final class BinarySyntax extends FramedSyntax {
             at = putLong(bytes, at, rows.takenAtMillis(row));
         }
         out.resize(label == Label.VERIFIED_MATCH ? putInt(bytes, at, (int) verifiedForMillis) : at);
+        if (shown.hasTexts()) {
+            out.reserve(MAX_TEXTS_BYTES);
+            putText(out, shown.has(Field.NAME) ? rows.nameUtf8(row) : new byte[0]);
+            putText(out, (shown.has(Field.ATTRIBUTES) ? rows.attributes(row) : Attributes.NONE).packed());
+        }
     }
 
     /** Writes what every row has, and returns the position after it. */
@@ -84,11 +105,15 @@ final class BinarySyntax extends FramedSyntax {
     }
 
     static Answer decode(byte[] bytes, int length, long sentNanos) throws MalformedAnswerException {
-        return decode(bytes, length, MAGIC, in -> {
+        boolean texts = length > VERSION_AT && bytes[VERSION_AT] == WITH_TEXTS;
+        return decode(bytes, length, magic(texts), in -> {
             int rowCount = readCount(in, MIN_ROW_BYTES);
             Rows rows = new Rows(rowCount);
             for (int i = 0; i < rowCount; i++) {
                 readRow(bytes, in, rows, sentNanos);
+                if (texts && rows.label(i) != Label.REJECTED) {
+                    rows.setTexts(i, getText(in), Attributes.ofPacked(getText(in)));
+                }
             }
             Answer answer = readSummary(in, rows);
             for (int row = 0; row < rowCount && in.hasRemaining(); row++) {

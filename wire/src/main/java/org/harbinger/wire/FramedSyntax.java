@@ -11,8 +11,10 @@ import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
+import org.harbinger.api.Names;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
@@ -24,6 +26,7 @@ abstract class FramedSyntax implements AnswerSyntax {
     static final int HAS_READING = 0x80;
     static final Label[] LABELS = Label.values();
     static final Reason[] REASONS = Reason.values();
+    static final int MAX_TEXTS_BYTES = 4 + Names.MAX_TEXT_BYTES + Attributes.MAX_BYTES + 2 * Attributes.MAX_KEYS;
 
     private final CRC32C sentChecksum = new CRC32C();
 
@@ -64,6 +67,17 @@ abstract class FramedSyntax implements AnswerSyntax {
         int tailBytes = out.size();
         out.putInt(tailBytes);
         out.putInt((int) sentChecksum.getValue() ^ checksum(out.array(), 0, tailBytes));
+    }
+
+    static void putText(Bytes out, byte[] text) {
+        out.putShort(text.length);
+        out.put(text);
+    }
+
+    static byte[] getText(ByteBuffer in) {
+        byte[] text = new byte[in.getChar()];
+        in.get(text);
+        return text;
     }
 
     private static int checksum(byte[] bytes, int from, int to) {

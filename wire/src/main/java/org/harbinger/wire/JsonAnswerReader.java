@@ -63,13 +63,16 @@ final class JsonAnswerReader {
         List<Area.Box> missing = new ArrayList<>();
         String cursor = null;
         long sentAtMillis = 0;
+        boolean hasCandidates = false;
         in.nextToken();
         for (String name = nextMember(); name != null; name = nextMember()) {
             switch (name) {
                 case "rejected", "candidates" -> {
+                    hasCandidates |= name.equals("candidates");
                     while (in.nextToken() == JsonToken.START_OBJECT) {
                         row(name.equals("rejected") ? Label.REJECTED : Label.UNCHECKED);
                     }
+                    require(in.currentToken() == JsonToken.END_ARRAY, "a list holds something other than rows");
                 }
                 case "counts" -> counts = counts();
                 case "expected_matches" -> expectedMatches = in.getDoubleValue();
@@ -88,7 +91,10 @@ final class JsonAnswerReader {
                 default -> in.skipChildren();
             }
         }
-        return new Answer(required(counts, "counts"), expectedMatches, rows, complete, missing, cursor, sentAtMillis);
+        require(in.currentToken() == JsonToken.END_OBJECT && in.nextToken() == null, "it goes on after its end");
+        Counts stated = required(counts, "counts");
+        require(hasCandidates || stated.inScope() == 0, "'candidates' is missing");
+        return new Answer(stated, expectedMatches, rows, complete, missing, cursor, sentAtMillis);
     }
 
     /** {@code listLabel} stands for a row that has none. */
@@ -97,8 +103,8 @@ final class JsonAnswerReader {
         Label label = listLabel;
         Reason reason = Reason.NOT_WAITED;
         float probability = Float.NaN;
-        double lat = 0;
-        double lon = 0;
+        double lat = Double.NaN;
+        double lon = Double.NaN;
         double distanceMeters = Double.NaN;
         int verifiedForMillis = 0;
         int ageSeconds = Rows.NO_AGE;
@@ -109,7 +115,10 @@ final class JsonAnswerReader {
         takenAtMillis = 0;
         for (String name = nextMember(); name != null; name = nextMember()) {
             switch (name) {
-                case "id" -> id = in.getString();
+                case "id" -> {
+                    require(id == null, "two rows have run together");
+                    id = in.getString();
+                }
                 case "label" -> label = LABELS.get(in.getString());
                 case "reason" -> reason = REASONS.getOrDefault(in.getString(), reason);
                 case "probability" -> probability = isNull() ? Float.NaN : in.getFloatValue();
@@ -198,6 +207,12 @@ final class JsonAnswerReader {
 
     private boolean isNull() {
         return in.currentToken() == JsonToken.VALUE_NULL;
+    }
+
+    private static void require(boolean sound, String otherwise) throws MalformedAnswerException {
+        if (!sound) {
+            throw new MalformedAnswerException(otherwise);
+        }
     }
 
     private static <T> T required(@Nullable T member, String name) throws MalformedAnswerException {

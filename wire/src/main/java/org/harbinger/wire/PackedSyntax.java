@@ -22,8 +22,7 @@ final class PackedSyntax extends FramedSyntax {
     private static final int WIDE = 0x40;
     private static final int NO_PROBABILITY = 0xFFFF;
     private static final int MIN_ROW_BYTES = 3;
-    private static final int MAX_ROW_BYTES =
-            96 + Names.MAX_ID_BYTES + Names.MAX_TEXT_BYTES + Attributes.MAX_BYTES + 2 * Attributes.MAX_KEYS;
+    private static final int MAX_ROW_BYTES = 96 + Names.MAX_ID_BYTES + MAX_TEXTS_BYTES;
 
     private final Projection shown;
     private final long baseLat;
@@ -137,11 +136,6 @@ final class PackedSyntax extends FramedSyntax {
         }
     }
 
-    private static void putText(Bytes out, byte[] text) {
-        out.putShort(text.length);
-        out.put(text);
-    }
-
     static Answer decode(byte[] bytes, int length, long sentNanos) throws MalformedAnswerException {
         return decode(bytes, length, MAGIC, in -> {
             PackedSyntax syntax =
@@ -173,8 +167,8 @@ final class PackedSyntax extends FramedSyntax {
         rows.setAgeSeconds(row, shown.has(Field.AGE_S) ? in.getInt() : Rows.NO_AGE);
         rows.setPlace(
                 row,
-                shown.has(Field.LAT) ? (baseLat + get(in, wide)) / 1e9 : 0,
-                shown.has(Field.LON) ? (baseLon + get(in, wide)) / 1e9 : 0,
+                shown.has(Field.LAT) ? (baseLat + get(in, wide)) / 1e9 : Double.NaN,
+                shown.has(Field.LON) ? (baseLon + get(in, wide)) / 1e9 : Double.NaN,
                 shown.has(Field.DISTANCE_M) ? in.getFloat() : Double.NaN);
         if ((flags & HAS_READING) != 0) {
             rows.setReading(row, wide ? in.getDouble() : in.getInt() / 1e4, get(in, wide), baseMillis + get(in, wide));
@@ -192,8 +186,6 @@ final class PackedSyntax extends FramedSyntax {
     }
 
     private byte[] getText(ByteBuffer in, Field field) {
-        byte[] text = new byte[shown.has(field) ? in.getChar() : 0];
-        in.get(text);
-        return text;
+        return shown.has(field) ? getText(in) : new byte[0];
     }
 }

@@ -108,10 +108,9 @@ public final class SearchUrl {
     private static Projection projection(Parameters given) {
         Projection projection = Projection.USUAL;
         if (given.has("fields")) {
-            projection =
-                    projection.withFields(Arrays.stream(given.text("fields").split(",", -1))
-                            .map(SearchUrl::field)
-                            .toArray(Field[]::new));
+            projection = projection.only(Arrays.stream(given.text("fields").split(",", -1))
+                    .map(SearchUrl::field)
+                    .toArray(Field[]::new));
         }
         String rejected = given.has("rejected") ? given.text("rejected") : "list";
         Refusal.require(rejected.equals("list") || rejected.equals("count"), "rejected", "must be list or count");

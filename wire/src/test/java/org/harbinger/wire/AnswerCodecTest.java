@@ -239,7 +239,7 @@ class AnswerCodecTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"JSON", "PACKED"})
+    @EnumSource(names = {"JSON", "PACKED", "BINARY"})
     void namesAndAttributesComeWhenAskedForAndNearbyRowsPackExactly(Format format) throws IOException {
         Rows rows = new Rows(2);
         rows.setPlace(rows.add(new byte[] {'a'}, Label.UNCHECKED, 0.5f), 51.5, -0.12, 1);

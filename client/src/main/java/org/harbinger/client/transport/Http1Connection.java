@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -89,7 +90,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
             throw new IOException("the server's reply was cut short, or is not HTTP");
         }
         dialer.onHeard().run();
-        if (part instanceof HttpResponse head) {
+        // A 1xx comes before the real reply. With no body made for it, its end is passed over too.
+        if (part instanceof HttpResponse head && head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             keepAlive = HttpUtil.isKeepAlive(head);
             body = new Body(
                     dialer.spares(),

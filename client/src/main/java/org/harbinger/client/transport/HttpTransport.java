@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -48,6 +49,11 @@ public final class HttpTransport implements Transport {
      * @param mostConnections of HTTP/1.1, to each server
      */
     public HttpTransport(boolean http2, @Nullable Path trusted, int mostConnections) {
+        this(http2, trusted, mostConnections, InetAddress::getAllByName);
+    }
+
+    HttpTransport(boolean http2, @Nullable Path trusted, int mostConnections, Lookups.Names names) {
+        bootstrap.resolver(new Lookups(names));
         this.http2 = http2;
         this.trusted = trusted;
         this.mostConnections = mostConnections;

@@ -1,0 +1,15 @@
+# A proxy's 1xx gave one request another's answer
+
+**How it showed.** After a `102 Processing`, a search for river gauges completed with the answer about bike docks.
+
+**Cause.** `Http1Connection` took the 1xx for the reply, and returned the connection to the pool.
+
+**Fix.** It passes over a 1xx. HTTP/2 already did, since a stream ends only with its last frame.
+
+**What failed first.** The first attempt passed.
+
+**Test.** `InterimReplyTest`.
+
+**Attempts to break it.** None yet.
+
+**Cost.** None.
