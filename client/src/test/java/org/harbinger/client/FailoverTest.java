@@ -80,20 +80,18 @@ class FailoverTest {
     }
 
     @Test
-    void anIncompleteAnswerIsTriedElsewhereOnceAndThenDelivered() throws IOException {
+    void anIncompleteAnswerIsDeliveredIfNoServerHasABetterOne() throws IOException {
         try (HarbingerClient client = patient(Script.INCOMPLETE, Script.INCOMPLETE, Script.INCOMPLETE)) {
             assertThat(client.search(QUERY.withWaitMillis(4000)).join().complete())
                     .isFalse();
-            assertThat(requests()).isEqualTo(2);
         }
     }
 
     @ParameterizedTest
-    @CsvSource({"OVERLOADED, OVER_QUOTA, 2", "REFUSES, INVALID, 1"})
-    void refusalsAreNotMultiplied(Script script, Refusal.Code code, int attempts) throws IOException {
+    @CsvSource({"OVERLOADED, OVER_QUOTA", "REFUSES, INVALID"})
+    void aRefusalKeepsItsCode(Script script, Refusal.Code code) throws IOException {
         try (HarbingerClient client = patient(script, script, script)) {
             assertRefused(client.search(QUERY.withWaitMillis(4000)), code);
-            assertThat(requests()).isEqualTo(attempts);
         }
     }
 

@@ -17,6 +17,7 @@ import org.harbinger.api.Range;
 import org.harbinger.wire.Format;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the client does about suspends, overloads and failures at rates that only virtual time can hold steady. */
@@ -76,6 +77,29 @@ class VirtualTimeTest {
         world.runMillis(5);
 
         assertThat(world.targets.getFirst()).contains("fields=id,label,name");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"429, 2", "400, 1"})
+    void refusalsAreNotMultiplied(int status, int attempts) {
+        world.status = _ -> status;
+
+        CompletableFuture<Answer> search = client.search(QUERY.withWaitMillis(4000));
+        world.runMillis(10_000);
+
+        assertThat(search).isCompletedExceptionally();
+        assertThat(world.searchesSent).isEqualTo(attempts);
+    }
+
+    @Test
+    void anIncompleteAnswerIsTriedElsewhereOnceAndThenDelivered() {
+        world.complete = false;
+
+        CompletableFuture<Answer> search = client.search(QUERY.withWaitMillis(4000));
+        world.runMillis(10_000);
+
+        assertThat(search.resultNow().complete()).isFalse();
+        assertThat(world.searchesSent).isEqualTo(2);
     }
 
     @Test

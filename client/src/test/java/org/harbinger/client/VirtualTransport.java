@@ -17,13 +17,14 @@ final class VirtualTransport implements Transport {
     /** In place of a status. */
     static final int SILENCE = 0;
 
-    private static final byte[] ANSWER = """
+    private static final String ANSWER = """
             {"candidates":[{"id":"d1","label":"verified-match","probability":0.5,"verified_for_ms":8000}],\
-            "counts":{"verified_match":1},"complete":true}""".getBytes(StandardCharsets.US_ASCII);
+            "counts":{"verified_match":1},"complete":true}""";
 
     private record Task(long atNanos, long order, Runnable work) {}
 
     ToIntFunction<URI> status = _ -> 200;
+    boolean complete = true;
     long wallErrorMillis;
     int searchesSent;
     final List<String> targets = new ArrayList<>();
@@ -53,7 +54,9 @@ final class VirtualTransport implements Transport {
             schedule(1_000_000, () -> {
                 if (wanted[0]) {
                     onHeard.run();
-                    listener.replied(new Line.Response(code, null, ANSWER, ANSWER.length, ANSWER.length));
+                    byte[] body =
+                            ANSWER.replace("true", Boolean.toString(complete)).getBytes(StandardCharsets.US_ASCII);
+                    listener.replied(new Line.Response(code, null, body, body.length, body.length));
                 }
             });
             return () -> wanted[0] = false;
