@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.harbinger.api.Purpose;
 import org.harbinger.cluster.ClusterException;
@@ -17,6 +19,7 @@ import org.harbinger.index.audit.wire.AuditBlock;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.Registry.Charges;
+import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -36,13 +39,17 @@ public final class ContactAudit {
     private final Host host;
     private final Clock clock;
     private final Rpc rpc;
+    private final Supplier<Topology> topology;
     private final AuditFiles files;
     private final LongAdder[] byPurpose =
             Stream.generate(LongAdder::new).limit(Purpose.values().length).toArray(LongAdder[]::new);
     private final AtomicInteger lookups = new AtomicInteger();
     private Set<String> servers = Set.of();
+    private long seqFloor;
+    private long seqFloorSeenNanos;
 
-    public ContactAudit(Host host, Clock clock, Rpc rpc) {
+    public ContactAudit(Host host, Clock clock, Rpc rpc, Supplier<Topology> topology) {
+        this.topology = topology;
         this.host = host;
         this.clock = clock;
         this.rpc = rpc;
@@ -54,6 +61,7 @@ public final class ContactAudit {
                         FLUSH_NANOS,
                         () -> host.background().execute(() -> {
                             noteRemovedServers();
+                            noteSeqFloor();
                             files.flush();
                         }));
     }
@@ -93,7 +101,8 @@ public final class ContactAudit {
                     .flatMap(Optional::stream)
                     .map(reply -> Futures.parse(AuditBlock.parser(), reply))
                     .toList();
-            return new MergedRecords(blocks, all.size(), sinceMillis).history(charges);
+            Contact.History history = new MergedRecords(blocks, all.size(), sinceMillis).history(charges);
+            return mayHaveForgotten() ? new Contact.History(history.contacts(), false, history.armed()) : history;
         });
     }
 
@@ -110,6 +119,24 @@ public final class ContactAudit {
                         },
                         host.background())
                 .whenComplete((_, _) -> lookups.decrementAndGet());
+    }
+
+    /** A recovery or a restore loses charges along with the numbers that would show the gap. */
+    private synchronized boolean mayHaveForgotten() {
+        noteSeqFloor();
+        Topology map = topology.get();
+        long sinceMillis = TimeUnit.NANOSECONDS.toMillis(clock.monotonicNanos() - seqFloorSeenNanos);
+        return map.isRecovering()
+                || map.cluster().getRestoring()
+                || (seqFloor != 0 && sinceMillis < AuditFiles.HOUR_MILLIS);
+    }
+
+    private synchronized void noteSeqFloor() {
+        long current = topology.get().cluster().getSeqFloor();
+        if (current != seqFloor) {
+            seqFloor = current;
+            seqFloorSeenNanos = clock.monotonicNanos();
+        }
     }
 
     /** A server that leaves the cluster takes its records along, and is no longer asked for them. */

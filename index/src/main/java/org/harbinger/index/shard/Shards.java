@@ -66,7 +66,7 @@ public final class Shards {
         this.port = new GatewayPort(host.network());
         this.beats =
                 host.loops().stream().map(loop -> new Beat(loop, host.clock())).toList();
-        this.audit = new ContactAudit(host, clock, rpc);
+        this.audit = new ContactAudit(host, clock, rpc, topology);
         this.contactTotals = new ContactTotals(audit, clock, rpc, surveys);
         this.quality = new QualitySurvey(this::qualityOfLed, clock, rpc, surveys);
         this.relay = new QueryRelay(host, clock, rpc, new Coordinator(host, clock, rpc, replicas, topology), topology);
