@@ -7,6 +7,8 @@ import java.util.regex.Pattern;
 /** An address such as {@code 10.0.0.7:7400}, {@code index-1:7400} or {@code [::1]:7400}. */
 public record HostPort(String host, int port) {
     private static final Pattern FORM = Pattern.compile("(\\[[0-9A-Za-z:.%]+]|[\\w.-]+):([0-9]{1,5})");
+    private static final Pattern NUMBERS_OR_LOCALHOST =
+            Pattern.compile("\\[.*|[0-9.]+|.*(localhost|loopback).*", Pattern.CASE_INSENSITIVE);
     private static final int MAX_PORT = 65_535;
 
     /** Throws {@link IllegalArgumentException} if {@code text} is not an address. */
@@ -21,6 +23,16 @@ public record HostPort(String host, int port) {
     /** Looks the host up, which may block. The result is unresolved if the name is unknown. */
     public InetSocketAddress resolve() {
         return new InetSocketAddress(host, port);
+    }
+
+    /**
+     * Where to listen so that others reach this address, given what it resolves to here. Debian, for one, resolves a
+     * machine's own name to loopback, which hides the interface that others mean by it.
+     */
+    InetSocketAddress toListenOn(InetSocketAddress resolved) {
+        boolean hidden = resolved.getAddress().isLoopbackAddress()
+                && !NUMBERS_OR_LOCALHOST.matcher(host).matches();
+        return hidden ? new InetSocketAddress(port) : resolved;
     }
 
     @Override

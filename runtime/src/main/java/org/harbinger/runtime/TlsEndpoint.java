@@ -70,7 +70,7 @@ final class TlsEndpoint implements Endpoint {
                 .channel(NettyTransport.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(initializer(this::accept))
-                .bind(local)
+                .bind(wanted.toListenOn(local))
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
             throw cannotListen(wanted, new IOException(bound.cause().getMessage(), bound.cause()));
