@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IHelpSectionRenderer;
@@ -27,7 +28,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "harbinger",
         description = "Finds sensors whose current reading is in a range, without asking every sensor.",
-        version = "Harbinger 0.1.0",
+        version = "Harbinger " + Release.VERSION,
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Release;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.client.transport.Line;
 import org.harbinger.wire.BulkReport;
@@ -44,7 +45,9 @@ public final class Operator {
         if (!token.matches("[!-~]*")) { // Checked here, since the HTTP library's complaint could quote the token.
             throw new IllegalArgumentException("the operator's token holds a space or a character that no token has");
         }
-        this.headers = token.isEmpty() ? Map.of() : Map.of("authorization", "Bearer " + token);
+        this.headers = token.isEmpty()
+                ? Map.of("user-agent", Release.USER_AGENT)
+                : Map.of("user-agent", Release.USER_AGENT, "authorization", "Bearer " + token);
     }
 
     /** Registers, changes or moves a sensor. */
