@@ -1,6 +1,7 @@
 package org.harbinger.index.admin;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -42,7 +43,10 @@ public interface Admin {
     /** Adds a key, or replaces the one with its name. */
     CompletableFuture<Void> putKey(ApiKey key);
 
-    /** Revokes a key, and says whether there was one. */
+    /** Saves the key that {@code change}, applied perhaps more than once, makes of the one with that name, and gives it. */
+    CompletableFuture<ApiKey> changeKey(String name, Function<Optional<ApiKey>, ApiKey> change);
+
+    /** Revokes a key's secret, under every name that it has, and says whether there was one. */
     CompletableFuture<Boolean> deleteKey(String name);
 
     CompletableFuture<Void> setOperatorTokenHash(String hash);

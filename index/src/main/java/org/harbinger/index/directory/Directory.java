@@ -29,6 +29,8 @@ import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.directory.wire.ShardReply;
 import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.MapWriter;
+import org.harbinger.index.map.Precedence;
 import org.harbinger.index.map.Topology;
 import org.harbinger.runtime.Host;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ public final class Directory implements Registry {
     private final SensorWriter sensors;
     private final ModelWriter models;
     private final Reconciler reconciler;
+    private final MapWriter mapWriter;
 
     /** Starts serving the directory's reads, and finishing the intents that others abandon. */
     public Directory(Host host, Rpc rpc, Replicas replicas, MapCache map, ShardCalls shards) {
@@ -59,8 +62,9 @@ public final class Directory implements Registry {
         this.partitions = new DirectoryCalls(rpc, replicas, map, host.background());
         Handover handover = new Handover(partitions, shards, map);
         this.resolver = new Resolver(partitions, shards, handover);
-        this.sensors = new SensorWriter(partitions, resolver, handover, map);
-        this.models = new ModelWriter(resolver, shards, map);
+        this.mapWriter = new MapWriter(map, new Precedence(host.clock(), rpc, map));
+        this.sensors = new SensorWriter(partitions, resolver, handover, mapWriter, host.background());
+        this.models = new ModelWriter(resolver, sensors, shards, mapWriter);
         this.reconciler = new Reconciler(host, partitions, shards, handover, map);
         new IntentSweeper(host, replicas, handover).start();
     }
@@ -251,6 +255,26 @@ public final class Directory implements Registry {
                 KindFence.newBuilder().setKind(kind).setMapVersion(mapVersion).build(), patience);
     }
 
+    /** Turns away every write that goes by an older map, and says whether none under way names the gateway. */
+    public CompletableFuture<Boolean> fenceGateway(String gateway, long mapVersion, Patience patience) {
+        return partitions.fence(
+                KindFence.newBuilder()
+                        .setGateway(gateway)
+                        .setMapVersion(mapVersion)
+                        .build(),
+                patience);
+    }
+
+    /** Turns away every write that goes by an older map. Its writer tries again by a newer one. */
+    public CompletableFuture<Void> fenceAll(long mapVersion, Patience patience) {
+        return Futures.discard(fenceGateway("", mapVersion, patience));
+    }
+
+    /** Stamps writes to the map as this stamps those to sensors. */
+    public MapWriter mapWriter() {
+        return mapWriter;
+    }
+
     /** Makes the directory and the shards agree again, after either may have lost entries. Gives the rows relearnt. */
     public CompletableFuture<Integer> reconcile() {
         return reconciler.run();
@@ -303,7 +327,8 @@ public final class Directory implements Registry {
         return rows.stream()
                         .allMatch(row -> cached.kind(row.kind()) != null
                                 && !cached.cluster().containsClosedKinds(row.kind())
-                                && cached.gateway(row.gateway()) != null)
+                                && cached.gateway(row.gateway()) != null
+                                && !cached.cluster().containsClosedGateways(row.gateway()))
                 ? CompletableFuture.completedFuture(cached)
                 : patience.retry(map::refresh);
     }

@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
@@ -22,6 +21,7 @@ import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Rows;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.WriteStamp;
 import org.harbinger.runtime.Checksum;
 
 /** Reads and changes directory rows in batches, whichever partitions they are in. Results arrive in the background. */
@@ -71,16 +71,13 @@ final class DirectoryCalls {
         return commit(DirectoryCommand.newBuilder().setStep(step).build(), rows, patience);
     }
 
-    /** Records each row's intent, whose kind was open in that version of the map. */
-    CompletableFuture<List<Boolean>> intend(List<Row> rows, long mapVersion, Patience patience) {
-        if (!rows.stream().allMatch(Row::hasHome)) {
-            requireRoom();
-        }
+    /** Records a write on each row, with the row's intent if it has one. That version of the map allowed it. */
+    CompletableFuture<List<Boolean>> intend(List<Row> rows, WriteStamp stamp, long mapVersion, Patience patience) {
         DirectoryCommand.Builder command = DirectoryCommand.newBuilder().setStep(DirectoryCommand.Step.STEP_INTEND);
-        return commit(command.setMapVersion(mapVersion).build(), rows, patience);
+        return commit(command.setStamp(stamp).setMapVersion(mapVersion).build(), rows, patience);
     }
 
-    /** Raises a fence in every partition, and says whether the kind is unused in all. */
+    /** Raises a fence in every partition, and says whether what it names is unused in all. */
     CompletableFuture<Boolean> fence(KindFence fence, Patience patience) {
         DirectoryCommand command = DirectoryCommand.newBuilder()
                 .setStep(DirectoryCommand.Step.STEP_FENCE)
@@ -108,16 +105,6 @@ final class DirectoryCalls {
                         result ->
                                 Futures.parse(DirectoryResult.parser(), result).getAppliedList(),
                         background);
-    }
-
-    private void requireRoom() {
-        List<String> full = map.topology().cluster().getFullServersList();
-        if (!full.isEmpty()) {
-            throw new Refusal(
-                    Refusal.Code.UNAVAILABLE,
-                    "no more sensors fit in the heap of " + String.join(", ", full)
-                            + "; add servers, or restart with a larger heap");
-        }
     }
 
     private CompletableFuture<List<Row>> read(int partition, DirectoryRead read) {

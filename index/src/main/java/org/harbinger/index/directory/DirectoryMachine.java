@@ -25,13 +25,21 @@ import org.harbinger.index.directory.wire.Rows;
  * settled at epoch e  --INTEND--&gt;  intent for e + 1  (--KEEP a tombstone, for a removal)  --FINISH--&gt;  settled at e + 1
  * </pre>
  *
- * {@link Handover} does the work between the steps.
+ * {@link Handover} does the work between the steps. A write that has nothing to change makes an INTEND without an intent,
+ * which leaves only its stamp.
  */
 public final class DirectoryMachine implements StateMachine {
     private static final int FORMAT = 1;
+    private static final String EVERY_KIND = "";
 
     private DirectoryTable table = new DirectoryTable();
     private final Map<String, KindFence> fences = new TreeMap<>();
+    private volatile long heapBytes;
+
+    /** About how much of the heap this replica takes. Any thread. */
+    public long heapBytes() {
+        return heapBytes;
+    }
 
     @Override
     public ByteString apply(long index, ByteString bytes) {
@@ -41,7 +49,7 @@ public final class DirectoryMachine implements StateMachine {
             Row row = table.get(asked.getId());
             result.addApplied(
                     switch (command.getStep()) {
-                        case STEP_INTEND -> !isFenced(asked, command.getMapVersion()) && intend(row, asked);
+                        case STEP_INTEND -> !isFenced(asked, command.getMapVersion()) && intend(row, asked, command);
                         case STEP_FENCE -> fence(asked.getFence());
                         case STEP_KEEP -> keep(row, asked);
                         case STEP_FINISH -> finish(row, asked);
@@ -50,6 +58,7 @@ public final class DirectoryMachine implements StateMachine {
                             throw new IllegalStateException("a directory command from a later version of Harbinger");
                     });
         }
+        heapBytes = table.heapBytes();
         return result.build().toByteString();
     }
 
@@ -87,6 +96,7 @@ public final class DirectoryMachine implements StateMachine {
             }
         }
         table.indexAll();
+        heapBytes = table.heapBytes();
     }
 
     Rows read(DirectoryRead read) {
@@ -106,22 +116,32 @@ public final class DirectoryMachine implements StateMachine {
 
     private boolean fence(KindFence fence) {
         fences.merge(fence.getKind(), fence, (old, _) -> old.getMapVersion() > fence.getMapVersion() ? old : fence);
-        return !table.uses(fence.getKind());
+        return fence.getKind().equals(EVERY_KIND) ? !table.awaits(fence.getGateway()) : !table.uses(fence.getKind());
     }
 
     private boolean isFenced(Row asked, long mapVersion) {
-        KindFence fence = fences.get(asked.getIntent().getTarget().getKind());
-        return fence != null && mapVersion < fence.getMapVersion();
+        return mapVersion < fenceOf(EVERY_KIND)
+                || mapVersion < fenceOf(asked.getIntent().getTarget().getKind());
     }
 
-    private boolean intend(Row row, Row asked) {
-        if (row.getEpoch() != asked.getEpoch()) {
+    private long fenceOf(String kind) {
+        return fences.getOrDefault(kind, KindFence.getDefaultInstance()).getMapVersion();
+    }
+
+    private boolean intend(Row row, Row asked, DirectoryCommand command) {
+        boolean sameLastWrite = !command.hasStamp()
+                || row.getLastWrite().equals(asked.getLastWrite())
+                || row.getLastWrite().equals(command.getStamp());
+        boolean otherIntent =
+                row.hasIntent() && !(asked.hasIntent() && row.getIntent().equals(asked.getIntent()));
+        if (row.getEpoch() != asked.getEpoch() || !sameLastWrite || otherIntent) {
             return false;
         }
-        if (row.hasIntent()) {
-            return row.getIntent().equals(asked.getIntent());
+        Row.Builder next = row.toBuilder();
+        if (command.hasStamp()) {
+            next.setLastWrite(command.getStamp());
         }
-        return put(row.toBuilder().setIntent(asked.getIntent()));
+        return put(asked.hasIntent() ? next.setIntent(asked.getIntent()) : next);
     }
 
     private boolean keep(Row row, Row asked) {

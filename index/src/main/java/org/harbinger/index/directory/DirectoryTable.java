@@ -14,6 +14,7 @@ import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.map.wire.WriteStamp;
 import org.harbinger.index.shard.wire.Carried;
 
 /**
@@ -24,6 +25,11 @@ import org.harbinger.index.shard.wire.Carried;
  */
 final class DirectoryTable {
     private static final int NO_HOME = 0;
+    private static final int SERVER_BITS = 18;
+
+    private static final int ROW_BYTES = 40;
+    private static final int TOMBSTONE_BYTES = 200;
+    private static final int INTENT_BYTES = 2_500;
 
     private final IdColumn ids = new IdColumn();
     private IdIndex numbers = new IdIndex(ids, 0);
@@ -34,6 +40,13 @@ final class DirectoryTable {
     private long[] cells = new long[0];
     /** A position in {@link #kindNames} plus one, or {@link #NO_HOME}. */
     private final NarrowColumn kinds = new NarrowColumn(0);
+
+    /** The last write's time above {@link #SERVER_BITS} bits, which hold its server's position in {@link #serverNames}. */
+    private final NarrowColumn lastWrites = new NarrowColumn(0);
+
+    private final List<String> serverNames = new ArrayList<>(List.of(""));
+    private final Map<String, Integer> serverCodes = new HashMap<>(Map.of("", 0));
+    private long idBytes;
 
     private String lastId = "";
     private int lastNumber = IdIndex.NONE;
@@ -47,7 +60,9 @@ final class DirectoryTable {
             Map<Integer, Carried> tombstones,
             NarrowColumn epochs,
             long[] cells,
-            NarrowColumn kinds) {
+            NarrowColumn kinds,
+            NarrowColumn lastWrites,
+            List<String> serverNames) {
         Row row(int number) {
             Row.Builder row = Row.newBuilder()
                     .setIdBytes(UnsafeByteOperations.unsafeWrap(ids.get(number)))
@@ -56,6 +71,12 @@ final class DirectoryTable {
                 row.setHome(Home.newBuilder()
                         .setKind(kindNames.get((int) kinds.get(number) - 1))
                         .setCell(cells[number]));
+            }
+            long lastWrite = lastWrites.get(number);
+            if (lastWrite != 0) {
+                row.setLastWrite(WriteStamp.newBuilder()
+                        .setServer(serverNames.get((int) (lastWrite & ((1 << SERVER_BITS) - 1))))
+                        .setArrivedMs(lastWrite >>> SERVER_BITS));
             }
             Intent intent = intents.get(number);
             if (intent != null) {
@@ -68,7 +89,7 @@ final class DirectoryTable {
 
     /** A view that is good until the next {@link #put}. */
     View view() {
-        return new View(ids.size(), ids, kindNames, intents, tombstones, epochs, cells, kinds);
+        return new View(ids.size(), ids, kindNames, intents, tombstones, epochs, cells, kinds, lastWrites, serverNames);
     }
 
     /** A view that never changes, for any thread. */
@@ -81,7 +102,9 @@ final class DirectoryTable {
                 new HashMap<>(tombstones),
                 epochs.copy(),
                 cells.clone(),
-                kinds.copy());
+                kinds.copy(),
+                lastWrites.copy(),
+                List.copyOf(serverNames));
     }
 
     /** The row of {@code id}; one with epoch 0 and no home if the id is new. */
@@ -102,7 +125,7 @@ final class DirectoryTable {
     void put(Row row) {
         int number = numberOf(row.getId());
         if (number == IdIndex.NONE) {
-            number = ids.add(row.getId().getBytes(StandardCharsets.UTF_8));
+            number = add(row.getId());
             lastNumber = number;
             numbers.put(number);
         }
@@ -111,7 +134,21 @@ final class DirectoryTable {
 
     /** Adds a row of a snapshot. It cannot be found until {@link #indexAll}. */
     void append(Row row) {
-        set(ids.add(row.getId().getBytes(StandardCharsets.UTF_8)), row);
+        set(add(row.getId()), row);
+    }
+
+    private int add(String id) {
+        byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+        idBytes += bytes.length;
+        return ids.add(bytes);
+    }
+
+    /** About how much of the heap the rows take. */
+    long heapBytes() {
+        return (long) ids.size() * ROW_BYTES
+                + idBytes
+                + (long) tombstones.size() * TOMBSTONE_BYTES
+                + (long) intents.size() * INTENT_BYTES;
     }
 
     void indexAll() {
@@ -128,6 +165,8 @@ final class DirectoryTable {
         epochs.set(number, row.getEpoch());
         cells[number] = row.getHome().getCell();
         kinds.set(number, row.hasHome() ? kindCode(row.getHome().getKind()) : NO_HOME);
+        WriteStamp stamp = row.getLastWrite();
+        lastWrites.set(number, stamp.getArrivedMs() << SERVER_BITS | serverCode(stamp.getServer()));
         if (row.hasIntent()) {
             intents.put(number, row.getIntent());
         } else {
@@ -151,6 +190,19 @@ final class DirectoryTable {
         return (code != NO_HOME && IntStream.range(0, ids.size()).anyMatch(number -> kinds.get(number) == code))
                 || intents.values().stream()
                         .anyMatch(intent -> intent.getTarget().getKind().equals(kind));
+    }
+
+    /** Whether any sensor is about to be behind a gateway. */
+    boolean awaits(String gateway) {
+        return intents.values().stream()
+                .anyMatch(intent -> intent.getSensor().getGateway().equals(gateway));
+    }
+
+    private int serverCode(String server) {
+        return serverCodes.computeIfAbsent(server, _ -> {
+            serverNames.add(server);
+            return serverNames.size() - 1;
+        });
     }
 
     private int kindCode(String kind) {

@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.BulkRows.Outcome;
@@ -15,7 +18,7 @@ import org.harbinger.index.directory.Registry.Saved;
 import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.MapWriter;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.ModelUpload;
 import org.harbinger.index.shard.wire.RowResult;
@@ -25,43 +28,63 @@ import org.harbinger.index.shard.wire.UploadModels;
 
 /**
  * Uploads models. They need no intent, since they go to one shard, and one that has frozen the sensor turns them away.
- * Each upload carries a version, so a late copy cannot replace a newer model.
+ * Each is first stamped on the sensor's row like any write, and carries a version, so a late copy cannot replace a newer
+ * model.
  */
 final class ModelWriter {
+    private static final String UNSETTLED = "the sensor is changing, or its shard is being split";
+
     private final Resolver resolver;
+    private final SensorWriter sensors;
     private final ShardCalls shards;
-    private final MapCache map;
+    private final MapWriter writer;
 
     private record Addressed(Home home, ModelUpload upload) {}
 
-    ModelWriter(Resolver resolver, ShardCalls shards, MapCache map) {
+    ModelWriter(Resolver resolver, SensorWriter sensors, ShardCalls shards, MapWriter writer) {
         this.resolver = resolver;
+        this.sensors = sensors;
         this.shards = shards;
-        this.map = map;
+        this.writer = writer;
     }
 
     CompletableFuture<List<Outcome>> put(List<Registry.ModelUpload> uploads, Patience patience) {
         return patience.untilAll(
                 uploads,
-                "the sensor is moving, or its shard is being split",
+                UNSETTLED,
                 open -> resolver.resolve(
                                 open.stream().map(Registry.ModelUpload::id).toList(), false, patience)
-                        .thenCompose(found -> {
-                            patience.requireStillWanted();
-                            return shards.tryWrite(address(open, found), Addressed::home, ModelWriter::command)
-                                    .thenApply(results -> outcomes(found, results.iterator()));
-                        }));
+                        .thenCompose(found -> tryAll(open, found, patience)));
     }
 
-    /** Rewriting the kind's entry in the map gives the upload a version above every earlier one's. */
+    private CompletableFuture<List<Optional<Outcome>>> tryAll(
+            List<Registry.ModelUpload> uploads, List<Found> found, Patience patience) {
+        return sensors.stamp(found.stream().filter(one -> one.sensor() != null).toList(), patience)
+                .thenCompose(changed -> shards.tryWrite(
+                                address(uploads, found, changed), Addressed::home, ModelWriter::command)
+                        .thenApply(results -> outcomes(found, changed, results.iterator())));
+    }
+
+    /**
+     * The upload's version is one above that of the map on which its write was conditional. The next upload must see
+     * that write, so it gets a higher one.
+     */
     CompletableFuture<Void> putShared(String kind, ByteString model, Patience patience) {
-        return map.edit(patience, seen -> List.of(Entries.of(seen.requireKind(kind))))
-                .thenCompose(topology -> shards.submitToAll(
+        AtomicLong version = new AtomicLong();
+        return writer.edit(patience, MapWriter.kind(kind), seen -> {
+                    Kind known = seen.requireKind(kind);
+                    if (seen.cluster().containsClosedKinds(kind)) {
+                        throw SensorWriter.beingDeleted("kind", kind);
+                    }
+                    version.set(seen.version() + 1);
+                    return List.of(Entries.of(known));
+                })
+                .thenCompose(_ -> shards.submitToAll(
                         kind,
                         Command.newBuilder()
                                 .setUploadKindModel(UploadKindModel.newBuilder()
                                         .setModel(model)
-                                        .setVersion(topology.version())),
+                                        .setVersion(version.get())),
                         patience))
                 .thenAccept(replies -> replies.stream()
                         .flatMap(reply -> reply.getRowsList().stream())
@@ -71,12 +94,12 @@ final class ModelWriter {
                         }));
     }
 
-    private static List<Addressed> address(List<Registry.ModelUpload> uploads, List<Found> found) {
+    private static List<Addressed> address(List<Registry.ModelUpload> uploads, List<Found> found, Set<String> changed) {
         List<Addressed> addressed = new ArrayList<>();
         for (int i = 0; i < uploads.size(); i++) {
             Registered sensor = found.get(i).sensor();
             Home home = found.get(i).row().getHome();
-            if (sensor != null) {
+            if (sensor != null && !changed.contains(uploads.get(i).id())) {
                 addressed.add(new Addressed(
                         home,
                         ModelUpload.newBuilder()
@@ -96,14 +119,17 @@ final class ModelWriter {
         return Command.newBuilder().setUploadModels(models);
     }
 
-    private static List<Optional<Outcome>> outcomes(List<Found> found, Iterator<Optional<RowResult>> results) {
+    private static List<Optional<Outcome>> outcomes(
+            List<Found> found, Set<String> changed, Iterator<Optional<RowResult>> results) {
         List<Optional<Outcome>> outcomes = new ArrayList<>();
         for (Found one : found) {
-            outcomes.add(
-                    one.sensor() == null
-                            ? Optional.of(
-                                    Outcome.of(Resolver.noSuchSensor(one.row().getId())))
-                            : results.next().flatMap(ModelWriter::outcome));
+            String id = one.row().getId();
+            if (one.sensor() == null) {
+                outcomes.add(Optional.of(Outcome.of(Resolver.noSuchSensor(id))));
+            } else {
+                outcomes.add(
+                        changed.contains(id) ? Optional.empty() : results.next().flatMap(ModelWriter::outcome));
+            }
         }
         return outcomes;
     }

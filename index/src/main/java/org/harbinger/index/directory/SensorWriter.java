@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -21,13 +22,16 @@ import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.MapWriter;
+import org.harbinger.index.map.Precedence;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.WriteStamp;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Registers, changes and removes sensors: reads each row, records an intent on the condition that the row has not
- * changed since, and carries it out. A writer that loses that race reads again. Because of the condition, a copy of a
- * write that the network delivers late cannot undo a later one.
+ * Registers, changes and removes sensors: reads each row, records the write on the condition that no other has been
+ * recorded since, and carries out its intent if it has one. A writer that loses that race reads again, and gives way if
+ * the other write arrived after it: see {@link Precedence}.
  */
 final class SensorWriter {
     private static final String CONTENDED = "others keep changing the same sensor";
@@ -36,33 +40,72 @@ final class SensorWriter {
     private final Resolver resolver;
     private final Handover handover;
     private final MapCache map;
+    private final Precedence precedence;
+    private final Executor background;
 
-    /** What will have become of a row once its intent, if it needs one, is carried out. */
-    private record Plan(Outcome outcome, @Nullable Intent intent) {
-        static Plan of(Found found, @Nullable Intent intent) {
+    /**
+     * What will have become of a row once its intent, if it needs one, is carried out.
+     *
+     * @param room what that needs
+     */
+    private record Plan(Outcome outcome, @Nullable Intent intent, HeapRoom room) {
+        static Plan of(Found found, @Nullable Intent intent, HeapRoom room) {
             Change change =
                     intent == null ? Change.UNCHANGED : found.sensor() == null ? Change.CREATED : Change.UPDATED;
-            return new Plan(Outcome.of(new Saved(change, found.row().getEpoch() + (intent == null ? 0L : 1L))), intent);
+            Saved saved = new Saved(change, found.row().getEpoch() + (intent == null ? 0L : 1L));
+            return new Plan(Outcome.of(saved), intent, room);
         }
 
-        /** This plan, or a refusal if its kind is being deleted or is gone. */
+        static Plan refused(Refusal refusal) {
+            return new Plan(Outcome.of(refusal), null, HeapRoom.NONE);
+        }
+
+        /** Whether the row is written to, if only with a stamp. */
+        boolean isTaken() {
+            return outcome.refusal() == null;
+        }
+
+        /** This plan, or a refusal if its kind or gateway is being deleted or is gone. */
         Plan in(Topology topology) {
-            String kind = intent == null ? null : intent.getTarget().getKind();
-            return kind == null
-                            || (topology.kind(kind) != null
-                                    && !topology.cluster().containsClosedKinds(kind))
-                    ? this
-                    : new Plan(
-                            Outcome.of(Refusal.invalid("kind", kind + " is being deleted; put it again to use it")),
-                            null);
+            if (intent == null || !intent.hasTarget()) {
+                return this;
+            }
+            String kind = intent.getTarget().getKind();
+            String gateway = intent.getSensor().getGateway();
+            if (topology.kind(kind) == null || topology.cluster().containsClosedKinds(kind)) {
+                return refused(beingDeleted("kind", kind));
+            }
+            return topology.gateway(gateway) == null || topology.cluster().containsClosedGateways(gateway)
+                    ? refused(beingDeleted("gateway", gateway))
+                    : this;
         }
     }
 
-    SensorWriter(DirectoryCalls directory, Resolver resolver, Handover handover, MapCache map) {
-        this.map = map;
+    /** The map that allows a write, and the stamps on its rows that are of later ones. */
+    private record Standing(Topology topology, Set<WriteStamp> later) {
+        boolean hasLaterWrite(Row row) {
+            return later.contains(row.getLastWrite());
+        }
+
+        void requireNoLaterWrite(Row row) {
+            if (hasLaterWrite(row)) {
+                throw Precedence.overtaken("sensor " + row.getId());
+            }
+        }
+    }
+
+    SensorWriter(
+            DirectoryCalls directory, Resolver resolver, Handover handover, MapWriter writer, Executor background) {
+        this.background = background;
+        this.map = writer.map();
         this.directory = directory;
         this.resolver = resolver;
         this.handover = handover;
+        this.precedence = writer.precedence();
+    }
+
+    static Refusal beingDeleted(String what, String name) {
+        return Refusal.invalid(what, name + " is being deleted; put it again to use it");
     }
 
     /** Saves sensors with distinct ids, but those that cannot be laid over what is registered. */
@@ -115,10 +158,10 @@ final class SensorWriter {
                 .thenCompose(all -> {
                     Found found = all.getFirst();
                     existed.compareAndSet(false, found.sensor() != null);
-                    List<Row> intents =
-                            found.row().hasHome() ? List.of(withIntent(found, Intent.getDefaultInstance())) : List.of();
-                    return carryOut(intents, 0, patience).thenApply(overtaken -> {
-                        if (!overtaken.isEmpty()) {
+                    Plan plan =
+                            Plan.of(found, found.row().hasHome() ? Intent.getDefaultInstance() : null, HeapRoom.NONE);
+                    return tryAll(all, List.of(plan), patience).thenApply(done -> {
+                        if (done.getFirst().isEmpty()) {
                             throw Patience.notYet(CONTENDED);
                         }
                         return existed.get();
@@ -126,19 +169,37 @@ final class SensorWriter {
                 }));
     }
 
+    /** Records a write that goes to each row's shard without an intent. Gives the ids of the rows that had changed first. */
+    CompletableFuture<Set<String>> stamp(List<Found> found, Patience patience) {
+        return standing(found, patience).thenCompose(standing -> {
+            found.forEach(one -> standing.requireNoLaterWrite(one.row()));
+            return carryOut(found.stream().map(Found::row).toList(), standing.topology.version(), patience);
+        });
+    }
+
     /** Carries out the plan for each row that was found; gives no result where that has changed since. */
     private CompletableFuture<List<Optional<Outcome>>> tryAll(List<Found> found, List<Plan> plans, Patience patience) {
-        Topology topology = map.topology();
-        List<Row> intents = new ArrayList<>();
+        return standing(found, patience).thenCompose(standing -> tryAll(found, plans, standing, patience));
+    }
+
+    private CompletableFuture<List<Optional<Outcome>>> tryAll(
+            List<Found> found, List<Plan> plans, Standing standing, Patience patience) {
+        Topology topology = standing.topology;
+        List<Row> writes = new ArrayList<>();
         List<Outcome> outcomes = new ArrayList<>();
         for (int i = 0; i < found.size(); i++) {
             Plan plan = plans.get(i).in(topology);
+            Row row = found.get(i).row();
             outcomes.add(plan.outcome);
+            plan.room.require(topology);
             if (plan.intent != null) {
-                intents.add(withIntent(found.get(i), plan.intent));
+                standing.requireNoLaterWrite(row);
+                writes.add(row.toBuilder().setIntent(plan.intent).build());
+            } else if (plan.isTaken() && !standing.hasLaterWrite(row)) {
+                writes.add(row);
             }
         }
-        return carryOut(intents, topology.version(), patience)
+        return carryOut(writes, topology.version(), patience)
                 .thenApply(overtaken -> IntStream.range(0, found.size())
                         .mapToObj(i -> Optional.of(outcomes.get(i))
                                 .filter(_ ->
@@ -146,20 +207,41 @@ final class SensorWriter {
                         .toList());
     }
 
-    /** Records and finishes each row's intent, and gives the ids of those rows that had changed first. */
+    private CompletableFuture<Standing> standing(List<Found> found, Patience patience) {
+        List<WriteStamp> stamps =
+                found.stream().map(one -> one.row().getLastWrite()).toList();
+        return precedence
+                .later(patience.arrival(), stamps)
+                .thenCompose(later ->
+                        mapFor(patience).thenApplyAsync(topology -> new Standing(topology, later), background));
+    }
+
+    /** The map that a write goes by. A token is judged by the current one, and replacing it fences all that are older. */
+    private CompletableFuture<Topology> mapFor(Patience patience) {
+        if (!patience.arrival().needsToken()) {
+            return CompletableFuture.completedFuture(map.topology());
+        }
+        return map.refresh().thenApply(topology -> {
+            patience.arrival().requireToken(topology.operatorTokenHash());
+            return topology;
+        });
+    }
+
+    /** Records each row's write and finishes its intent. Gives the ids of those rows that had changed first. */
     private CompletableFuture<Set<String>> carryOut(List<Row> rows, long mapVersion, Patience patience) {
         patience.requireStillWanted();
-        return directory.intend(rows, mapVersion, patience).thenCompose(applied -> {
-            List<Row> recorded = new ArrayList<>();
+        WriteStamp stamp = precedence.stampOf(patience.arrival());
+        return directory.intend(rows, stamp, mapVersion, patience).thenCompose(applied -> {
+            List<Row> intents = new ArrayList<>();
             Set<String> overtaken = new HashSet<>();
             for (int i = 0; i < rows.size(); i++) {
-                if (applied.get(i)) {
-                    recorded.add(rows.get(i));
-                } else {
+                if (!applied.get(i)) {
                     overtaken.add(rows.get(i).getId());
+                } else if (rows.get(i).hasIntent()) {
+                    intents.add(rows.get(i));
                 }
             }
-            return handover.finish(recorded, patience).thenApply(_ -> overtaken);
+            return handover.finish(intents, patience).thenApply(_ -> overtaken);
         });
     }
 
@@ -179,20 +261,20 @@ final class SensorWriter {
         try {
             sensor = write.over(old == null ? null : old.sensor());
         } catch (Refusal refusal) {
-            return new Plan(Outcome.of(refusal), null);
+            return Plan.refused(refusal);
         }
         boolean same = old != null
                 && old.sensor().equals(sensor)
                 && old.version() == found.row().getEpoch();
-        return Plan.of(found, same ? null : Registrations.intentFor(sensor));
+        return same
+                ? Plan.of(found, null, HeapRoom.NONE)
+                : Plan.of(
+                        found, Registrations.intentFor(sensor), HeapRoom.of(old == null ? null : old.sensor(), sensor));
     }
 
     private static Plan plan(BackedUp saved, Found found, long seqFloor) {
-        return Plan.of(
-                found, found.sensor() != null ? null : saved.intent(found.row().getTombstone(), seqFloor));
-    }
-
-    private static Row withIntent(Found found, Intent intent) {
-        return found.row().toBuilder().setIntent(intent).build();
+        return found.sensor() != null
+                ? Plan.of(found, null, HeapRoom.NONE)
+                : Plan.of(found, saved.intent(found.row().getTombstone(), seqFloor), HeapRoom.LASTING);
     }
 }

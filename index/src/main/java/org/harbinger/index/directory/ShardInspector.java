@@ -20,6 +20,9 @@ final class ShardInspector {
     static ShardReply answer(StateMachine machine, ByteString request) {
         ShardMachine shard = (ShardMachine) machine;
         ShardRead read = Futures.parse(ShardRead.parser(), request);
+        if (shard.isRetired() && read.getIdsCount() > 0) {
+            return ShardReply.getDefaultInstance(); // It covers no cell, so the asker looks again, by a newer map.
+        }
         ShardReply.Builder reply = ShardReply.newBuilder().setInfo(shard.info());
         String gateway = read.getGateway();
         List<String> ids = read.getAllSensors() || !gateway.isEmpty() ? shard.ids() : read.getIdsList();

@@ -25,6 +25,7 @@ public final class Entries {
             case GATEWAY -> "gateway/" + entry.getGateway().getId();
             case KIND -> "kind/" + entry.getKind().getName();
             case KEY -> "key/" + entry.getKey().getName();
+            case LAST_WRITE -> "write/" + entry.getLastWrite().getThing();
             case VALUE_NOT_SET -> throw new IllegalArgumentException("a map entry from a later version of Harbinger");
         };
     }

@@ -63,7 +63,9 @@ final class MapMachine implements StateMachine {
 
     private void write(List<Entry> entries, long version) {
         Delta.Builder delta = Delta.newBuilder().setVersion(version);
-        entries.forEach(entry -> delta.addEntries(entry.toBuilder().setVersion(version)));
+        entries.stream()
+                .filter(entry -> !entry.getOnlyCompared())
+                .forEach(entry -> delta.addEntries(entry.toBuilder().setVersion(version)));
         topology = topology.with(delta.build());
         onChange.accept(topology);
     }

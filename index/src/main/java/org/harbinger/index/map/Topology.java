@@ -21,6 +21,7 @@ import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.Entry.ValueCase;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.map.wire.WriteStamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class Topology {
     private final Map<String, Server> servers;
     private final Map<String, Gateway> gateways;
     private final Map<String, Kind> kinds;
+    private final Map<String, ApiKey> keys;
     private final Map<String, ApiKey> keysByHash;
     private final SortedMap<Long, GroupEntry> groups;
     private final Map<String, List<ShardRange>> shards;
@@ -56,6 +58,7 @@ public final class Topology {
         servers = Map.of();
         gateways = Map.of();
         kinds = Map.of();
+        keys = Map.of();
         keysByHash = Map.of();
         groups = Collections.emptySortedMap();
         shards = Map.of();
@@ -81,6 +84,9 @@ public final class Topology {
         kinds = touches(delta, ValueCase.KIND)
                 ? index(ValueCase.KIND, entry -> Entries.kind(entry.getKind()), Kind::name)
                 : old.kinds;
+        keys = touches(delta, ValueCase.KEY)
+                ? index(ValueCase.KEY, entry -> Entries.key(entry.getKey()), ApiKey::name)
+                : old.keys;
         keysByHash = touches(delta, ValueCase.KEY)
                 ? index(ValueCase.KEY, entry -> Entries.key(entry.getKey()), ApiKey::secretHash)
                 : old.keysByHash;
@@ -217,9 +223,11 @@ public final class Topology {
     }
 
     public Collection<ApiKey> keys() {
-        return keysByHash.values().stream()
-                .sorted(Comparator.comparing(ApiKey::name))
-                .toList();
+        return keys.values();
+    }
+
+    public @Nullable ApiKey key(String name) {
+        return keys.get(name);
     }
 
     public @Nullable ApiKey keyWithHash(String secretHash) {
@@ -269,6 +277,13 @@ public final class Topology {
     /** The group that holds each partition of the id directory. */
     public List<GroupEntry> directoryGroups() {
         return directoryGroups;
+    }
+
+    /** The operator's last write to a thing that {@link MapWriter} names; the default instance if none is known. */
+    public WriteStamp lastWrite(String thing) {
+        return entries.getOrDefault("write/" + thing, Entry.getDefaultInstance())
+                .getLastWrite()
+                .getStamp();
     }
 
     /** Whether this map has ever held {@code id}, even if the group has been deleted since. */

@@ -1,0 +1,112 @@
+package org.harbinger.index.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.directory.Directory;
+import org.harbinger.index.directory.ShardCalls;
+import org.harbinger.index.directory.wire.ShardRead;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.MapWriter;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Entry;
+
+/**
+ * Deletes a gateway that has no sensors, without stranding one that is being registered meanwhile.
+ *
+ * <ol>
+ *   <li>Close the gateway in the map, so that a server with that map puts no sensor behind it.
+ *   <li>Fence the directory, so that no server with an older map can. Each partition says if one is on its way.
+ *   <li>Delete the gateway if none is, and no shard has one; and otherwise open it again.
+ * </ol>
+ *
+ * <p>If this stops half-way, the gateway stays closed until it is deleted or put again.
+ */
+record GatewayRemoval(MapWriter writer, ShardCalls shards, Directory directory, String id, Patience patience) {
+    /** Says whether there was such a gateway. The first look spares one that is plainly in use from being closed. */
+    CompletableFuture<Boolean> run() {
+        return patience.retry(writer.map()::refresh)
+                .thenCompose(topology -> topology.gateway(id) == null || attemptIn(topology) != 0
+                        ? CompletableFuture.completedFuture(Optional.<String>empty())
+                        : anySensor(topology))
+                .thenCompose(sensor -> {
+                    refuseIfUsed(sensor);
+                    return writer.edit(patience, MapWriter.gateway(id), this::closing);
+                })
+                .thenCompose(closed -> closed.gateway(id) == null
+                        ? CompletableFuture.completedFuture(false)
+                        : remove(closed).thenApply(_ -> true));
+    }
+
+    /** The entry that opens those of {@code ids} that are closed, if any is. */
+    static List<Entry> reopening(Topology topology, List<String> ids) {
+        var cluster = topology.cluster().toBuilder();
+        ids.forEach(cluster::removeClosedGateways);
+        return cluster.getClosedGatewaysCount() < topology.cluster().getClosedGatewaysCount()
+                ? List.of(Entries.of(cluster))
+                : List.of();
+    }
+
+    private List<Entry> closing(Topology seen) {
+        return seen.gateway(id) == null || attemptIn(seen) != 0
+                ? List.of()
+                : List.of(Entries.of(seen.cluster().toBuilder().putClosedGateways(id, seen.version())));
+    }
+
+    private CompletableFuture<Void> remove(Topology closed) {
+        return directory
+                .fenceGateway(id, closed.version(), patience)
+                .thenCompose(quiet -> quiet
+                        ? patience.retry(writer.map()::refresh).thenCompose(this::anySensor)
+                        : CompletableFuture.completedFuture(Optional.of("one that is being registered")))
+                .thenCompose(sensor -> writer.edit(
+                                patience,
+                                MapWriter.gateway(id),
+                                seen -> ending(seen, attemptIn(closed), sensor.isEmpty()))
+                        .thenAccept(_ -> refuseIfUsed(sensor)));
+    }
+
+    private List<Entry> ending(Topology seen, long attempt, boolean unused) {
+        Gateway gateway = seen.gateway(id);
+        if (gateway == null) {
+            return List.of();
+        }
+        if (attempt == 0 || attemptIn(seen) != attempt) {
+            throw new Refusal(Refusal.Code.CONFLICT, "gateway " + id + " was put again or came into use meanwhile");
+        }
+        List<Entry> entries = new ArrayList<>(reopening(seen, List.of(id)));
+        if (unused) {
+            entries.add(Entries.deleted(Entries.of(gateway)));
+        }
+        return entries;
+    }
+
+    private long attemptIn(Topology topology) {
+        return topology.cluster().getClosedGatewaysOrDefault(id, 0);
+    }
+
+    private CompletableFuture<Optional<String>> anySensor(Topology topology) {
+        return Futures.gather(
+                        topology.kinds(),
+                        kind -> shards.readAll(
+                                kind.name(), ShardRead.newBuilder().setGateway(id), patience))
+                .thenApply(replies -> replies.stream()
+                        .flatMap(reply -> reply.getSensorsList().stream())
+                        .map(sensor -> sensor.getRegistration().getId())
+                        .findFirst());
+    }
+
+    private void refuseIfUsed(Optional<String> sensor) {
+        if (sensor.isPresent()) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "gateway " + id + " still has sensors, such as " + sensor.get()
+                            + "; move or remove them, or pause the gateway");
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package org.harbinger.index.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.MapWriter;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Entry;
+import org.jspecify.annotations.Nullable;
+
+/** One write to a key. A secret may be under several names, and whatever ends it under one ends it under all. */
+record KeyWriter(MapWriter writer, String name, Patience patience) {
+    CompletableFuture<ApiKey> change(Function<Optional<ApiKey>, ApiKey> change) {
+        AtomicReference<@Nullable ApiKey> saved = new AtomicReference<>();
+        return writer.edit(patience, seen -> {
+                    ApiKey key = change.apply(Optional.ofNullable(seen.key(name)));
+                    saved.set(key);
+                    return edit(seen, key);
+                })
+                .thenApply(_ -> Objects.requireNonNull(saved.get()));
+    }
+
+    /** Says whether there was such a key. */
+    CompletableFuture<Boolean> revoke() {
+        AtomicBoolean existed = new AtomicBoolean();
+        return writer.edit(patience, seen -> {
+                    existed.compareAndSet(false, seen.key(name) != null);
+                    return edit(seen, null);
+                })
+                .thenApply(_ -> existed.get());
+    }
+
+    /** The secrets are things too, so that a write which gives one another name cannot slip past its revocation. */
+    private MapWriter.Edit edit(Topology seen, @Nullable ApiKey next) {
+        ApiKey old = seen.key(name);
+        List<Entry> entries = new ArrayList<>();
+        if (old != null && (next == null || !next.secretHash().equals(old.secretHash()))) {
+            seen.keys().stream()
+                    .filter(key -> key.secretHash().equals(old.secretHash()))
+                    .filter(key -> next == null || !key.name().equals(name))
+                    .forEach(key -> entries.add(Entries.deleted(Entries.of(key))));
+        }
+        if (next != null && !next.equals(old)) {
+            entries.add(Entries.of(next));
+        }
+        Stream<String> secrets = Stream.concat(Stream.ofNullable(old), Stream.ofNullable(next))
+                .map(key -> "the secret with hash " + key.secretHash())
+                .distinct();
+        return new MapWriter.Edit(
+                Stream.concat(Stream.of("key " + name), secrets).toList(), entries);
+    }
+}

@@ -1,0 +1,67 @@
+package org.harbinger.index.calls;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a request reached this server, and on whose authority. A front states that once, around all the calls that it
+ * makes for the request. Any other call arrives as it is made, and needs no token. Immutable.
+ */
+public final class Arrival {
+    private static final ScopedValue<Arrival> CURRENT = ScopedValue.newInstance();
+
+    private final Clock clock;
+    private final long latestNanos;
+    private final long earliestNanos;
+    private final long earliestWallMillis;
+    private final @Nullable Consumer<String> tokenCheck;
+
+    /**
+     * @param leastAgoNanos how long ago the request was taken from its socket
+     * @param mostAgoNanos how long ago it may have reached that socket
+     * @param tokenCheck given the hash of the operator's token, throws unless the request carries that token
+     */
+    public Arrival(Clock clock, long leastAgoNanos, long mostAgoNanos, @Nullable Consumer<String> tokenCheck) {
+        long nowNanos = clock.monotonicNanos();
+        this.clock = clock;
+        this.latestNanos = nowNanos - leastAgoNanos;
+        this.earliestNanos = nowNanos - mostAgoNanos;
+        this.earliestWallMillis = clock.wallMillis() - TimeUnit.NANOSECONDS.toMillis(mostAgoNanos);
+        this.tokenCheck = tokenCheck;
+    }
+
+    static Arrival current(Clock clock) {
+        return CURRENT.isBound() ? CURRENT.get() : new Arrival(clock, 0, 0, null);
+    }
+
+    /** Runs {@code calls}. Those that it makes on this thread are for this request. */
+    public <T> T during(Supplier<T> calls) {
+        return ScopedValue.where(CURRENT, this).call(calls::get);
+    }
+
+    /** By the monotonic clock, a time at which the request was here. */
+    public long latestNanos() {
+        return latestNanos;
+    }
+
+    /** The longest that the request may have been here. Only the wall clock shows a suspend. */
+    public long waitedMillis() {
+        return Math.max(
+                TimeUnit.NANOSECONDS.toMillis(clock.monotonicNanos() - earliestNanos),
+                clock.wallMillis() - earliestWallMillis);
+    }
+
+    public boolean needsToken() {
+        return tokenCheck != null;
+    }
+
+    /** Refuses the request unless it may act in a cluster whose operator's token has this hash. */
+    public void requireToken(String hash) {
+        if (tokenCheck != null) {
+            tokenCheck.accept(hash);
+        }
+    }
+}

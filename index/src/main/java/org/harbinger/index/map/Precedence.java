@@ -1,0 +1,122 @@
+package org.harbinger.index.map;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.harbinger.api.Refusal;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Arrival;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.map.wire.WriteStamp;
+import org.harbinger.runtime.Clock;
+
+/**
+ * Keeps a write from undoing one that arrived after it. Thread-safe.
+ *
+ * <p>Every write, even one that changes nothing, leaves on its thing a stamp: the server that took it, and when it
+ * arrived by that server's clock. A write commits only while the stamp that it read is still there. That stops one that
+ * is delayed after its read. One that is delayed before it finds the later stamp, and gives way.
+ *
+ * <p>Two servers' clocks are not compared. The stamp's server is asked for its time, which gives the stamp's age, and
+ * the reply's delay only makes the stamp look later. Only if that server is silent, or has restarted since, does the
+ * age rest on wall clocks.
+ */
+public final class Precedence {
+    /** Writes that arrive within this of one another are simultaneous: both are saved, in either order. */
+    public static final long SIMULTANEOUS_MILLIS = 40;
+
+    private static final Duration ASK_TIMEOUT = Duration.ofSeconds(1);
+    private static final int MOST_ASKS = 4;
+
+    /** A stamp that seems further in the future than this came from a clock that was wrong, and says nothing. */
+    private static final long MOST_AHEAD_MILLIS = 60_000;
+
+    private final Clock clock;
+    private final Rpc rpc;
+    private final MapCache map;
+    /** Stamps count from the wall clock at the start, and never jump while the process lives. */
+    private final long originMillis;
+
+    public Precedence(Clock clock, Rpc rpc, MapCache map) {
+        this.clock = clock;
+        this.rpc = rpc;
+        this.map = map;
+        this.originMillis = clock.wallMillis() - TimeUnit.NANOSECONDS.toMillis(clock.monotonicNanos());
+        rpc.register(
+                Service.STAMP_TIME.number(),
+                (_, _) -> CompletableFuture.completedFuture(
+                        Int64Value.of(nowMillis()).toByteString()));
+    }
+
+    /** The failure of a write that has to give way. Repeating it makes a new write, which comes last. */
+    public static Refusal overtaken(String thing) {
+        return new Refusal(
+                Refusal.Code.UNAVAILABLE,
+                "a write to " + thing + " that arrived later was saved first; repeat this one if it is still wanted");
+    }
+
+    public WriteStamp stampOf(Arrival arrival) {
+        return WriteStamp.newBuilder()
+                .setServer(rpc.self())
+                .setArrivedMs(millisAt(arrival.latestNanos()))
+                .build();
+    }
+
+    /** Those of {@code stamps}, which have been read already, whose writes may have come after {@code arrival}. */
+    public CompletableFuture<Set<WriteStamp>> later(Arrival arrival, Collection<WriteStamp> stamps) {
+        if (arrival.waitedMillis() <= SIMULTANEOUS_MILLIS) {
+            return CompletableFuture.completedFuture(Set.of());
+        }
+        WriteStamp own = stampOf(arrival);
+        Map<String, List<WriteStamp>> byServer = stamps.stream()
+                .distinct()
+                .filter(stamp -> !stamp.getServer().isEmpty() && !stamp.equals(own))
+                .collect(Collectors.groupingBy(WriteStamp::getServer, TreeMap::new, Collectors.toList()));
+        return Futures.gather(byServer.values(), ofOneServer -> later(arrival, ofOneServer, MOST_ASKS))
+                .thenApply(Set::copyOf);
+    }
+
+    private CompletableFuture<List<WriteStamp>> later(Arrival arrival, List<WriteStamp> stamps, int asksLeft) {
+        String server = stamps.getFirst().getServer();
+        if (server.equals(rpc.self()) || map.topology().isDown(server)) {
+            return CompletableFuture.completedFuture(laterAt(nowMillis(), arrival, stamps));
+        }
+        long askedMillis = nowMillis();
+        return rpc.call(server, Service.STAMP_TIME.number(), ByteString.EMPTY, ASK_TIMEOUT)
+                .thenCompose(reply -> {
+                    List<WriteStamp> later =
+                            laterAt(Futures.parse(Int64Value.parser(), reply).getValue(), arrival, stamps);
+                    boolean slowReply = nowMillis() - askedMillis > SIMULTANEOUS_MILLIS;
+                    return slowReply && !later.isEmpty() && asksLeft > 1
+                            ? later(arrival, later, asksLeft - 1)
+                            : CompletableFuture.completedFuture(later);
+                })
+                .exceptionally(_ -> laterAt(nowMillis(), arrival, stamps));
+    }
+
+    /** {@code theirMillis} is a time that the stamps' server has already reached. */
+    private static List<WriteStamp> laterAt(long theirMillis, Arrival arrival, List<WriteStamp> stamps) {
+        long afterMillis = theirMillis - arrival.waitedMillis() + SIMULTANEOUS_MILLIS;
+        return stamps.stream()
+                .filter(stamp ->
+                        stamp.getArrivedMs() > afterMillis && stamp.getArrivedMs() < theirMillis + MOST_AHEAD_MILLIS)
+                .toList();
+    }
+
+    private long nowMillis() {
+        return millisAt(clock.monotonicNanos());
+    }
+
+    private long millisAt(long monotonicNanos) {
+        return Math.max(0, originMillis + TimeUnit.NANOSECONDS.toMillis(monotonicNanos));
+    }
+}

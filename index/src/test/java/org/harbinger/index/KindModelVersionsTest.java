@@ -1,0 +1,48 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.assertj.core.util.introspection.FieldSupport;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.sim.NetworkConditions;
+import org.junit.jupiter.api.Test;
+
+/** Two uploads of a kind's model at once reach its shards in any order, so only their versions can make those agree. */
+class KindModelVersionsTest {
+    @Test
+    void shouldLeaveEveryShardWithTheSameModel() {
+        TestCluster cluster = new TestCluster(1, 5);
+        cluster.register(300);
+        cluster.settle();
+        cluster.sim
+                .network()
+                .setConditions(
+                        new NetworkConditions(Duration.ofMillis(1), Duration.ofMillis(20), 0, 0, 0, Duration.ZERO));
+        List<ByteString> models = List.of(KindModels.of(1), KindModels.of(2));
+
+        for (int round = 0; round < 200; round++) {
+            cluster.await(CompletableFuture.allOf(
+                    cluster.node("s3").registry().putKindModel(TestCluster.KIND, models.getFirst()),
+                    cluster.node("s4").registry().putKindModel(TestCluster.KIND, models.getLast())));
+            cluster.runSeconds(1);
+
+            assertThat(modelsHeld(cluster).distinct()).as("round %d", round).hasSize(1);
+        }
+    }
+
+    private static Stream<ByteString> modelsHeld(TestCluster cluster) {
+        return cluster.running().stream()
+                .map(name -> FieldSupport.extraction().fieldValue("replicas", Replicas.class, cluster.node(name)))
+                .flatMap(replicas -> replicas.groups().stream())
+                .filter(group -> group.isLeading()
+                        && cluster.node().topology().shardsOf(TestCluster.KIND).stream()
+                                .anyMatch(shard -> shard.group() == group.id()))
+                .map(group -> ((ShardMachine) group.machine()).kindModel());
+    }
+}

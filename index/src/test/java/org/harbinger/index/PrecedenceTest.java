@@ -1,0 +1,114 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.calls.Arrival;
+import org.harbinger.index.map.ApiKey;
+import org.harbinger.sim.Machine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes that wait on a server, with nobody hanging up. */
+class PrecedenceTest {
+    private static final Sensor DOCK = Sensor.of("dock", TestCluster.KIND, "north", 51.5, -0.12);
+
+    private final TestCluster cluster = new TestCluster(1, 5);
+    private final Machine slow = cluster.machine("s4");
+
+    @ParameterizedTest
+    @ValueSource(ints = {-3_600, -5, 0, 5, 3_600})
+    void shouldOrderWritesWhateverTheServersClocksSay(int secondsAhead) {
+        slow.crash();
+        slow.clock().jump(Duration.ofSeconds(secondsAhead));
+        cluster.start("s4");
+        cluster.settle();
+
+        slow.pause();
+        CompletableFuture<?> earlier = cluster.node("s4").registry().delete(DOCK.id());
+        cluster.runSeconds(1);
+        cluster.await(cluster.registry().put(DOCK));
+        slow.resume();
+        assertThat(cluster.refusal(earlier)).hasMessageContaining("arrived later");
+
+        slow.pause();
+        cluster.await(cluster.registry().put(DOCK));
+        CompletableFuture<Boolean> later = cluster.node("s4").registry().delete(DOCK.id());
+        cluster.runSeconds(2);
+        slow.resume();
+        assertThat(cluster.await(later)).isTrue();
+    }
+
+    @Test
+    void shouldCountASuspendAsTimeWaited() {
+        cluster.settle();
+        CompletableFuture<?> earlier = cluster.node("s4").registry().put(DOCK);
+        slow.suspend();
+        cluster.runSeconds(60);
+        cluster.await(cluster.registry().delete(DOCK.id()));
+        slow.resume();
+
+        assertThat(cluster.refusal(earlier).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
+        assertThat(cluster.listAll()).isEmpty();
+    }
+
+    @Test
+    void shouldGiveWayToAWriteWhoseServerHasDied() {
+        cluster.settle();
+        slow.pause();
+        CompletableFuture<?> earlier = cluster.node("s4").registry().put(DOCK);
+        cluster.runSeconds(1);
+        cluster.await(cluster.node("s3").registry().delete(DOCK.id()));
+        cluster.machine("s3").crash();
+        slow.resume();
+
+        assertThat(cluster.refusal(earlier).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
+        assertThat(cluster.listAll()).isEmpty();
+    }
+
+    /** Each write is judged, and its server pauses just as it sends what would commit it. */
+    @Test
+    void shouldCommitNothingUnderATokenThatWasReplacedMeanwhile() {
+        cluster.settle();
+        String token = "hash";
+        for (int moment = 0; moment < 30; moment++) {
+            Sensor dock = Sensor.of("d" + moment, TestCluster.KIND, "north", 51.5, -0.12);
+            ApiKey key = new ApiKey("app" + moment, "secret" + moment, 1);
+            IndexNode node = cluster.node("s4");
+            List<CompletableFuture<?>> writes = withToken(
+                    token, () -> List.of(node.registry().put(dock), node.admin().putKey(key)));
+            cluster.sim.runFor(Duration.ofNanos(100_000L * moment));
+            slow.pauseAtNextSend();
+            cluster.runSeconds(1);
+
+            token = "hash" + moment;
+            cluster.await(cluster.admin().setOperatorTokenHash(token));
+            List<Object> saved = everything();
+            slow.resume();
+            writes.forEach(write -> cluster.await(write.handle((_, _) -> 0)));
+
+            assertThat(everything()).as("at moment %d", moment).isEqualTo(saved);
+        }
+    }
+
+    private List<Object> everything() {
+        return List.of(
+                cluster.listAll().stream().map(one -> one.sensor().id()).toList(),
+                List.copyOf(cluster.await(cluster.admin().currentTopology()).keys()));
+    }
+
+    private <T> T withToken(String given, Supplier<T> calls) {
+        Arrival arrival = new Arrival(cluster.node("s4").clock(), 0, 0, hash -> {
+            if (!hash.equals(given)) {
+                throw new Refusal(Refusal.Code.UNAUTHORIZED, "replaced");
+            }
+        });
+        return arrival.during(calls);
+    }
+}
