@@ -5,9 +5,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.harbinger.api.Query;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Topology;
+import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.server.http.HttpFront;
@@ -26,12 +31,21 @@ import org.jspecify.annotations.Nullable;
 public final class ApiServer implements AutoCloseable {
     private static final Duration DRAIN_PATIENCE = Duration.ofMillis(Query.MAX_WAIT_MILLIS + 1_000L);
 
+    private static final Duration MAP_PATIENCE = Duration.ofSeconds(10);
+    private static final long MAP_PAUSE_NANOS = 100_000_000;
+
     private final List<Route> routes = new ArrayList<>();
     private final HttpFront front;
     private final IndexNode node;
+    private final OperatorRequests operators;
 
     /** The node must run on {@code host}'s loops. */
     public ApiServer(RealHost host, IndexNode node, StandInToken standIn, Origins origins) {
+        this(host, host.clock(), node, standIn, origins);
+    }
+
+    /** Stalls are noticed by {@code clock}, whose monotonic time must be the host's. */
+    ApiServer(RealHost host, Clock clock, IndexNode node, StandInToken standIn, Origins origins) {
         this.node = node;
         Metrics metrics = new Metrics();
         routes.add(new SearchRoute(node).route());
@@ -43,7 +57,10 @@ public final class ApiServer implements AutoCloseable {
         routes.add(QualityRoute.of(node));
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
-        front = new HttpFront(host, routes, new Gatekeeper(node::topology, standIn, origins), metrics);
+        Gatekeeper gatekeeper = new Gatekeeper(node::topology, standIn, origins);
+        operators = new OperatorRequests(clock, host.queryLoops(), node, gatekeeper);
+        routes.replaceAll(operators::guard);
+        front = new HttpFront(host, routes, gatekeeper, metrics);
 
         metrics.gauge("http.connections", "Open connections from clients", front::connections);
         metrics.gauge("loop.lag.seconds", "How far behind the slowest event loop is", () -> front.lagNanos() / 1e9);
@@ -64,7 +81,21 @@ public final class ApiServer implements AutoCloseable {
 
     /** Starts to serve, over TLS unless {@code tls} is null, and returns the port. */
     public int listen(HostPort address, @Nullable SslContext tls) throws IOException {
+        awaitCurrentMap();
         return front.listen(address, tls);
+    }
+
+    /** A stored map may hold keys and a token that have been revoked since. It has to do only if the real one is down. */
+    private void awaitCurrentMap() {
+        long deadlineNanos = System.nanoTime() + MAP_PATIENCE.toNanos();
+        while (node.topology().version() > 0 && deadlineNanos - System.nanoTime() > 0) {
+            CompletableFuture<Topology> current = node.admin().currentTopology();
+            current.orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            if (current.handle((_, failure) -> failure == null).join()) {
+                return;
+            }
+            LockSupport.parkNanos(MAP_PAUSE_NANOS);
+        }
     }
 
     /** Sends clients elsewhere, hands over the node's leaderships, and answers the requests under way. Blocks. */
@@ -81,5 +112,6 @@ public final class ApiServer implements AutoCloseable {
     @Override
     public void close() {
         front.close();
+        operators.close();
     }
 }

@@ -41,7 +41,7 @@ final class Gatekeeper implements HttpFront.Guard {
         }
         String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
         if (access == Route.Access.OPERATOR || authorization != null) {
-            checkOperator(map, authorization);
+            checkOperator(map.operatorTokenHash(), authorization);
             return ApiKey.OPERATOR;
         }
         String secret = headers.get(API_KEY);
@@ -52,13 +52,13 @@ final class Gatekeeper implements HttpFront.Guard {
         return checkApp(map, secret);
     }
 
-    private void checkOperator(Topology map, @Nullable String authorization) {
+    /** Refuses an {@code Authorization} header unless it holds the token with that hash, or its stand-in. */
+    void checkOperator(String expected, @Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw unauthorized("Authorization", "this needs the operator's token, as 'Authorization: Bearer TOKEN'");
         }
         // Hashes are compared, so the time taken says nothing of the token.
         String given = Secrets.hash(authorization.substring(BEARER.length()).strip());
-        String expected = map.operatorTokenHash();
         if (!given.equals(expected) && !given.equals(Secrets.hash(standIn.answer(standIn.challenge(expected))))) {
             throw unauthorized("Authorization", "that is not the operator's token");
         }

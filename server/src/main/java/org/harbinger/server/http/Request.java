@@ -127,10 +127,12 @@ public final class Request {
         bodyParts.add(bodyPart);
     }
 
+    /** Call it, or {@link #fields}, once: the request lets go of its body. */
     public byte[] body() {
         ByteBuffer body = ByteBuffer.allocate(
                 bodyParts.stream().mapToInt(part -> part.length).sum());
         bodyParts.forEach(body::put);
+        bodyParts.clear();
         return body.array();
     }
 

@@ -65,16 +65,19 @@ public final class AccessRoutes {
         Fields fields = request.fields().allowOnly(List.of("queries_per_s", "new_secret", "secret_hash"));
         String name = request.pathValue();
         boolean keepSecret = !fields.flag("new_secret", false);
-        Optional<String> keptHash = fields.has("secret_hash")
-                ? Optional.of(fields.text("secret_hash"))
-                : keys().filter(key -> keepSecret && key.name().equals(name))
-                        .map(ApiKey::secretHash)
-                        .findAny();
+        Optional<String> givenHash =
+                fields.has("secret_hash") ? Optional.of(fields.text("secret_hash")) : Optional.empty();
         String secret = Secrets.newApiKey();
-        ApiKey key = new ApiKey(name, keptHash.orElse(Secrets.hash(secret)), fields.number("queries_per_s"));
-        request.write(() -> admin.putKey(key));
+        ApiKey fresh = new ApiKey(name, Secrets.hash(secret), fields.number("queries_per_s"));
+        // The hash is chosen from the map that the write is conditional on, or it could be one revoked since.
+        ApiKey key = request.write(() -> admin.changeKey(
+                name,
+                old -> givenHash
+                        .or(() -> old.filter(_ -> keepSecret).map(ApiKey::secretHash))
+                        .map(hash -> new ApiKey(name, hash, fresh.queriesPerSecond()))
+                        .orElse(fresh)));
         LOG.info("Key '{}' now allows {} queries a second", name, key.queriesPerSecond());
-        return view(key, false, keptHash.isPresent() ? null : secret);
+        return view(key, false, key.equals(fresh) ? secret : null);
     }
 
     private Removal revokeKey(Request request) {

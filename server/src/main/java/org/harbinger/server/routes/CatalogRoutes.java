@@ -18,6 +18,7 @@ import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.map.Topology;
+import org.harbinger.runtime.HostPort;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.Bodies;
@@ -159,9 +160,20 @@ public final class CatalogRoutes {
         Gateway given = Bodies.gateway(fields, pathId);
         return map -> {
             Gateway old = map.gateway(given.id());
+            if (old == null || !old.address().equals(given.address())) {
+                requireDiallable(given.address());
+            }
             boolean paused = fields.flag("paused", old != null && old.paused());
             return new Gateway(given.id(), given.address(), given.readsPerSecond(), paused);
         };
+    }
+
+    private static void requireDiallable(String address) {
+        try {
+            HostPort.parse(address);
+        } catch (IllegalArgumentException e) {
+            throw Refusal.invalid("address", "must be a host name or IP address and a port, such as 10.0.0.7:7500");
+        }
     }
 
     private Gateway save(Request request, Function<Topology, Gateway> change) {
