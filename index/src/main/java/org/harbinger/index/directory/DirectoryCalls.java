@@ -94,8 +94,10 @@ final class DirectoryCalls {
                 rows,
                 Row::getId,
                 patience,
-                (partition, batch) ->
-                        submit(partition, step.toBuilder().addAllRows(batch).build()));
+                (partition, batch) -> Batches.send(
+                        batch,
+                        part -> step.toBuilder().addAllRows(part).build(),
+                        command -> submit(partition, command)));
     }
 
     private CompletableFuture<List<Boolean>> submit(int partition, DirectoryCommand command) {

@@ -95,11 +95,15 @@ public final class ShardCalls {
         return route(
                 items,
                 item -> isInAny(homeOf.apply(item), sealed) ? NO_GROUP : ownerOf(homeOf.apply(item), topology),
-                (group, batch) -> submit(group, command.apply(batch))
-                        .thenApply(applied -> applied.getRowsList().stream()
-                                .map(row -> Optional.of(row)
-                                        .filter(_ -> row.getStatus() != RowStatus.ROW_STATUS_WRONG_SHARD))
-                                .toList()));
+                (group, batch) ->
+                        Batches.send(batch, part -> command.apply(part).build(), built -> tryRows(group, built)));
+    }
+
+    private CompletableFuture<List<Optional<RowResult>>> tryRows(long group, Command command) {
+        return submit(group, command.toBuilder())
+                .thenApply(applied -> applied.getRowsList().stream()
+                        .map(row -> Optional.of(row).filter(_ -> row.getStatus() != RowStatus.ROW_STATUS_WRONG_SHARD))
+                        .toList());
     }
 
     /** What the shard at each row's home holds for its id: the default instance if nothing. */
