@@ -129,6 +129,9 @@ public final class Request {
 
     /** Call it, or {@link #fields}, once: the request lets go of its body. */
     public byte[] body() {
+        if (bodyParts.size() == 1) {
+            return bodyParts.removeFirst();
+        }
         ByteBuffer body = ByteBuffer.allocate(
                 bodyParts.stream().mapToInt(part -> part.length).sum());
         bodyParts.forEach(body::put);

@@ -27,7 +27,6 @@ import org.harbinger.index.directory.Registry;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.Bodies;
-import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Fields;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.Parameters;
@@ -109,7 +108,7 @@ public final class SensorRoutes {
         return written(idIn(request), request.write(() -> registry.change(idIn(request), change)));
     }
 
-    private BulkReport putAll(Request request) {
+    private Object putAll(Request request) {
         boolean dryRun = request.parameters().flag("dry_run");
         return JsonLines.parse(request.body(), fields -> Bodies.sensor(fields, null))
                 .writeTo(request, dryRun ? registry::checkAll : registry::putAll);
@@ -185,7 +184,7 @@ public final class SensorRoutes {
         return written(upload.id(), request.write(() -> registry.putModel(upload)));
     }
 
-    private BulkReport putModels(Request request) {
+    private Object putModels(Request request) {
         return JsonLines.parse(request.body(), fields -> uploadOf(fields, null)).writeTo(request, registry::putModels);
     }
 
