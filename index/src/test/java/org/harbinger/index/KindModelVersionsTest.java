@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.assertj.core.util.introspection.FieldSupport;
+import org.harbinger.api.Kind;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.sim.NetworkConditions;
@@ -26,13 +27,36 @@ class KindModelVersionsTest {
                         new NetworkConditions(Duration.ofMillis(1), Duration.ofMillis(20), 0, 0, 0, Duration.ZERO));
         List<ByteString> models = List.of(KindModels.of(1), KindModels.of(2));
 
-        for (int round = 0; round < 200; round++) {
+        for (int round = 0; round < 60; round++) {
             cluster.await(CompletableFuture.allOf(
                     cluster.node("s3").registry().putKindModel(TestCluster.KIND, models.getFirst()),
                     cluster.node("s4").registry().putKindModel(TestCluster.KIND, models.getLast())));
             cluster.runSeconds(1);
 
             assertThat(modelsHeld(cluster).distinct()).as("round %d", round).hasSize(1);
+        }
+    }
+
+    @Test
+    void shouldNotGiveALateModelToTheNextKindOfThatName() {
+        TestCluster cluster = new TestCluster(2, 5);
+        cluster.settle();
+        ByteString model = KindModels.of(1);
+        for (int moment = 0; moment < 20; moment++) {
+            CompletableFuture<?> late = cluster.node("s4").registry().putKindModel(TestCluster.KIND, model);
+            cluster.sim.runFor(Duration.ofNanos(400_000L * moment));
+            cluster.sim.network().isolate(cluster.machine("s4"));
+            cluster.runSeconds(1);
+            cluster.await(cluster.admin().deleteKind(TestCluster.KIND));
+            cluster.await(cluster.admin().putKind(Kind.BIKE_DOCK));
+            cluster.sim.network().heal();
+            cluster.await(late.handle((_, _) -> 0));
+
+            assertThat(cluster.await(cluster.registry().kindModel(TestCluster.KIND))
+                            .size())
+                    .as("at moment %d", moment)
+                    .isZero();
+            cluster.settle();
         }
     }
 

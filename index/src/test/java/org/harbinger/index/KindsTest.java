@@ -76,6 +76,28 @@ class KindsTest {
         assertThat(deletions).isStrictlyBetween(0, rounds);
     }
 
+    @Test
+    void shouldFinishADeletionThatStoppedAtAnyStep() {
+        TestCluster cluster = new TestCluster(4, 3);
+        int doomed = 0;
+        for (int moment = 0; moment < 40; moment++) {
+            cluster.await(cluster.admin().putKind(NOISE));
+            cluster.runSeconds(1);
+            CompletableFuture<Boolean> deletion = cluster.node("s1").admin().deleteKind("noise");
+            cluster.sim.runFor(Duration.ofNanos(moment * 750_000L));
+            deletion.cancel(false);
+            cluster.runSeconds(1);
+            doomed += cluster.node().topology().cluster().getDoomedKindsCount();
+
+            cluster.await(cluster.admin().putKind(NOISE));
+            cluster.await(cluster.registry().put(METER));
+            cluster.runSeconds(1);
+            assertThat(found(cluster)).containsExactly("meter");
+            cluster.await(cluster.registry().delete(METER.id()));
+        }
+        assertThat(doomed).isPositive();
+    }
+
     private static List<String> found(TestCluster cluster) {
         Query all = Query.of("noise", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE)
                 .withWaitMillis(0);

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Patience;
@@ -19,6 +19,9 @@ import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapWriter;
+import org.harbinger.index.map.Precedence;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.ModelUpload;
 import org.harbinger.index.shard.wire.RowResult;
@@ -70,28 +73,33 @@ final class ModelWriter {
      * that write, so it gets a higher one.
      */
     CompletableFuture<Void> putShared(String kind, ByteString model, Patience patience) {
-        AtomicLong version = new AtomicLong();
+        AtomicReference<Topology> basis = new AtomicReference<>(Topology.EMPTY);
         return writer.edit(patience, MapWriter.kind(kind), seen -> {
                     Kind known = seen.requireKind(kind);
                     if (seen.cluster().containsClosedKinds(kind)) {
                         throw SensorWriter.beingDeleted("kind", kind);
                     }
-                    version.set(seen.version() + 1);
+                    basis.set(seen);
                     return List.of(Entries.of(known));
                 })
-                .thenCompose(_ -> shards.submitToAll(
-                        kind,
-                        Command.newBuilder()
-                                .setUploadKindModel(UploadKindModel.newBuilder()
-                                        .setModel(model)
-                                        .setVersion(version.get())),
-                        patience))
+                .thenCompose(
+                        _ -> shards.submitToAll(kind, group -> submitShared(group, kind, model, basis.get()), patience))
                 .thenAccept(replies -> replies.stream()
                         .flatMap(reply -> reply.getRowsList().stream())
                         .filter(row -> row.getStatus() == RowStatus.ROW_STATUS_INVALID)
                         .forEach(row -> {
                             throw invalid(row);
                         }));
+    }
+
+    /** A kind keeps its first shard for life, so another one means that the kind was deleted and put again. */
+    private CompletableFuture<Applied> submitShared(long group, String kind, ByteString model, Topology basis) {
+        if (writer.map().topology().group(basis.shardAt(kind, 0).group()) == null) {
+            throw Precedence.overtaken(MapWriter.kind(kind));
+        }
+        UploadKindModel.Builder upload =
+                UploadKindModel.newBuilder().setModel(model).setVersion(basis.version() + 1);
+        return shards.submit(group, Command.newBuilder().setUploadKindModel(upload));
     }
 
     private static List<Addressed> address(List<Registry.ModelUpload> uploads, List<Found> found, Set<String> changed) {

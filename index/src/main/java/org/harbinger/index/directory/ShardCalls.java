@@ -70,7 +70,13 @@ public final class ShardCalls {
 
     /** Commits {@code command} at every shard of a kind, and at both halves of any that splits meanwhile. */
     public CompletableFuture<List<Applied>> submitToAll(String kind, Command.Builder command, Patience patience) {
-        return cover(kind, 0, new ArrayList<>(), patience, group -> submit(group, command), Applied::getInfo);
+        return submitToAll(kind, group -> submit(group, command), patience);
+    }
+
+    /** The same, with a {@code submit} of the caller's own. */
+    CompletableFuture<List<Applied>> submitToAll(
+            String kind, Function<Long, CompletableFuture<Applied>> submit, Patience patience) {
+        return cover(kind, 0, new ArrayList<>(), patience, submit, Applied::getInfo);
     }
 
     /** Reads shards of a kind in order of cell, until they have covered every cell. */
