@@ -1,0 +1,14 @@
+# gateway-removal-race
+
+**Showed.** A gateway was removed as its first sensor was registered. Both got a 200, and every backup then failed.
+
+**Cause.** The removal looked in the shards and then deleted, and nothing stopped a registration in between.
+
+**Fix.** `GatewayRemoval` works as a kind's does. It closes the gateway in the map, fences writers with older maps in each directory partition, which also says whether an intent names the gateway,
+and only then looks in the shards. A sensor that the bug has stranded is mended by putting its gateway again.
+
+**Tests.** `GatewayRemovalTest` and `GatewayRemovalRaceTest` failed before the fix. The second now also tries 40 offsets between the two writes.
+
+**Attack.** Not yet tried by an independent check.
+
+**Cost.** Removing a gateway needs every directory partition. If it is cut short, the gateway takes no sensors until it is put or removed again.

@@ -1,0 +1,13 @@
+# kind-deleted-halts
+
+**Showed.** A server halted if a kind's deletion reached its map between two lines of a shard's housekeeping.
+
+**Cause.** `ShardMachine.tend` fetched the map to ask whether the kind exists, and again for its `max_age_s`, which throws for an unknown kind. Other threads replace the map.
+
+**Fix.** It fetches the map once.
+
+**Test.** `KindDeletedDuringHousekeepingTest` failed before the fix.
+
+**Attack.** Not yet tried by an independent check.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# kind-model-versions
+
+**Showed.** Read from the code, and then reproduced: after two uploads of a kind's model at once, its shards held different ones.
+
+**Cause.** An upload's version was that of the map as read back after its edit. Both could read back the same one, and each shard kept whichever came first.
+
+**Fix.** The version is one above that of the map on which the edit was conditional. The next upload must have seen that edit, so its version is higher.
+
+**Test.** `KindModelVersionsTest`, which fails with the old choice of version.
+
+**Attack.** Not yet tried by an independent check.
+
+**Cost.** None. Shards that differ already agree after the next upload.

@@ -1,0 +1,15 @@
+# kind-put-again
+
+**Showed.** A server that was paused while a kind was deleted and put again answered `complete` without an acknowledged sensor, said that it had none, and acknowledged a removal that left it in searches.
+
+**Cause.** A deleted kind's shards run on for up to 10 s. Nothing in their logs said that they were deleted, so a server with an old map took them for the new kind's.
+
+**Fix.** Before the map deletes a kind, each of its shards commits an entry that retires it: it then answers no search, holds no id and takes no row, so the asker waits for a newer map.
+That cannot be undone, so the map first marks the kind as doomed. Whoever next deletes or puts it finishes a deletion that stopped there.
+The entry is a `Distrust` with the highest map version, which no earlier log holds.
+
+**Tests.** All three of `KindPutAgainTest` failed before the fix. `KindsTest.shouldFinishADeletionThatStoppedAtAnyStep` stops it at each step.
+
+**Attack.** Not yet tried by an independent check.
+
+**Cost.** A deletion takes one more entry in the map, and one in each shard. Searches of a doomed kind are incomplete until it is deleted or put again.
