@@ -16,15 +16,15 @@ import org.junit.jupiter.api.Test;
 
 /** Two uploads of a kind's model at once reach its shards in any order, so only their versions can make those agree. */
 class KindModelVersionsTest {
+    private static final NetworkConditions UNRULY =
+            new NetworkConditions(Duration.ofMillis(1), Duration.ofMillis(2), 0, 0, 0.2, Duration.ofMillis(150));
+
     @Test
     void shouldLeaveEveryShardWithTheSameModel() {
         TestCluster cluster = new TestCluster(1, 5);
         cluster.register(300);
         cluster.settle();
-        cluster.sim
-                .network()
-                .setConditions(
-                        new NetworkConditions(Duration.ofMillis(1), Duration.ofMillis(20), 0, 0, 0, Duration.ZERO));
+        cluster.sim.network().setConditions(UNRULY);
         List<ByteString> models = List.of(KindModels.of(1), KindModels.of(2));
 
         for (int round = 0; round < 60; round++) {

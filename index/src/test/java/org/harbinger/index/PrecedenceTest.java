@@ -73,17 +73,19 @@ class PrecedenceTest {
     }
 
     /** Each write is judged, and its server pauses just as it sends what would commit it. */
-    @Test
-    void shouldCommitNothingUnderATokenThatWasReplacedMeanwhile() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCommitNothingUnderATokenThatWasReplacedMeanwhile(boolean toTheMap) {
         cluster.settle();
         String token = "hash";
         for (int moment = 0; moment < 30; moment++) {
             Sensor dock = Sensor.of("d" + moment, TestCluster.KIND, "north", 51.5, -0.12);
             ApiKey key = new ApiKey("app" + moment, "secret" + moment, 1);
             IndexNode node = cluster.node("s4");
-            List<CompletableFuture<?>> writes = withToken(
-                    token, () -> List.of(node.registry().put(dock), node.admin().putKey(key)));
-            cluster.sim.runFor(Duration.ofNanos(100_000L * moment));
+            CompletableFuture<?> write = withToken(
+                    token,
+                    () -> toTheMap ? node.admin().putKey(key) : node.registry().put(dock));
+            cluster.sim.runFor(Duration.ofNanos(200_000L * moment));
             slow.pauseAtNextSend();
             cluster.runSeconds(1);
 
@@ -91,7 +93,7 @@ class PrecedenceTest {
             cluster.await(cluster.admin().setOperatorTokenHash(token));
             List<Object> saved = everything();
             slow.resume();
-            writes.forEach(write -> cluster.await(write.handle((_, _) -> 0)));
+            cluster.await(write.handle((_, _) -> 0));
 
             assertThat(everything()).as("at moment %d", moment).isEqualTo(saved);
         }
