@@ -6,7 +6,8 @@
 The map did the same for unchanged gateways, and for absent gateways, kinds and keys.
 
 **Fix.** Every write leaves a stamp on its thing, and is conditional on the stamp that it read: see [write-order.md](write-order.md). That covers sensors, bulk rows, restored rows,
-models, kinds and their models, gateways, keys, settings, the token, and a server's draining. Old log entries have no stamp and apply as before.
+models, kinds and their models, gateways, keys, settings, the token, and a server's draining. A model upload also names its sensor's version,
+since a test found that a late one could land on a sensor that had been removed and registered again. Old log entries have no stamp and apply as before.
 
 **Tests.** `AbandonedWriteTest` and `LateWriteTest` failed before the fix. `RandomWritesTest` leaves writes of every sort on servers that pause or are cut off.
 `abandoned-write.py` now loses none of 400.

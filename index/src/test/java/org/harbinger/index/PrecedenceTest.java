@@ -2,6 +2,7 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,7 @@ import java.util.function.Supplier;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.calls.Arrival;
+import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.map.ApiKey;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,27 @@ class PrecedenceTest {
 
         assertThat(cluster.refusal(earlier).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
         assertThat(cluster.listAll()).isEmpty();
+    }
+
+    @Test
+    void shouldNotGiveALateModelToASensorThatWasRemovedAndRegisteredSince() {
+        cluster.await(cluster.registry().put(DOCK));
+        cluster.settle();
+        ByteString model = cluster.await(cluster.registry().get(DOCK.id())).model();
+        for (int moment = 0; moment < 40; moment++) {
+            CompletableFuture<?> late = cluster.node("s4").registry().putModel(new ModelUpload(DOCK.id(), model));
+            cluster.sim.runFor(Duration.ofNanos(200_000L * moment));
+            slow.pauseAtNextSend();
+            cluster.runSeconds(1);
+            cluster.await(cluster.registry().delete(DOCK.id()));
+            cluster.await(cluster.registry().put(DOCK));
+            slow.resume();
+            cluster.await(late.handle((_, _) -> 0));
+
+            assertThat(cluster.await(cluster.registry().get(DOCK.id())).modelVersion())
+                    .as("at moment %d", moment)
+                    .isZero();
+        }
     }
 
     /** Each write is judged, and its server pauses just as it sends what would commit it. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +74,7 @@ final class ModelWriter {
      * that write, so it gets a higher one.
      */
     CompletableFuture<Void> putShared(String kind, ByteString model, Patience patience) {
-        AtomicReference<Topology> basis = new AtomicReference<>(Topology.EMPTY);
+        AtomicReference<Topology> basis = new AtomicReference<>();
         return writer.edit(patience, MapWriter.kind(kind), seen -> {
                     Kind known = seen.requireKind(kind);
                     if (seen.cluster().containsClosedKinds(kind)) {
@@ -82,8 +83,8 @@ final class ModelWriter {
                     basis.set(seen);
                     return List.of(Entries.of(known));
                 })
-                .thenCompose(
-                        _ -> shards.submitToAll(kind, group -> submitShared(group, kind, model, basis.get()), patience))
+                .thenCompose(_ -> shards.submitToAll(
+                        kind, group -> submitShared(group, kind, model, Objects.requireNonNull(basis.get())), patience))
                 .thenAccept(replies -> replies.stream()
                         .flatMap(reply -> reply.getRowsList().stream())
                         .filter(row -> row.getStatus() == RowStatus.ROW_STATUS_INVALID)
@@ -115,6 +116,7 @@ final class ModelWriter {
                                 .setCell(home.getCell())
                                 .setModel(uploads.get(i).model())
                                 .setVersion(Math.toIntExact(sensor.modelVersion() + 1))
+                                .setSensorVersion(sensor.version())
                                 .build()));
             }
         }

@@ -289,7 +289,8 @@ final class Registrar {
         if (slot == SensorTable.NO_SLOT) {
             return state.isWritable(upload.getCell()) ? NOT_FOUND : WRONG_SHARD;
         }
-        if (!state.owns(slot) || upload.getVersion() != state.modelVersions.get(slot) + 1) {
+        boolean changed = upload.getSensorVersion() != 0 && upload.getSensorVersion() != table.version(slot);
+        if (!state.owns(slot) || changed || upload.getVersion() != state.modelVersions.get(slot) + 1) {
             return WRONG_SHARD;
         }
         byte[] model = upload.getModel().toByteArray();
