@@ -75,7 +75,7 @@ final class Comparison {
 
     /** Housekeeping, once a second. */
     void tend(ShardState state) {
-        if (busy || !group.isSound() || (state.compared && unlogged.isEmpty())) {
+        if (busy || state.table.slots() == 0 || !group.isSound() || (state.compared && unlogged.isEmpty())) {
             return;
         }
         SensorTable table = state.table;
