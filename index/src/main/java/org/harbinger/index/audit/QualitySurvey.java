@@ -36,7 +36,6 @@ public final class QualitySurvey {
         this.led = led;
         this.clock = clock;
         this.surveys = surveys;
-        surveys.pool(Service.QUALITY, QualitySurvey::pooled);
         rpc.register(
                 Service.QUALITY.number(),
                 (_, _) -> CompletableFuture.completedFuture(ServerQuality.newBuilder()
@@ -63,7 +62,7 @@ public final class QualitySurvey {
     }
 
     /** The first server's reply becomes one sum for each kind, and the others' become empty. */
-    private static SurveyReplies pooled(SurveyReplies replies) {
+    public static SurveyReplies pooled(SurveyReplies replies) {
         SortedMap<String, ByteString> byServer = new TreeMap<>(replies.getByServerMap());
         if (byServer.isEmpty()) {
             return replies;
