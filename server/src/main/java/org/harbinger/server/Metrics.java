@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Quality;
 import org.harbinger.api.WireNames;
+import org.harbinger.core.advice.Advice;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.QualitySurvey;
@@ -53,6 +54,9 @@ final class Metrics implements HttpFront.Observer {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
+        FunctionCounter.builder("harbinger.advice.resets", this, _ -> (double) Advice.resets())
+                .description("Times that a planner's sums or a calibration failed, and were learnt again")
+                .register(registry);
     }
 
     void gauge(String name, String description, Supplier<Number> value) {

@@ -1,5 +1,7 @@
 package org.harbinger.core.arm;
 
+import org.harbinger.core.advice.Advice;
+
 /** How many times oftener than stated something has lately happened. One thread writes; any may read. */
 final class Correction {
     private static final float PRIOR_CASES = 5;
@@ -18,6 +20,7 @@ final class Correction {
         float kept = Math.min(1, REMEMBERED_CASES / Math.max(seen, stated));
         seen = kept * seen + happened;
         stated = kept * stated + chance;
+        Advice.requireFinite(seen / stated);
         factor = seen / stated;
     }
 

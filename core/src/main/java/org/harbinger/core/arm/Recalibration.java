@@ -1,5 +1,7 @@
 package org.harbinger.core.arm;
 
+import org.harbinger.core.advice.Advice;
+
 /**
  * Corrects a forecast's chance of a crossing, for its size, its age and its {@link Exit}. One thread writes; any may read.
  *
@@ -47,6 +49,7 @@ final class Recalibration {
             }
             covariance[i][i] += covariance[i][i] < PRIOR_VARIANCE ? DRIFT_VARIANCE : 0;
         }
+        Advice.requireFinite(dot(next, next));
         weights = next;
     }
 

@@ -3,6 +3,7 @@ package org.harbinger.core.forecast;
 import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
 import java.util.Arrays;
 import org.harbinger.api.Family;
+import org.harbinger.core.advice.Advice;
 
 /**
  * Makes stated chances come true as often as they say. Each reading tests what this replica had stated about its sensor,
@@ -149,6 +150,9 @@ final class Calibrator {
             float spell = Maths.limit(quick.shifts[cell], LARGEST_SPELL);
             float raised = Math.max(0, riskier * lasting[cell] + Math.max(0, riskier * spell));
             corrected[cell] = stated + (Math.abs(stated) >= RARE ? riskier * raised : lasting[cell] + spell);
+        }
+        for (float cell : corrected) {
+            Advice.requireFinite(cell);
         }
         shifts = orderedShifts(corrected);
     }

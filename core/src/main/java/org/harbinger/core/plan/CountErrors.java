@@ -68,14 +68,14 @@ final class CountErrors {
         this.errors = errors;
     }
 
-    /** A count has been asked for. Silent sensors are left out of it, as no price can help them. */
+    /** A count has been asked for. The sensors that no price can help are left out of it. */
     void offer(Range range, Scope scope) {
         if (next != null || scope.size() < FEWEST_SENSORS) {
             return;
         }
         BitSet slots = new BitSet();
         for (int i = 0; i < scope.size(); i++) {
-            slots.set(scope.slots()[i], !Silences.isLasting(table, scope.slots()[i]));
+            slots.set(scope.slots()[i], Errors.isBooked(table, scope.slots()[i]));
         }
         next = new Count(range, slots);
     }

@@ -168,7 +168,8 @@ public final class QualityReport {
 
     private static @Nullable String miss(
             Measure measure, Tally tally, double tolerances, boolean spell, double pollSeconds, String when) {
-        double allowed = measure.pollers(tally) + tolerances * measure.tolerance(tally, pollSeconds);
+        // Corrections can take the poller's estimate below nothing.
+        double allowed = Math.max(0, measure.pollers(tally) + tolerances * measure.tolerance(tally, pollSeconds));
         double ours = measure.ours(tally);
         // One unseen change can spoil several whole answers, and so decide a spell.
         double most =

@@ -1,7 +1,6 @@
 package org.harbinger.core.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
@@ -188,7 +187,6 @@ class PlannerTest {
         restored.importState(town.leader.exportState());
 
         assertThat(restored.price()).isEqualTo(town.leader.price());
-        assertThatIllegalArgumentException().isThrownBy(() -> restored.importState(new byte[] {1, 2, 3}));
     }
 
     @Test

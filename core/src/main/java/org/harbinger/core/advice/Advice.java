@@ -1,0 +1,52 @@
+package org.harbinger.core.advice;
+
+import com.google.protobuf.MessageOrBuilder;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Advice is state that upholds no promise and can be learnt again: the planner's sums and the calibrations. Its owner
+ * discards it when it throws or holds a number that is not finite, and says so here. Models, readings, sequence numbers and
+ * ledgers are not advice. Any thread.
+ */
+public final class Advice {
+    private static final Logger LOG = LoggerFactory.getLogger(Advice.class);
+    private static final AtomicLong RESETS = new AtomicLong();
+
+    private Advice() {}
+
+    /** Since this process started. */
+    public static long resets() {
+        return RESETS.get();
+    }
+
+    /** A fault may come back at every step, so only the first, second, fourth and so on are logged. */
+    public static void noteReset(String what, RuntimeException fault) {
+        long resets = RESETS.incrementAndGet();
+        if (Long.bitCount(resets) == 1) {
+            LOG.warn("{} failed, and is learnt again. That is reset {} on this server.", what, resets, fault);
+        }
+    }
+
+    public static void requireFinite(double number) {
+        if (!Double.isFinite(number)) {
+            throw new ArithmeticException("a sum is " + number);
+        }
+    }
+
+    /** Checks every number in a message, at any depth. */
+    public static void requireFinite(MessageOrBuilder message) {
+        message.getAllFields().values().forEach(Advice::requireFiniteField);
+    }
+
+    private static void requireFiniteField(Object field) {
+        switch (field) {
+            case Number number -> requireFinite(number.doubleValue());
+            case MessageOrBuilder message -> requireFinite(message);
+            case List<?> list -> list.forEach(Advice::requireFiniteField);
+            default -> {}
+        }
+    }
+}
