@@ -1,11 +1,14 @@
 package org.harbinger.core.plan;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.harbinger.api.Reason;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.Reads;
+import org.harbinger.core.plan.wire.Verified;
 import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,9 @@ final class Verification {
         app.askedMillis = nowMillis;
         double refillMillis = Math.min(REPEAT_REFILL_MILLIS, (double) SENSOR_REFILL_MILLIS / table.size());
         double fullMillis = (double) (nowMillis - SAVINGS_MILLIS);
+        // Only another leader's clock can have put these further ahead.
+        app.readsPaidMillis = Math.min(app.readsPaidMillis, nowMillis + REPEAT_REFILL_MILLIS);
+        app.repeatsPaidMillis = Math.min(app.repeatsPaidMillis, nowMillis + REPEAT_REFILL_MILLIS);
         double readsPaidMillis = Math.max(app.readsPaidMillis, fullMillis);
         if (readsPaidMillis > nowMillis) {
             return Reason.BUDGET;
@@ -77,6 +83,29 @@ final class Verification {
         }
         app.readsPaidMillis = readsPaidMillis + refillMillis;
         return null;
+    }
+
+    /** The allowances that are not full, for a later leader or a rebuilt shard. Slots differ there, so sensors' own are left out. */
+    List<Verified> spent() {
+        return byApp.entrySet().stream()
+                .filter(app -> app.getValue().readsPaidMillis > lastMillis + steppedBackMillis - SAVINGS_MILLIS
+                        || app.getValue().repeatsPaidMillis > lastMillis + steppedBackMillis - SAVINGS_MILLIS)
+                .map(app -> Verified.newBuilder()
+                        .setApp(app.getKey())
+                        .setReadsPaidMs((long) app.getValue().readsPaidMillis - steppedBackMillis)
+                        .setRepeatsPaidMs((long) app.getValue().repeatsPaidMillis - steppedBackMillis)
+                        .build())
+                .toList();
+    }
+
+    void adopt(List<Verified> spent) {
+        byApp.keySet().retainAll(spent.stream().map(Verified::getApp).collect(Collectors.toSet()));
+        for (Verified verified : spent) {
+            Allowance app = byApp.computeIfAbsent(verified.getApp(), _ -> new Allowance());
+            app.readsPaidMillis = (double) (verified.getReadsPaidMs() + steppedBackMillis);
+            app.repeatsPaidMillis = (double) (verified.getRepeatsPaidMs() + steppedBackMillis);
+            app.askedMillis = (long) Math.max(app.readsPaidMillis, app.repeatsPaidMillis);
+        }
     }
 
     private void tidy(long nowMillis) {
