@@ -89,18 +89,19 @@ class ArmsTest {
     }
 
     @Test
-    void shouldTakeSilenceAsEvidenceOnlyForArmedEdgesAndOnlyForFourAges() {
+    void shouldTakeSilenceAsEvidenceOnlyForTheKindsMaxAge() {
         cluster.await(cluster.admin().putKind(Kind.BIKE_DOCK.withMaxAgeSeconds(100)));
         cluster.demand(sensor);
         cluster.await(cluster.registry().change("d", ArmsTest::paused));
-        cluster.runSeconds(300);
+        cluster.runSeconds(90);
 
         assertThat(look().label(0)).isEqualTo(Label.PREDICTED_MATCH);
         assertThat(look(asking(1)).label(0)).isEqualTo(Label.PREDICTED_MATCH);
-        assertThat(look(asking(6)).label(0)).isEqualTo(Label.UNCHECKED);
-        assertThat(look(asking(5).withMaxAgeSeconds(200)).label(0)).isEqualTo(Label.UNCHECKED);
-        cluster.runSeconds(110);
+        assertThat(look(asking(5).withMaxAgeSeconds(60)).label(0)).isEqualTo(Label.UNCHECKED);
+        cluster.runSeconds(15);
         assertThat(look().label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(look(asking(1)).label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(look(asking(5).withMaxAgeSeconds(200)).label(0)).isEqualTo(Label.PREDICTED_MATCH);
     }
 
     @Test
@@ -185,7 +186,9 @@ class ArmsTest {
         }
         cluster.await(cluster.registry().change("d", ArmsTest::paused));
         cluster.runSeconds(4_000);
-        assertThat(look().label(0)).isEqualTo(Label.PREDICTED_MATCH);
+        Query onSilence = asking(5).withMaxAgeSeconds(10_000);
+        float sure = look(onSilence).probability(0);
+        assertThat(look(onSilence).label(0)).isEqualTo(Label.PREDICTED_MATCH);
 
         for (Sensor other : others) {
             radio.dock(other.id()).restart();
@@ -194,7 +197,8 @@ class ArmsTest {
         }
         cluster.runSeconds(5);
 
-        assertThat(look().label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(look(onSilence).label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(1 - look(onSilence).probability(0)).isGreaterThan(5 * (1 - sure));
     }
 
     @Test

@@ -19,6 +19,11 @@ record Band(double low, double high) {
         return edge <= kind.min() ? Double.NEGATIVE_INFINITY : edge > kind.max() ? Double.POSITIVE_INFINITY : edge;
     }
 
+    /** Whether some values lie in it and some do not. */
+    boolean dividesValues() {
+        return low < high && (Double.isFinite(low) || Double.isFinite(high));
+    }
+
     Range range() {
         return new Range(low, Math.nextDown(high) == Double.MAX_VALUE ? high : Math.nextDown(high));
     }

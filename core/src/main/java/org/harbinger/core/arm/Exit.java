@@ -19,14 +19,15 @@ record Exit(int way, double place) {
         return new Exit(way, highest > lowest ? 2 * (edge - lowest) / (highest - lowest) - 1 : 0);
     }
 
-    static Exit from(Band band, Terms terms) {
+    /** Every way out of a band that holds the arm's own leads over one of that one's edges first. */
+    static Exit from(Band band, HeldArm arm) {
         if (Double.isFinite(band.low()) == Double.isFinite(band.high())) {
             return EITHER;
         }
-        return Double.isFinite(band.high()) ? over(band.high(), 1, terms) : over(band.low(), -1, terms);
+        return Double.isFinite(band.high()) ? over(arm.high(), 1, arm.terms()) : over(arm.low(), -1, arm.terms());
     }
 
     static Exit into(Band band, HeldArm arm) {
-        return arm.high() <= band.low() ? over(band.low(), 1, arm.terms()) : over(band.high(), -1, arm.terms());
+        return arm.high() <= band.low() ? over(arm.high(), 1, arm.terms()) : over(arm.low(), -1, arm.terms());
     }
 }

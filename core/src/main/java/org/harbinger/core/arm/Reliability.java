@@ -145,7 +145,7 @@ final class Reliability {
             Band side = way > 0
                     ? new Band(Double.NEGATIVE_INFINITY, arm.high())
                     : new Band(arm.low(), Double.POSITIVE_INFINITY);
-            Exit exit = Exit.from(side, arm.terms());
+            Exit exit = Exit.from(side, arm);
             if (exit.way() == way) {
                 float plainRisk = side.chanceOfLeaving(plain, slot, atMillis);
                 float steady = steadyPart(arm, plainRisk, atMillis);

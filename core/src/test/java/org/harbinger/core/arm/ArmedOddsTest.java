@@ -38,7 +38,6 @@ class ArmedOddsTest implements ShardSearch.Odds {
 
         arms.set(0, ARM.unheard(HOUR_MILLIS / 2));
         assertThat(chance(Range.atLeast(5), HOUR_MILLIS)).isCloseTo(0.8f, within(0.01f));
-        assertThat(odds.limitMillis(0, Range.atLeast(5), HOUR_MILLIS)).isEqualTo(HOUR_MILLIS * 3 / 2);
 
         arms.set(0, ARM.heard(HOUR_MILLIS, true));
         assertThat(chance(Range.atLeast(5), HOUR_MILLIS)).isCloseTo(0.76f, within(0.01f));
@@ -103,12 +102,10 @@ class ArmedOddsTest implements ShardSearch.Odds {
     }
 
     @Test
-    void aLastWordLastsFourAgesAndAtMostSixHours() {
+    void aLastWordLastsNoLongerThanTheKindAllows() {
         arms.set(0, ARM);
 
-        assertThat(odds.limitMillis(0, Range.atLeast(5), HOUR_MILLIS)).isEqualTo(4 * HOUR_MILLIS);
-        assertThat(odds.limitMillis(0, Range.atLeast(5), 2 * HOUR_MILLIS)).isEqualTo(6 * HOUR_MILLIS);
-        assertThat(odds.limitMillis(0, Range.atLeast(5), 9 * HOUR_MILLIS)).isEqualTo(9 * HOUR_MILLIS);
+        assertThat(odds.limitMillis(0, Range.atLeast(5), HOUR_MILLIS)).isEqualTo(HOUR_MILLIS);
         assertThat(odds.limitMillis(0, Range.atLeast(6), HOUR_MILLIS)).isEqualTo(HOUR_MILLIS);
     }
 
