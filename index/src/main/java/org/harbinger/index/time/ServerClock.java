@@ -1,13 +1,8 @@
 package org.harbinger.index.time;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
@@ -23,18 +18,16 @@ import org.harbinger.runtime.SteadyClock;
  * <p>One machine cannot tell the two apart. So when its wall clock leaps ahead, civil time is <em>in doubt</em> until
  * other servers have said which time they keep. Meanwhile it is the later time, by which all evidence is older, and
  * nothing may be dated with it.
+ *
+ * <p>A wall clock that is wrong from the start never leaps. So its time also gives way to an {@link Agreement} of the others.
  */
 public final class ServerClock implements Clock {
     private static final long LOOK_PERIOD_NANOS = 200_000_000;
-    private static final Duration ASK_TIMEOUT = Duration.ofMillis(500);
-    private static final int MOST_ASKED = 4;
-    /** Slewing soon takes up a smaller gain. */
-    private static final long LEAST_LEAP_MILLIS = 2_000;
+    private static final long LEAST_LEAP_MILLIS = Agreement.APART_MILLIS;
 
     private final Clock system;
-    private final Rpc rpc;
     private final Loop loop;
-    private final RandomGenerator random;
+    private final Agreement agreement;
     private final SteadyClock steady;
     private final SuspendWatch suspends;
     /** The part of the suspends' length that is no longer in doubt. */
@@ -44,16 +37,20 @@ public final class ServerClock implements Clock {
 
     public ServerClock(Host host, Rpc rpc) {
         this.system = host.clock();
-        this.rpc = rpc;
         this.loop = host.networkLoop();
-        this.random = host.newRandom();
+        this.agreement = new Agreement(system, rpc, loop, host.newRandom());
         this.steady = new SteadyClock(system);
         this.suspends = new SuspendWatch(system::monotonicNanos, system::wallMillis);
         rpc.register(
                 Service.CIVIL_TIME.number(),
                 (_, _) -> CompletableFuture.completedFuture(
-                        Int64Value.of(wallMillis()).toByteString()));
-        loop.repeat(LOOK_PERIOD_NANOS, this::settleDoubt);
+                        Int64Value.of(ownMillis()).toByteString()));
+        loop.repeat(LOOK_PERIOD_NANOS, () -> {
+            settleDoubt();
+            if (!isInDoubt()) {
+                agreement.compare(ownMillis());
+            }
+        });
     }
 
     @Override
@@ -63,6 +60,21 @@ public final class ServerClock implements Clock {
 
     @Override
     public long wallMillis() {
+        Long leadMillis = agreement.leadMillis();
+        if (leadMillis == null) {
+            return ownMillis();
+        }
+        long agreedMillis = agreement.monotonicMillis() + leadMillis;
+        return isInDoubt() ? Math.max(ownMillis(), agreedMillis + suspends.sleptMillis() - judgedMillis) : agreedMillis;
+    }
+
+    /** How far this machine's clock is ahead of the other servers'; 0 while they agree. */
+    public long errorMillis() {
+        Long leadMillis = agreement.leadMillis();
+        return leadMillis == null ? 0 : ownMillis() - agreement.monotonicMillis() - leadMillis;
+    }
+
+    private long ownMillis() {
         return steady.wallMillis() + (isInDoubt() ? Math.max(0, system.wallMillis() - steady.wallMillis()) : 0);
     }
 
@@ -89,18 +101,14 @@ public final class ServerClock implements Clock {
             judgedMillis = sleptMillis;
             return;
         }
-        List<String> others = new ArrayList<>(rpc.addresses().keySet());
-        others.remove(rpc.self());
-        Collections.shuffle(others, random);
         asking = true;
-        Futures.each(others.subList(0, Math.min(MOST_ASKED, others.size())), this::vote)
-                .thenAcceptAsync(votes -> count(votes, sleptMillis), loop);
+        Futures.each(agreement.someOthers(), this::vote).thenAcceptAsync(votes -> count(votes, sleptMillis), loop);
     }
 
     /** 1 if the server's time is nearer to our wall clock than to our civil time, -1 if not, and 0 for no reply. */
     private CompletableFuture<Integer> vote(String server) {
-        return rpc.call(server, Service.CIVIL_TIME.number(), ByteString.EMPTY, ASK_TIMEOUT)
-                .thenApply(reply -> Futures.parse(Int64Value.parser(), reply).getValue())
+        return agreement
+                .timeOf(server)
                 .thenApply(theirs ->
                         Math.abs(theirs - system.wallMillis()) < Math.abs(theirs - steady.wallMillis()) ? 1 : -1)
                 .exceptionally(_ -> 0);
@@ -112,6 +120,7 @@ public final class ServerClock implements Clock {
         if (votes.isEmpty() || votes.stream().anyMatch(vote -> vote != 0)) {
             if (votes.stream().mapToInt(Integer::intValue).sum() >= 0) {
                 steady.step();
+                agreement.forget();
             }
             judgedMillis = sleptMillis;
         }
