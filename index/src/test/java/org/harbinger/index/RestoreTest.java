@@ -123,8 +123,10 @@ class RestoreTest {
 
         assertThat(cluster.await(cluster.registry().get("s")).answeredOutOfService())
                 .isTrue();
-        assertThat(cluster.search("s0", TestCluster.everything()).counts().rejected())
-                .isOne();
+        // A backup does not say when that was, so it rejects nothing.
+        Answer answer = cluster.search("s0", TestCluster.everything());
+        assertThat(answer.rows().probability(0)).isZero();
+        assertThat(answer.rows().label(0)).isEqualTo(Label.UNCHECKED);
     }
 
     @Test

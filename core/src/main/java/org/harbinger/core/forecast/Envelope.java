@@ -1,6 +1,7 @@
 package org.harbinger.core.forecast;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.harbinger.api.Family;
 import org.harbinger.api.Refusal;
@@ -54,6 +55,15 @@ enum Envelope {
         require(in.getInt(bytes.length - Integer.BYTES) == checksum(bytes), "is damaged: its checksum is wrong");
         require(bytes[2] == familyCode(family), "was fitted for a kind of another family");
         return in.position(HEADER_BYTES).limit(HEADER_BYTES + contentBytes);
+    }
+
+    /** The family that some bytes claim to be for. */
+    Family familyOf(byte[] bytes) {
+        require(bytes.length >= HEADER_BYTES, "is not in Harbinger's format for it");
+        return Arrays.stream(Family.values())
+                .filter(family -> familyCode(family) == bytes[2])
+                .findFirst()
+                .orElse(Family.CONTINUOUS);
     }
 
     /** Of bytes that {@link #open} has accepted. */

@@ -26,11 +26,11 @@ public record Estimate(double expected, double low, double high, long evidenceMi
                 : track.value
                         + IntStream.range(0, QUANTILES)
                                 .mapToDouble(
-                                        i -> quantile(kind, track.value, atLeast, (i + 0.5) / QUANTILES) - track.value)
-                                .average()
-                                .orElseThrow();
+                                        i -> quantile(kind, track.value, atLeast, (i + 0.5) / QUANTILES) / QUANTILES
+                                                - track.value / QUANTILES)
+                                .sum();
         return new Estimate(
-                expected,
+                Math.clamp(expected, kind.min(), kind.max()),
                 quantile(kind, track.value, atLeast, (1 - COVERAGE) / 2),
                 quantile(kind, track.value, atLeast, (1 + COVERAGE) / 2),
                 track.lastMillis);

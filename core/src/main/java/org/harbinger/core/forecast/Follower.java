@@ -11,6 +11,9 @@ import org.harbinger.api.Family;
  * reading shows whether it follows, and how far, and so what it will give back when the move is undone.
  */
 abstract sealed class Follower permits StateFollower, LevelFollower {
+    /** Stands for a capacity of the most that the sensor has been seen to hold. */
+    static final int FULL_AT_RECORD = -1;
+
     /** Neighbours hear of a turn once this many readings have borne it out. */
     static final float CONFIRMATIONS = 5;
 
@@ -29,6 +32,9 @@ abstract sealed class Follower permits StateFollower, LevelFollower {
     float east;
 
     float north;
+
+    /** As {@link #standAt} takes it. */
+    int capacity;
 
     // Times on the clock of the course in hand, which runs late for a sensor that its front reaches late.
     long anchorMillis;
@@ -66,8 +72,13 @@ abstract sealed class Follower permits StateFollower, LevelFollower {
         ageMillis = track.ageMillis(millis);
     }
 
-    /** Call for each sensor, before {@link #lookAt}. */
-    final void standAt(District district, double lat, double lon) {
+    /**
+     * Call for each sensor, before {@link #lookAt}.
+     *
+     * @param capacity the most that a count can hold, 0 if that is unknown, or {@link #FULL_AT_RECORD}
+     */
+    final void standAt(District district, double lat, double lon, int capacity) {
+        this.capacity = capacity;
         east = district.eastOf(lon);
         north = district.northOf(lat);
     }

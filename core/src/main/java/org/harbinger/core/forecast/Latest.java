@@ -15,7 +15,7 @@ final class Latest {
         if (slot >= entries.length) {
             entries = Arrays.copyOf(entries, slot + Math.max(64, slot / 8));
         }
-        ENTRY.setOpaque(entries, slot, millis == Track.NEVER ? 0 : (millis + 1) << 1 | (stuck ? 1 : 0));
+        ENTRY.setRelease(entries, slot, millis == Track.NEVER ? 0 : (millis + 1) << 1 | (stuck ? 1 : 0));
     }
 
     long millis(int slot) {

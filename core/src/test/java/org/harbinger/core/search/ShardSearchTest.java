@@ -112,7 +112,7 @@ class ShardSearchTest {
 
         Rows rows = rows(LISTING, VOUCH);
 
-        assertThat(rows.counts()).isEqualTo(new Counts(1, 3, 0, 0));
+        assertThat(rows.counts()).isEqualTo(new Counts(1, 2, 1, 0));
         assertThat(rows.verifiedUntilNanos(0)).isBetween(900_000_000L, 1_000_000_000L);
         assertThat(rows.hasReading(3)).isFalse();
         assertThat(labels(LISTING, new Vouch(100_000, 97_000, 0))).doesNotContain(Label.VERIFIED_MATCH);

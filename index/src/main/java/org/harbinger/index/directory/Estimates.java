@@ -36,24 +36,25 @@ final class Estimates {
         EvidenceAge evidence = shard.search().evidence();
         long ageMillis = evidence.ageMillis(slot, ask.getAtMs());
         Estimate estimate = shard.forecaster().estimate(slot, ask.getAtMs());
-        boolean out = shard.table().has(slot, SensorTable.OUT_OF_SERVICE);
+        SensorTable table = shard.table();
+        boolean old = ageMillis > evidence.maxAgeMillis();
         EstimateReply.Builder reply = EstimateReply.newBuilder();
-        if (estimate != null && ageMillis != EvidenceAge.UNKNOWN_MILLIS) {
-            reply.setAgeMs(ageMillis)
+        if (estimate != null && estimate.evidenceMillis() <= ask.getAtMs() + EvidenceAge.SKEW_MILLIS) {
+            reply.setAgeMs(Math.max(0, ask.getAtMs() - estimate.evidenceMillis()))
                     .setExpected(estimate.expected())
                     .setLow(estimate.low())
                     .setHigh(estimate.high())
-                    .setProbability(out ? 0 : shard.forecaster().probability(slot, range, ask.getAtMs()));
+                    .setProbability(shard.search().probability(slot, range, ask.getAtMs()));
         }
-        if (out) {
+        if (table.has(slot, SensorTable.MARKED_OUT) || (table.has(slot, SensorTable.ANSWERED_OUT) && !old)) {
             reply.setDoubt(Doubt.OUT_OF_SERVICE.ordinal());
         } else if (!reply.hasAgeMs()) {
             reply.setDoubt(Doubt.NO_EVIDENCE.ordinal());
-        } else if (EvidenceAge.isSilent(shard.table(), slot)) {
+        } else if (EvidenceAge.isSilent(table, slot)) {
             reply.setDoubt(Doubt.SILENT.ordinal());
         } else if (evidence.isStuck(slot)) {
             reply.setDoubt(Doubt.STUCK.ordinal());
-        } else if (ageMillis > (range.equals(ANY) ? evidence.maxAgeMillis() : evidence.limitMillis(slot, range))) {
+        } else if (old) {
             reply.setDoubt(Doubt.OLD_EVIDENCE.ordinal());
         }
         return reply.build();
@@ -74,7 +75,7 @@ final class Estimates {
                 reply.hasDoubt() ? Doubt.values()[reply.getDoubt()] : null);
     }
 
-    private static double shown(double value) {
-        return new BigDecimal(value, SHOWN_DIGITS).doubleValue();
+    private static @Nullable Double shown(double value) {
+        return Double.isFinite(value) ? new BigDecimal(value, SHOWN_DIGITS).doubleValue() : null;
     }
 }

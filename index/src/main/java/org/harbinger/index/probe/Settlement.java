@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.Readings;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
@@ -121,7 +122,9 @@ final class Settlement {
                 .setIsBoolean(outcome.getIsBoolean())
                 .setHeld(Objects.requireNonNullElse(Held.forNumber(outcome.getArmingValue()), Held.HELD_UNKNOWN))
                 .setEdges(outcome.getEdges())
-                .setBurst(outcome.getBurst());
+                .setBurst(outcome.getBurst())
+                .setDoubtMs(outcome.getDoubtMs())
+                .setRules(Readings.RULES);
         return outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close;
     }
 

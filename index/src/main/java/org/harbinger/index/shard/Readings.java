@@ -4,6 +4,8 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
 import org.harbinger.core.arm.HeldArm;
+import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
@@ -13,12 +15,19 @@ import org.harbinger.index.shard.wire.OpenCharge;
  * Takes what a sensor said into the table, the forecasts and the planner.
  *
  * <p>A value measured before its probe, or with none, is learnt and shown but never verified. One of unknown or great
- * age, or that is a fault code, teaches no more than silence does.
+ * age, or that is a fault code, teaches no more than silence does. A stored sample that is known already teaches nothing
+ * either, but shows that its sensor answers.
  */
-final class Readings {
+public final class Readings {
     private static final long OLDEST_USEFUL_MILLIS = 3_600_000;
     /** No probe times a report's journey, so its age counts the slowest that gateway.proto allows. */
     private static final long SLOWEST_RADIO_MILLIS = 10_000;
+
+    /**
+     * Goes into each {@link Close} that holds an answer. One without it is from an earlier release, and is applied as that did,
+     * since some replicas hold it in their snapshots.
+     */
+    public static final int RULES = 1;
 
     private Readings() {}
 
@@ -26,12 +35,19 @@ final class Readings {
         Contents contents = state.contents;
         SensorTable table = state.table;
         boolean fresh = close.getEnding() == Ending.ENDING_READING;
-        long takenMillis = charge.getChargedAtMs() - (fresh ? 0 : close.getAgeMs());
-        boolean dated = fresh || (isDated(close) && takenMillis > table.takenAtMillis(slot));
-        double value = dated ? valueOf(state, slot, close) : Double.NaN;
-        if (Double.isNaN(value)) {
-            contents.planner().onOutcome(slot, value, charge.getChargedAtMs());
-            miss(state, slot, close);
+        long askedMillis = charge.getChargedAtMs();
+        long takenMillis = askedMillis - (fresh ? 0 : close.getAgeMs());
+        double value = fresh || isDated(close) ? valueOf(state, slot, close) : Double.NaN;
+        boolean news = fresh || takenMillis > table.takenAtMillis(slot) || isMisdated(table, slot, close, askedMillis);
+        if (Double.isNaN(value) || (!news && isReleased(close))) {
+            contents.planner().onOutcome(slot, Double.NaN, askedMillis);
+            miss(state, slot, close, askedMillis);
+            return;
+        }
+        if (!news) {
+            contents.planner().onRepeat(slot, askedMillis);
+            table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
+            table.setMisses(slot, 0);
             return;
         }
         contents.planner().onOutcome(slot, value, takenMillis);
@@ -40,6 +56,8 @@ final class Readings {
             state.armLosses.note(
                     charge.getGateway(), state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
             contents.forecaster().observe(slot, value, takenMillis);
+        } else if (isReleased(close)) {
+            contents.forecaster().learnAsReleased(slot, value, takenMillis);
         } else {
             contents.forecaster().learn(slot, value, takenMillis);
         }
@@ -50,15 +68,18 @@ final class Readings {
     /** Says whether it held a reading. That came because it had changed, so the forecasts are not trained on it. */
     static boolean learnReport(ShardState state, int slot, Close report, long heardMillis) {
         SensorTable table = state.table;
+        long earliestMillis =
+                madeMillis(report, heardMillis) - SLOWEST_RADIO_MILLIS - Integer.toUnsignedLong(report.getDoubtMs());
         double value = isDated(report) ? valueOf(state, slot, report) : Double.NaN;
         if (Double.isNaN(value)) {
-            miss(state, slot, report);
+            miss(state, slot, report, earliestMillis);
             return false;
         }
         long madeMillis = madeMillis(report, heardMillis);
         state.contents.planner().onReport(slot, value, madeMillis);
         state.armedOdds.test(slot, value, madeMillis, true);
-        long takenMillis = Math.max(madeMillis - SLOWEST_RADIO_MILLIS, table.takenAtMillis(slot) + 1);
+        long afterMillis = isMisdated(table, slot, report, heardMillis) ? 0 : table.takenAtMillis(slot);
+        long takenMillis = Math.max(earliestMillis, afterMillis + 1);
         state.contents.forecaster().observe(slot, value, takenMillis);
         keep(table, slot, value, report.getSeq(), takenMillis, 0);
         return true;
@@ -67,6 +88,15 @@ final class Readings {
     /** When a report was most likely made. */
     static long madeMillis(Close report, long heardMillis) {
         return heardMillis - report.getAgeMs();
+    }
+
+    private static boolean isReleased(Close close) {
+        return close.getRules() < RULES;
+    }
+
+    /** Whether the sensor's last reading was dated by a clock that has since been set back. */
+    private static boolean isMisdated(SensorTable table, int slot, Close close, long nowMillis) {
+        return !isReleased(close) && table.takenAtMillis(slot) > nowMillis + EvidenceAge.SKEW_MILLIS;
     }
 
     private static boolean isDated(Close close) {
@@ -87,16 +117,16 @@ final class Readings {
 
     private static void keep(
             SensorTable table, int slot, double value, long seq, long takenMillis, long sentTickMillis) {
+        // A search that sees the reading must not see the word that it replaces.
+        table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
         table.setReading(slot, value, seq, takenMillis, sentTickMillis);
         table.setMisses(slot, 0);
-        table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
     }
 
-    private static void miss(ShardState state, int slot, Close close) {
+    private static void miss(ShardState state, int slot, Close close, long saidMillis) {
         state.table.setMisses(slot, state.table.misses(slot) + 1);
         if (close.getEnding() == Ending.ENDING_OUT_OF_SERVICE) {
-            state.unvouch(slot);
-            state.table.setFlag(slot, SensorTable.ANSWERED_OUT, true);
+            ServiceOdds.noteOutOfService(state.table, slot, isReleased(close) ? 0 : saidMillis);
         }
     }
 }

@@ -1,0 +1,64 @@
+package org.harbinger.core.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.zip.CRC32;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.table.SensorTable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Neighbouring docks that hold up to 6 bikes for an hour, and then up to 16. */
+class FillingTest {
+    private static final int DOCKS = 40;
+    private static final long START_MILLIS = 1_800_000_000_000L;
+
+    private interface Reading {
+        void take(int slot, double value, long atMillis);
+    }
+
+    private final SensorTable table = new SensorTable(DOCKS);
+    private final Forecaster forecaster = new Forecaster(Kind.BIKE_DOCK, table);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 16, 30})
+    void aDockThatHasJustBeenReadIsNotForecastFarPastItsReading(int capacity) {
+        fill(capacity, (slot, value, atMillis) -> {
+            forecaster.learn(slot, value, atMillis);
+            assertThat(forecaster.probability(slot, Range.atLeast(value + 6), atMillis + 5_000))
+                    .isLessThan(0.5f);
+        });
+    }
+
+    /** The checksum is of what the second release made of these readings. */
+    @Test
+    void anEarlierReleasesReadingsLeadToTheStateThatItsReplicasHold() {
+        fill(30, forecaster::learnAsReleased);
+
+        CRC32 state = new CRC32();
+        state.update(forecaster.exportShared(), 0, forecaster.exportShared().length - Integer.BYTES);
+        for (int slot = 0; slot < DOCKS; slot++) {
+            state.update(forecaster.exportModel(slot));
+        }
+        assertThat(state.getValue()).isEqualTo(205_604_343L);
+    }
+
+    private void fill(int capacity, Reading reading) {
+        Random random = new Random(1);
+        for (int n = 0; n < DOCKS; n++) {
+            double lat = 51.5 + random.nextDouble(0.01);
+            forecaster.add(table.add(
+                    new Sensor("d" + n, "bike-dock", "g", lat, random.nextDouble(0.01), "", capacity, 30, false), 1));
+        }
+        table.publish();
+        for (int second = 0; second < 7_200; second += 4) {
+            int slot = second / 4 % DOCKS;
+            int passing = new Random(slot * 1_000_003L + second / 600 * 7_919L).nextInt(3);
+            reading.take(slot, slot % 5 + passing + (second < 3_600 ? 0 : 10), START_MILLIS + second * 1000L);
+        }
+    }
+}
