@@ -21,11 +21,19 @@ class ServiceOddsTest implements ShardSearch.Odds {
     }
 
     @Test
-    void aReadingOfAMomentAgoStaysTheLikelierSide() {
-        assertThat(search.probability(slot, Range.atLeast(20), READ_MILLIS + 29_000))
+    void aFreshReadingStaysTheLikelierSide() {
+        assertThat(search.probability(slot, Range.atLeast(20), READ_MILLIS + 5_000))
                 .isLessThan(0.5f);
-        assertThat(search.probability(slot, Range.atMost(19), READ_MILLIS + 29_000))
+        assertThat(search.probability(slot, Range.atMost(19), READ_MILLIS + 5_000))
                 .isGreaterThan(0.5f);
+    }
+
+    @Test
+    void noForecastIsSureAgainstAReadingOfAMomentAgo() {
+        assertThat(search.probability(slot, Range.atLeast(20), READ_MILLIS + 20_000))
+                .isLessThan(0.9f);
+        assertThat(search.probability(slot, Range.atMost(19), READ_MILLIS + 20_000))
+                .isGreaterThan(0.1f);
         assertThat(search.probability(slot, Range.atLeast(20), READ_MILLIS + 60_000))
                 .isEqualTo(0.99f);
     }
