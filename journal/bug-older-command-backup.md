@@ -1,0 +1,12 @@
+# An older command's backup left things out
+
+**How it showed.** The first release's `backup`, run against a newer cluster, exited with 0 and saved no attributes, `out_of_service`, `reports` or fault codes. Both releases called themselves 0.1.0.
+
+**Cause.** A command writes the fields that it knows, and a server could not tell which command was asking.
+
+**Fix.** This release is 0.2.0, and the operator's client says so in `User-Agent`. A server refuses the listing that the older commands make: no `User-Agent`, `limit=10000` and a `models` parameter.
+That stops the first release's `backup` and `export`, and aa481e6's `backup`, which does not check that the cluster is whole.
+
+**Test.** `OlderCommandTest` sends their requests.
+
+**Cost.** Another program that makes exactly that request must now send a `User-Agent`. The refusal says so.
