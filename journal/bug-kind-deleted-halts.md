@@ -6,7 +6,8 @@
 
 **Fix.** It fetches the map once.
 
-**Test.** `KindDeletedDuringHousekeepingTest` failed before the fix.
+**Test.** `KindDeletedDuringHousekeepingTest` failed before the fix. It builds a shard with no surveys and a bare group, so an empty shard no longer asks its group anything,
+and the server sets up the pooling of surveys.
 
 **Attack.** Not yet tried by an independent check.
 

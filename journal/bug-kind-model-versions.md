@@ -6,7 +6,9 @@
 
 **Fix.** The version is one above that of the map on which the edit was conditional. The next upload must have seen that edit, so its version is higher.
 
-**Test.** `KindModelVersionsTest`, which fails with the old choice of version.
+A twin: an upload that was held up could reach the next kind of that name. It now stops once the kind's first shard has left the map.
+
+**Tests.** `KindModelVersionsTest`. Each of its two fails with its part of the fix taken out.
 
 **Attack.** Not yet tried by an independent check.
 

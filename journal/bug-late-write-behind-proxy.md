@@ -6,10 +6,13 @@
 that was cut off read the row afresh once the link healed, and so won too.
 
 **Fix.** A write gives way, with a 503, to one for the same thing that arrived later ([write-order.md](write-order.md), which also shows what cannot be fixed).
-`Stalls` notices a pause of the process, a suspend, or a query loop that falls behind. A write that may have waited through a stall of the process of a second or more is refused.
+`StallWatch` notices a pause of the process, a suspend, or a query loop that falls behind. A write that may have waited through a stall of the process of a second or more is refused.
 After a shorter one, or a loop's, it counts as having arrived when the stall began.
 
-**Tests.** `RandomWritesTest` (connections held open), `PrecedenceTest` (wrong clocks, a suspend, a dead server), `StallsTest` and
+At first two writes that were read in one millisecond after such a stall shared a stamp, and both were saved, in either order. Each now gets its own
+(`shouldSaveOnlyOneOfTwoWritesThatWereReadTogetherAfterAStall`, which failed before).
+
+**Tests.** `RandomWritesTest` (connections held open), `PrecedenceTest` (wrong clocks, a suspend, a dead server), `StallWatchTest` and
 `RevocationTest.shouldRefuseAWriteThatWaitedThroughAStall`. With the check for later writes taken out, the first two fail; with the refusal taken out, the last does.
 The script passes, with its own proxy and with HAProxy.
 

@@ -13,6 +13,9 @@
 What had committed under the old token is still carried through: an intent, a model that has been stamped, a kind's deletion. A partition that cannot take the fence within 5 s is left without it,
 since a lost group must not keep a leaked token alive; only a write that was judged before the replacement can then land there.
 
+The first version excused a request whose stamp was on the token, to let one finish whose own try had replaced it. Another that arrived in the same millisecond had that stamp too,
+and could replace the token again. Now only a request for the very token in force is excused (`shouldLetOnlyOneOfTwoRequestsThatCameTogetherReplaceTheToken`, which failed before).
+
 **Tests.** `RevocationTest` (a late body; a start with an old map) and `PrecedenceTest.shouldCommitNothingUnderATokenThatWasReplacedMeanwhile`. Each fails with its part of the fix taken out. Both scripts pass.
 
 **Attack.** Not yet tried by an independent check.

@@ -23,4 +23,5 @@ other, and a reply's delay would make a client's own last write look later than 
   So no server can decide it, and only something that the client adds could: a deadline, or a condition on the version. The API has neither.
 - A stall under 0.4 s is not noticed, so time spent in a socket during one counts as time on the way. So does a backlog that takes
   over a second to read after a pause.
+- A caller that is still waiting may be refused needlessly, if the last writer's server cannot be asked and its clock was ahead.
 - If the later write's server cannot be asked, or has restarted, the age of its stamp rests on the wall clocks at the two starts.

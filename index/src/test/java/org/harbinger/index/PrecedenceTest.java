@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.calls.Arrival;
+import org.harbinger.index.admin.Admin;
+import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.map.ApiKey;
 import org.harbinger.sim.Machine;
@@ -122,6 +124,37 @@ class PrecedenceTest {
         }
     }
 
+    @Test
+    void shouldLetOnlyOneOfTwoRequestsThatCameTogetherReplaceTheToken() {
+        cluster.settle();
+        Admin admin = cluster.node("s4").admin();
+        List<CompletableFuture<Void>> writes = List.of(
+                withToken("hash", () -> admin.setOperatorTokenHash("one")),
+                withToken("hash", () -> admin.setOperatorTokenHash("other")));
+        cluster.runSeconds(5);
+
+        assertThat(writes)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(1);
+    }
+
+    /** Either may have been sent long before the other, so whichever is slower could undo a later write. */
+    @Test
+    void shouldSaveOnlyOneOfTwoWritesThatWereReadTogetherAfterAStall() {
+        cluster.settle();
+        IndexNode node = cluster.node("s4");
+        List<CompletableFuture<?>> writes = new ArrayList<>();
+        for (Sensor sensor : List.of(DOCK, DOCK.withReports(true))) {
+            writes.add(new RequestArrival(node.clock(), 0, 600_000_000, null)
+                    .during(() -> node.registry().put(sensor)));
+        }
+        cluster.runSeconds(5);
+
+        assertThat(writes)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(1);
+    }
+
     private List<Object> everything() {
         return List.of(
                 cluster.listAll().stream().map(one -> one.sensor().id()).toList(),
@@ -129,7 +162,7 @@ class PrecedenceTest {
     }
 
     private <T> T withToken(String given, Supplier<T> calls) {
-        Arrival arrival = new Arrival(cluster.node("s4").clock(), 0, 0, hash -> {
+        RequestArrival arrival = new RequestArrival(cluster.node("s4").clock(), 0, 0, hash -> {
             if (!hash.equals(given)) {
                 throw new Refusal(Refusal.Code.UNAUTHORIZED, "replaced");
             }

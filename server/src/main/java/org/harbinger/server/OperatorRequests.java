@@ -14,16 +14,16 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
-import org.harbinger.index.calls.Arrival;
+import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
-import org.harbinger.server.Stalls.Stall;
+import org.harbinger.server.StallWatch.Stall;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 
 /**
  * Stands before each of the operator's handlers. A request was let in by its head, perhaps long ago and by an old map.
- * So once it is whole its token is judged again, and its writes carry its {@link Arrival} to where they commit.
+ * So once it is whole its token is judged again, and its writes carry its {@link RequestArrival} to where they commit.
  */
 final class OperatorRequests implements AutoCloseable {
     /** A write that waited through a stall this long is refused. After a shorter one it counts as having come at its start. */
@@ -40,21 +40,21 @@ final class OperatorRequests implements AutoCloseable {
     private final Clock clock;
     private final ScheduledExecutorService watcher =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("stall-watch", true));
-    private final Stalls process;
+    private final StallWatch process;
     /** The loops that also serve queries, and so can fall behind by themselves. */
-    private final Map<Loop, Stalls> loops = new HashMap<>();
+    private final Map<Loop, StallWatch> loops = new HashMap<>();
 
     OperatorRequests(Clock clock, List<Loop> queryLoops, IndexNode node, Gatekeeper gatekeeper) {
         this.node = node;
         this.gatekeeper = gatekeeper;
         this.clock = clock;
-        this.process = new Stalls(clock, PROCESS_DRAIN_NANOS);
-        var _ = watcher.scheduleWithFixedDelay(process::tick, 0, Stalls.TICK_NANOS, TimeUnit.NANOSECONDS);
+        this.process = new StallWatch(clock, PROCESS_DRAIN_NANOS);
+        var _ = watcher.scheduleWithFixedDelay(process::tick, 0, StallWatch.TICK_NANOS, TimeUnit.NANOSECONDS);
         for (Loop loop : queryLoops) {
-            Stalls stalls = new Stalls(clock, 0);
+            StallWatch stalls = new StallWatch(clock, 0);
             loops.put(loop, stalls);
             // A loop polls its sockets between one round of timers and the next, so this tick comes after that.
-            loop.repeat(Stalls.TICK_NANOS, () -> loop.schedule(0, () -> loop.schedule(0, stalls::tick)));
+            loop.repeat(StallWatch.TICK_NANOS, () -> loop.schedule(0, () -> loop.schedule(0, stalls::tick)));
         }
     }
 
@@ -69,7 +69,7 @@ final class OperatorRequests implements AutoCloseable {
                 route.method(), route.path(), route.access(), route.parameters(), route.maxBodyBytes(), guarded);
     }
 
-    private Arrival admit(Request request, boolean writes) {
+    private RequestArrival admit(Request request, boolean writes) {
         long readNanos = request.arrivedNanos();
         Optional<Stall> paused = process.around(readNanos);
         if (writes
@@ -87,7 +87,7 @@ final class OperatorRequests implements AutoCloseable {
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
         Consumer<String> tokenCheck = hash -> gatekeeper.checkOperator(hash, authorization);
         long agoNanos = clock.monotonicNanos() - readNanos;
-        Arrival arrival = new Arrival(node.clock(), agoNanos, agoNanos + unseenNanos, tokenCheck);
+        RequestArrival arrival = new RequestArrival(node.clock(), agoNanos, agoNanos + unseenNanos, tokenCheck);
         if (writes) {
             node.admin()
                     .currentTopology()

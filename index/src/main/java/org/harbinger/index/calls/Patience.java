@@ -31,7 +31,7 @@ public final class Patience {
     private final Loop loop;
     private final Executor background;
     private final long deadlineNanos;
-    private final Arrival arrival;
+    private final RequestArrival arrival;
     private boolean forCaller;
     private volatile boolean cancelled;
 
@@ -40,11 +40,11 @@ public final class Patience {
         this.loop = host.loops().getFirst();
         this.background = host.background();
         this.deadlineNanos = clock.monotonicNanos() + nanos;
-        this.arrival = Arrival.current(clock);
+        this.arrival = RequestArrival.current(clock);
     }
 
     /** How the request reached this server. */
-    public Arrival arrival() {
+    public RequestArrival arrival() {
         return arrival;
     }
 

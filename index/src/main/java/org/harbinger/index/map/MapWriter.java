@@ -25,7 +25,13 @@ public record MapWriter(MapCache map, Precedence precedence) {
      * @param things what it is for, as a message would name them. The names are stored, so they must not change.
      * @param entries what it changes; none if all is as it asks
      */
-    public record Edit(List<String> things, Collection<Entry> entries) {}
+    public record Edit(List<String> things, Collection<Entry> entries) {
+        /** Whether it asks for the token that is in force, as after a try of its own whose reply was lost. */
+        private boolean setsTokenOf(Topology seen) {
+            return things.equals(List.of(TOKEN))
+                    && entries.stream().allMatch(entry -> entry.getCluster().equals(seen.cluster()));
+        }
+    }
 
     public static String kind(String name) {
         return "kind " + name;
@@ -44,11 +50,10 @@ public record MapWriter(MapCache map, Precedence precedence) {
     /** Makes the write that {@code change} derives from the current map, perhaps after several tries. Gives the map with it. */
     public CompletableFuture<Topology> edit(Patience patience, Function<Topology, Edit> change) {
         return patience.retry(() -> map.refresh().thenCompose(seen -> {
-            // A try whose reply was lost may have replaced the token that this very request carries.
-            if (!seen.lastWrite(TOKEN).equals(precedence.stampOf(patience.arrival()))) {
+            Edit edit = change.apply(seen);
+            if (!edit.setsTokenOf(seen)) {
                 patience.arrival().requireToken(seen.operatorTokenHash());
             }
-            Edit edit = change.apply(seen);
             return precedence
                     .later(
                             patience.arrival(),

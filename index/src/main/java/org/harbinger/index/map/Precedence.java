@@ -10,11 +10,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Rpc;
-import org.harbinger.index.calls.Arrival;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.map.wire.WriteStamp;
 import org.harbinger.runtime.Clock;
@@ -46,6 +47,8 @@ public final class Precedence {
     /** Stamps count from the wall clock at the start, and never jump while the process lives. */
     private final long originMillis;
 
+    private final AtomicLong lastUncertainMillis = new AtomicLong();
+
     public Precedence(Clock clock, Rpc rpc, MapCache map) {
         this.clock = clock;
         this.rpc = rpc;
@@ -64,15 +67,26 @@ public final class Precedence {
                 "a write to " + thing + " that arrived later was saved first; repeat this one if it is still wanted");
     }
 
-    public WriteStamp stampOf(Arrival arrival) {
+    public WriteStamp stampOf(RequestArrival arrival) {
         return WriteStamp.newBuilder()
                 .setServer(rpc.self())
-                .setArrivedMs(millisAt(arrival.latestNanos()))
+                .setArrivedMs(arrival.stampMillis(() -> chooseMillis(arrival)))
                 .build();
     }
 
+    /**
+     * Requests with one stamp count as one, which is right only if they truly came together. So certain arrivals share
+     * the even milliseconds, and each uncertain one has an odd one to itself.
+     */
+    private long chooseMillis(RequestArrival arrival) {
+        long millis = millisAt(arrival.latestNanos());
+        return arrival.isUncertain()
+                ? lastUncertainMillis.updateAndGet(last -> Math.max(last + 1, millis) | 1)
+                : millis + (millis & 1);
+    }
+
     /** Those of {@code stamps}, which have been read already, whose writes may have come after {@code arrival}. */
-    public CompletableFuture<Set<WriteStamp>> later(Arrival arrival, Collection<WriteStamp> stamps) {
+    public CompletableFuture<Set<WriteStamp>> later(RequestArrival arrival, Collection<WriteStamp> stamps) {
         if (arrival.waitedMillis() <= SIMULTANEOUS_MILLIS) {
             return CompletableFuture.completedFuture(Set.of());
         }
@@ -85,7 +99,7 @@ public final class Precedence {
                 .thenApply(Set::copyOf);
     }
 
-    private CompletableFuture<List<WriteStamp>> later(Arrival arrival, List<WriteStamp> stamps, int asksLeft) {
+    private CompletableFuture<List<WriteStamp>> later(RequestArrival arrival, List<WriteStamp> stamps, int asksLeft) {
         String server = stamps.getFirst().getServer();
         if (server.equals(rpc.self()) || map.topology().isDown(server)) {
             return CompletableFuture.completedFuture(laterAt(nowMillis(), arrival, stamps));
@@ -104,7 +118,7 @@ public final class Precedence {
     }
 
     /** {@code theirMillis} is a time that the stamps' server has already reached. */
-    private static List<WriteStamp> laterAt(long theirMillis, Arrival arrival, List<WriteStamp> stamps) {
+    private static List<WriteStamp> laterAt(long theirMillis, RequestArrival arrival, List<WriteStamp> stamps) {
         long afterMillis = theirMillis - arrival.waitedMillis() + SIMULTANEOUS_MILLIS;
         return stamps.stream()
                 .filter(stamp ->

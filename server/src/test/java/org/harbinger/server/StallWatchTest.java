@@ -3,15 +3,15 @@ package org.harbinger.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.runtime.Clock;
-import org.harbinger.server.Stalls.Stall;
+import org.harbinger.server.StallWatch.Stall;
 import org.junit.jupiter.api.Test;
 
-class StallsTest implements Clock {
+class StallWatchTest implements Clock {
     private static final long MILLI = 1_000_000;
 
     private long nanos;
     private long sleptMillis;
-    private final Stalls stalls = new Stalls(this, 1_000 * MILLI);
+    private final StallWatch stalls = new StallWatch(this, 1_000 * MILLI);
 
     @Override
     public long monotonicNanos() {
@@ -55,7 +55,7 @@ class StallsTest implements Clock {
 
     private void run(long millis) {
         for (long endNanos = nanos + millis * MILLI; nanos < endNanos; ) {
-            nanos += Stalls.TICK_NANOS;
+            nanos += StallWatch.TICK_NANOS;
             stalls.tick();
         }
     }

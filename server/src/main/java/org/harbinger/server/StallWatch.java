@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Notices when one thread has not run, as in a pause, a long collection or a suspend. A request that is read just after
  * that may have lain in its socket all along. One thread ticks, and any asks.
  */
-final class Stalls {
+final class StallWatch {
     static final long TICK_NANOS = 25_000_000;
 
     /** A shorter gap between ticks is taken for a busy machine. */
@@ -31,7 +31,7 @@ final class Stalls {
     private volatile Tick tick;
 
     /** Reading what a stall has piled up is allowed half its length, up to {@code longestDrainNanos}. */
-    Stalls(Clock clock, long longestDrainNanos) {
+    StallWatch(Clock clock, long longestDrainNanos) {
         this.clock = clock;
         this.longestDrainNanos = longestDrainNanos;
         this.tick = new Tick(clock.monotonicNanos(), clock.wallMillis(), null);

@@ -2,29 +2,31 @@ package org.harbinger.index.calls;
 
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * When a request reached this server, and on whose authority. A front states that once, around all the calls that it
- * makes for the request. Any other call arrives as it is made, and needs no token. Immutable.
+ * makes for the request. Any other call arrives as it is made, and needs no token. Thread-safe.
  */
-public final class Arrival {
-    private static final ScopedValue<Arrival> CURRENT = ScopedValue.newInstance();
+public final class RequestArrival {
+    private static final ScopedValue<RequestArrival> CURRENT = ScopedValue.newInstance();
 
     private final Clock clock;
     private final long latestNanos;
     private final long earliestNanos;
     private final long earliestWallMillis;
     private final @Nullable Consumer<String> tokenCheck;
+    private @Nullable Long stampMillis;
 
     /**
      * @param leastAgoNanos how long ago the request was taken from its socket
      * @param mostAgoNanos how long ago it may have reached that socket
      * @param tokenCheck given the hash of the operator's token, throws unless the request carries that token
      */
-    public Arrival(Clock clock, long leastAgoNanos, long mostAgoNanos, @Nullable Consumer<String> tokenCheck) {
+    public RequestArrival(Clock clock, long leastAgoNanos, long mostAgoNanos, @Nullable Consumer<String> tokenCheck) {
         long nowNanos = clock.monotonicNanos();
         this.clock = clock;
         this.latestNanos = nowNanos - leastAgoNanos;
@@ -33,8 +35,8 @@ public final class Arrival {
         this.tokenCheck = tokenCheck;
     }
 
-    static Arrival current(Clock clock) {
-        return CURRENT.isBound() ? CURRENT.get() : new Arrival(clock, 0, 0, null);
+    static RequestArrival current(Clock clock) {
+        return CURRENT.isBound() ? CURRENT.get() : new RequestArrival(clock, 0, 0, null);
     }
 
     /** Runs {@code calls}. Those that it makes on this thread are for this request. */
@@ -45,6 +47,19 @@ public final class Arrival {
     /** By the monotonic clock, a time at which the request was here. */
     public long latestNanos() {
         return latestNanos;
+    }
+
+    /** Whether it may have lain in its socket unseen, so that those read with it may have been sent much earlier or later. */
+    public boolean isUncertain() {
+        return earliestNanos != latestNanos;
+    }
+
+    /** The time that all of this request's writes are stamped with. The first call chooses it. */
+    public synchronized long stampMillis(LongSupplier choose) {
+        if (stampMillis == null) {
+            stampMillis = choose.getAsLong();
+        }
+        return stampMillis;
     }
 
     /** The longest that the request may have been here. Only the wall clock shows a suspend. */
