@@ -1,5 +1,8 @@
 package org.harbinger.lab.burn;
 
+import io.microraft.impl.state.RaftState;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.IdentityHashMap;
@@ -17,6 +20,7 @@ import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.lab.burn.BuggyBuild.Replaces;
 import org.harbinger.runtime.AppendFile;
+import org.jspecify.annotations.Nullable;
 
 /** Mistakes that a maintainer could make, each of which breaks a promise. */
 public final class Bugs {
@@ -86,7 +90,7 @@ public final class Bugs {
 
     /** An armed sensor is read as often as any other, though its reports take half of its budget. */
     public static final class BudgetNotShared {
-        @Replaces(call = "SharedBudget.readsPerHour", in = "index.shard.ShardState")
+        @Replaces(call = "SharedBudget.readsPerHour", in = "index.shard.ArmBudgets")
         public static int readsPerHour(int budget) {
             return budget;
         }
@@ -108,10 +112,20 @@ public final class Bugs {
     /** A replica that starts trusts its disk. */
     public static final class NoRestartGate {
         @Replaces(call = "Gate.start", in = "cluster.replica.Replica")
-        public static void start(Object gate, boolean trusted) throws ReflectiveOperationException {
-            Method start = gate.getClass().getDeclaredMethod("start", boolean.class);
-            start.setAccessible(true);
-            start.invoke(gate, true);
+        public static void start(Object gate, @Nullable Object known) throws ReflectiveOperationException {
+            Object core = field(field(gate, "replica"), "core");
+            Method last = core.getClass().getDeclaredMethod("last");
+            Class<?> bar = gate.getClass().getDeclaredField("bar").getType();
+            Constructor<?> newBar = bar.getDeclaredConstructors()[0];
+            Method start = gate.getClass().getDeclaredMethod("start", bar);
+            AccessibleObject.setAccessible(new AccessibleObject[] {last, newBar, start}, true);
+            start.invoke(gate, newBar.newInstance(((RaftState) field(core, "state")).term(), last.invoke(core)));
+        }
+
+        private static Object field(Object owner, String name) throws ReflectiveOperationException {
+            Field field = owner.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            return field.get(owner);
         }
 
         private NoRestartGate() {}
