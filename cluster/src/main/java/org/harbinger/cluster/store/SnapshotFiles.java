@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
  * its size and checksum, so it needs no rename, and a file that is left over from a crash is simply deleted.
  */
 public final class SnapshotFiles {
-    /** The most that {@link #readChunk} returns. */
-    public static final int CHUNK_BYTES = 512 << 10;
+    /** The most that {@link #readChunk} returns. Pulses wait behind several at once, on links that may be slow. */
+    public static final int CHUNK_BYTES = 256 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotFiles.class);
     private static final String PREFIX = "snapshot-";
