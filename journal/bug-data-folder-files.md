@@ -8,4 +8,6 @@
 
 **Test.** `DataFolderFilesTest` fails with the snapshots' fix taken out.
 
+**Checked.** A backup under that name now outlives a real server's start. An independent check tried 14 other names, and none was touched.
+
 **Cost.** A left-over snapshot whose first byte was damaged stays until someone deletes it.

@@ -10,6 +10,8 @@
 
 **Tests.** `DeadThenRestartTest`. Its orderly stops fail 6 of 6 with only that fix taken out. It also shows that the operator's word does not cover a second bad disk.
 
+**Checked.** An independent check stopped and restarted a server up to 6 s after another's death, under writes, on 40 seeds. Nothing broke.
+
 **Cost.** SIGTERM can take its full 3 s while a peer is silent. A server that was only paused for over 1.2 s just then is dropped, and those groups wait for the stopped one to return.
 
 **Open.** A *crash* within 5 s of a death, and a death while a server that was paused is still dropped, wait for the operator. Each has a test that is expected to fail. The first has no safe fix with three replicas; the second is the price of dropping, without which every restart beside a dead server would wait.

@@ -12,4 +12,6 @@ Dropping is not enough, since a disk may be found full only by the election that
 
 **Tests.** `FailedDiskTest` failed 4 of 4 before. `StoppedDiskTest`'s restart fails for a full, a failing and a hung disk with only the immediate answer taken out.
 
+**Checked.** An independent check ran 54 seeds with a full, failing or hung disk, followed within 20 s by a restart of that server, another or all. Nothing broke. On three real servers with one full disk, the others' groups now go on after a kill.
+
 **Cost.** A disk that is full for over 5 s loses its replicas to other servers, where there are any, and is filled again by the balancer later.

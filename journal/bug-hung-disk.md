@@ -9,4 +9,6 @@ cannot store either, and a server that has lately failed to write or fetch one i
 
 **Tests.** `HungDiskTest` failed before. `StoppedDiskTest.aLeaderWhoseDiskHasRoomOnlyForTheLogHandsOver` fails with only the twin's fix taken out.
 
+**Checked.** An independent check ran 54 seeds with a full, failing or hung disk, followed within 20 s by a restart of that server, another or all. Nothing broke.
+
 **Cost.** A server whose fsyncs take over 10 s refuses writes meanwhile. No election could finish on such a disk before either.

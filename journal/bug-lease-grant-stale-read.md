@@ -10,4 +10,6 @@ message to holders, leaves only after the step has published.
 
 **Test.** `PreemptedCommitTest` holds the leader's loop inside the commit while its other threads run. It fails without the fix.
 
+**Checked.** An independent check read the fix and found no hole. It aimed no test at it.
+
 **Cost.** A renewal that falls inside a commit is refused, and reads take rounds until the next one, at most 200 ms later.

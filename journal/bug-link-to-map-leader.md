@@ -8,4 +8,7 @@
 
 **Test.** `LinkToMapLeaderTest` failed 2 of 2 before, and its second case still did with only the handover left out.
 
-**Cost.** In a large cluster `status` takes up to 1.8 s longer while a holder of replicas is silent.
+**Checked.** An independent check broke the first fix by cutting only the direction *from* the map's leader: heartbeats still arrived, so the server never counted as down, and no request reached it. Heartbeats are now answered, and a server whose last five
+were not sends pings in their place until one is. `OneWayLinkTest` fails without that.
+
+**Cost.** In a large cluster `status` takes up to 1.8 s longer while a holder of replicas is silent. Each heartbeat gets an empty reply.

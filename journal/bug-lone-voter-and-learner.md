@@ -8,4 +8,6 @@
 
 **Test.** `LoneVoterAndLearnerTest` failed before.
 
+**Checked.** An independent check read the fix and found no hole. It aimed no test at it.
+
 **Cost.** Such a learner waits up to two heartbeats after an election.

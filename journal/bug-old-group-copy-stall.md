@@ -8,4 +8,6 @@
 
 **Test.** The reproduction asserted that 3.8 billion entries take under a second. `OldGroupTest` has 2^60 instead, which no machine can visit, so its timeout only ends a run that has failed. It fails with only the fix taken out.
 
+**Checked.** An independent check read the fix and found no hole. It aimed no test at it.
+
 **Cost.** None.

@@ -8,4 +8,6 @@
 
 **Test.** `PromotionBacklogTest` failed before.
 
+**Checked.** An independent check read the fix and found no hole. It aimed no test at it.
+
 **Cost.** A promotion takes one more fsync.

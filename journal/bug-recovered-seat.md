@@ -6,6 +6,8 @@
 
 **Fix.** The survivor's seat is at most the index of the takeover. For a folder that an earlier release left so, a complete replica whose seat is beyond its log takes whatever seat it is offered.
 
-**Test.** `RecoveredSeatTest` failed before.
+**Test.** `RecoveredSeatTest` failed before. Its second case opens such a folder.
+
+**Checked.** An independent check read the fix and found no hole. It aimed no test at it.
 
 **Cost.** None.

@@ -8,4 +8,6 @@
 
 **Test.** `StuckMoveTest` failed 2 of 2 before.
 
+**Checked.** An independent check ran 54 seeds with a full, failing or hung disk, followed within 20 s by a restart of that server, another or all. Nothing broke.
+
 **Cost.** None. A server whose disk has room for the log but not for one more snapshot is tried again every 10 s or so.

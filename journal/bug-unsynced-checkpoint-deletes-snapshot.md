@@ -8,4 +8,6 @@
 
 **Test.** `UnsyncedCheckpointTest` fails with only the fix taken out. As first written it timed out when a schedule let the snapshot begin before it started to watch. Such a seed now goes on to the same check, and at least 15 of the 20 must hit the moment.
 
+**Checked.** An independent check read the fix and found no hole. It aimed no test at it.
+
 **Cost.** None.

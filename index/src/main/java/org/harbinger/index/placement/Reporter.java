@@ -37,6 +37,7 @@ public final class Reporter {
     private final Clock clock;
     private final Loop loop;
     private final Rpc rpc;
+    private final HeartbeatLine line;
     private final Replicas replicas;
     private final MapCache map;
     private final MapWatch watch;
@@ -80,6 +81,7 @@ public final class Reporter {
         this.heapBytes = host.heapBytes();
         this.loop = map.loop();
         this.rpc = rpc;
+        this.line = new HeartbeatLine(rpc);
         this.replicas = replicas;
         this.map = map;
         this.watch = watch;
@@ -102,7 +104,7 @@ public final class Reporter {
         Abdication.ifDown(rpc.self(), map.topology(), replicas);
         String leader = watch.leader();
         if (leader != null) {
-            rpc.send(leader, Service.HEARTBEAT.number(), heartbeat.toByteString());
+            line.send(leader, heartbeat);
         }
         if (Balancer.wantsSplit(heartbeat, map.topology().settings())) {
             loop.schedule(URGENT_PERIOD_NANOS, this::beat);

@@ -1,0 +1,43 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.harbinger.index.admin.ClusterStatus.GroupStatus;
+import org.harbinger.sim.Machine;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The link between the map's leader and another group's leader is broken in one direction only. */
+class OneWayLinkTest {
+    private final TestCluster cluster = new TestCluster(1, 7);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldRebuildADeadServersCopyAndTakeTheOtherBackOnceItIsReached(boolean fromTheMapsLeader) {
+        cluster.register(300);
+        cluster.runSeconds(60);
+        List<GroupStatus> groups = cluster.settle().groups();
+        String mapLeader = groups.getFirst().leader();
+        GroupStatus victim = groups.stream()
+                .filter(group -> !group.members().contains(mapLeader))
+                .findFirst()
+                .orElseThrow();
+        String dead = victim.members().stream()
+                .filter(name -> !name.equals(victim.leader()))
+                .findFirst()
+                .orElseThrow();
+        Machine one = cluster.machine(mapLeader);
+        Machine other = cluster.machine(victim.leader());
+        cluster.sim.network().cut(fromTheMapsLeader ? one : other, fromTheMapsLeader ? other : one);
+        cluster.machine(dead).losePower();
+        cluster.runSeconds(200);
+
+        assertThat(cluster.await(cluster.node(mapLeader).admin().status()).groups())
+                .allMatch(group -> group.copies() == 3);
+
+        cluster.sim.network().heal();
+        cluster.runSeconds(10);
+        assertThat(cluster.node(mapLeader).topology().isDown(victim.leader())).isFalse();
+    }
+}
