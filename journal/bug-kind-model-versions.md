@@ -10,6 +10,9 @@ A twin: an upload that was held up could reach the next kind of that name. It no
 
 **Tests.** `KindModelVersionsTest`. Each of its two fails with its part of the fix taken out.
 
+On another schedule the first test found a fault in `Precedence`: four slow replies running made one of two simultaneous uploads look earlier, and it was refused.
+A writer now asks up to 16 times, and only while a quicker reply could change the verdict. The test is unchanged, and also passed with eleven other seeds.
+
 **Attack.** Not yet tried by an independent check.
 
 **Cost.** None. Shards that differ already agree after the next upload.

@@ -36,7 +36,9 @@ public final class Precedence {
     public static final long SIMULTANEOUS_MILLIS = 40;
 
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(1);
-    private static final int MOST_ASKS = 4;
+
+    /** A slow reply can leave the order open, and a quicker one may settle it. */
+    private static final int MOST_ASKS = 16;
 
     /** A stamp that seems further in the future than this came from a clock that was wrong, and says nothing. */
     private static final long MOST_AHEAD_MILLIS = 60_000;
@@ -107,10 +109,12 @@ public final class Precedence {
         long askedMillis = nowMillis();
         return rpc.call(server, Service.STAMP_TIME.number(), ByteString.EMPTY, ASK_TIMEOUT)
                 .thenCompose(reply -> {
-                    List<WriteStamp> later =
-                            laterAt(Futures.parse(Int64Value.parser(), reply).getValue(), arrival, stamps);
-                    boolean slowReply = nowMillis() - askedMillis > SIMULTANEOUS_MILLIS;
-                    return slowReply && !later.isEmpty() && asksLeft > 1
+                    long theirMillis = Futures.parse(Int64Value.parser(), reply).getValue();
+                    long tookMillis = nowMillis() - askedMillis;
+                    List<WriteStamp> later = laterAt(theirMillis, arrival, stamps);
+                    boolean open = tookMillis > SIMULTANEOUS_MILLIS / 2
+                            && laterAt(theirMillis + tookMillis, arrival, later).size() < later.size();
+                    return open && asksLeft > 1
                             ? later(arrival, later, asksLeft - 1)
                             : CompletableFuture.completedFuture(later);
                 })
