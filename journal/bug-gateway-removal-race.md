@@ -7,7 +7,7 @@
 **Fix.** `GatewayRemoval` works as a kind's does. It closes the gateway in the map, fences writers with older maps in each directory partition, which also says whether an intent names the gateway,
 and only then looks in the shards. A sensor that the bug has stranded is mended by putting its gateway again.
 
-**Tests.** `GatewayRemovalTest` and `GatewayRemovalRaceTest` failed before the fix. The second now also tries 40 offsets between the two writes.
+**Tests.** `GatewayRemovalTest` and `GatewayRemovalRaceTest` failed before the fix. The second now also tries 80 offsets between the two writes, with either first.
 
 **Attack.** Not yet tried by an independent check.
 

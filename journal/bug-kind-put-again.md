@@ -10,6 +10,9 @@ The entry is a `Distrust` with the highest map version, which no earlier log hol
 
 **Tests.** All three of `KindPutAgainTest` failed before the fix. `KindsTest.shouldFinishADeletionThatStoppedAtAnyStep` stops it at each step.
 
+`KindsTest.shouldNeverBothDeleteAKindAndAcknowledgeASensorOfIt` always started the deletion first, so the registration won only about five of its 40 rounds, and on one schedule none, which failed the test.
+It keeps those rounds and every assertion, and has 40 more in which the registration starts first. An independent check has yet to review that change.
+
 **Attack.** Not yet tried by an independent check.
 
 **Cost.** A deletion takes one more entry in the map, and one in each shard. Searches of a doomed kind are incomplete until it is deleted or put again.

@@ -57,23 +57,22 @@ class KindsTest {
     void shouldNeverBothDeleteAKindAndAcknowledgeASensorOfIt() {
         TestCluster cluster = new TestCluster(3, 4);
         int deletions = 0;
-        int rounds = 40;
-        for (int round = 0; round < rounds; round++) {
+        for (int step = -RemovalRace.STEPS; step < RemovalRace.STEPS; step++) {
             cluster.await(cluster.admin().putKind(NOISE));
             cluster.runSeconds(1);
-            CompletableFuture<Boolean> deleted =
-                    cluster.node("s0").admin().deleteKind("noise").handle((_, failure) -> failure == null);
-            cluster.sim.runFor(Duration.ofNanos(round * 500_000L));
-            CompletableFuture<Boolean> saved =
-                    cluster.node("s3").registry().put(METER).handle((_, failure) -> failure == null);
-            assertThat(cluster.await(deleted)).isNotEqualTo(cluster.await(saved));
-            deletions += deleted.join() ? 1 : 0;
-            if (saved.join()) {
+            RemovalRace race = RemovalRace.run(
+                    cluster,
+                    step,
+                    () -> cluster.node("s0").admin().deleteKind("noise"),
+                    () -> cluster.node("s3").registry().put(METER));
+            assertThat(race.deleted()).isNotEqualTo(race.saved());
+            deletions += race.deleted() ? 1 : 0;
+            if (race.saved()) {
                 assertThat(found(cluster)).containsExactly("meter");
             }
-            assertThat(cluster.await(cluster.registry().delete(METER.id()))).isEqualTo(saved.join());
+            assertThat(cluster.await(cluster.registry().delete(METER.id()))).isEqualTo(race.saved());
         }
-        assertThat(deletions).isStrictlyBetween(0, rounds);
+        assertThat(deletions).isStrictlyBetween(0, 2 * RemovalRace.STEPS);
     }
 
     @Test
