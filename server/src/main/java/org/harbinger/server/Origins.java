@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.harbinger.api.Refusal;
@@ -16,11 +17,19 @@ import org.harbinger.index.map.Server;
  * The sites whose pages may spend the quota of requests without a key. Immutable.
  *
  * <p>Hiding the reply from other sites would not do, since a search spends reads whether or not its page may see the
- * answer. Browsers say who is asking in {@code Origin} or, for images and frames, only that it is another site, in the
- * headers of W3C Fetch Metadata. Programs send neither.
+ * answer. Over HTTPS and on loopback, browsers say who is asking in {@code Origin} or, for images and frames, only
+ * that it is another site, in the headers of W3C Fetch Metadata. Over plain HTTP an image says nothing, so there a browser
+ * must show where it comes from. Programs send none of this.
+ *
+ * <p>A site can also point its own name at a server, and is then the same origin to a browser. So that counts only under
+ * a name that is known to be the cluster's, or one that a certificate has vouched for.
  */
 public final class Origins {
     private static final Pattern ORIGIN = Pattern.compile("\\*|[a-z][a-z0-9+.-]*://[^/?#*\\s]+");
+    private static final Pattern REFERRER = Pattern.compile("https?://[^/?#]+");
+    /** An IP address or the local machine, with any port. */
+    private static final Pattern NO_SITES_NAME = Pattern.compile("(?:[\\d.]*|\\[.*]|localhost)(?::\\d+)?");
+
     private static final AsciiString SITE = AsciiString.cached("sec-fetch-site");
     private static final AsciiString DESTINATION = AsciiString.cached("sec-fetch-dest");
 
@@ -41,16 +50,52 @@ public final class Origins {
 
     /** Whether the request is a program's, a person's own, or that of a page of the cluster or of a named site. */
     boolean admit(HttpHeaders headers, Collection<Server> cluster) {
-        String site = headers.get(SITE);
-        if (named.contains("*") || "same-origin".equals(site)) {
+        if (named.contains("*")) {
             return true;
         }
+        String site = headers.get(SITE);
         String origin = headers.get(HttpHeaderNames.ORIGIN);
-        if (origin == null) {
-            return site == null || site.equals("none") || "document".equals(headers.get(DESTINATION));
+        String host = headers.get(HttpHeaderNames.HOST, "").toLowerCase(Locale.ROOT);
+        if ("same-origin".equals(site)) {
+            return cameOverTls(headers, cluster) || isOwn(host, cluster);
         }
-        String page = normal(origin);
+        if (origin != null) {
+            return isKnown(normal(origin), cluster);
+        }
+        if (site != null) {
+            return site.equals("none") || "document".equals(headers.get(DESTINATION));
+        }
+        if (!isBrowser(headers)) {
+            return true;
+        }
+        Matcher referrer = REFERRER.matcher(headers.get(HttpHeaderNames.REFERER, ""));
+        String page = referrer.lookingAt() ? normal(referrer.group()) : "null";
+        return isKnown(page, cluster) || (page.equals(normal("http://" + host)) && isOwn(host, cluster));
+    }
+
+    /** No page can keep these out of a request to another site. */
+    private static boolean isBrowser(HttpHeaders headers) {
+        return headers.get(HttpHeaderNames.ACCEPT, "").startsWith("image/")
+                || (headers.get(HttpHeaderNames.USER_AGENT, "").startsWith("Mozilla/")
+                        && headers.contains(HttpHeaderNames.ACCEPT_LANGUAGE));
+    }
+
+    private boolean isKnown(String page, Collection<Server> cluster) {
         return named.contains(page) || cluster.stream().anyMatch(server -> page.equals(normal(server.url())));
+    }
+
+    /** Whether no other site could have this as its name. */
+    private boolean isOwn(String host, Collection<Server> cluster) {
+        return NO_SITES_NAME.matcher(host).matches()
+                || isKnown(normal("http://" + host), cluster)
+                || isKnown(normal("https://" + host), cluster);
+    }
+
+    /** A page could forge a proxy's header, but not over plain HTTP together with Fetch Metadata. */
+    private static boolean cameOverTls(HttpHeaders headers, Collection<Server> cluster) {
+        return headers.get("x-forwarded-proto", "").startsWith("https")
+                || headers.get("forwarded", "").contains("proto=https")
+                || cluster.stream().anyMatch(server -> server.url().startsWith("https:"));
     }
 
     /** As a browser writes it. */

@@ -44,6 +44,49 @@ class OriginsTest {
         assertThat(new Origins(List.of("*")).admit(headers, CLUSTER)).isTrue();
     }
 
+    /** Over plain HTTP beyond loopback, a browser sends no Fetch Metadata. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            an image,                   10.0.0.5:8080,   http://ads.example.org/,       ,            ,      false
+            one that hides its page,    10.0.0.5:8080,   ,                              ,            ,      false
+            a rebound name,             ads.example:80,  http://ads.example/page,       ,            ,      false
+            the same with metadata,     ads.example,     ,                              same-origin, ,      false
+            the same posing as a proxy, ads.example,     http://ads.example/,           ,            https, false
+            a name like an address,     10.0.0.5.ads.io, http://10.0.0.5.ads.io/,       ,            ,      false
+            the map by address,         10.0.0.5:8080,   http://10.0.0.5:8080/?kind=x,  ,            ,      true
+            the map by IPv6 address,    [::2]:8080,      http://[::2]:8080/,            ,            ,      true
+            the map by a server's name, s2:8080,         http://s2:8080/,               ,            ,      true
+            the map on loopback,        localhost:8080,  ,                              same-origin, ,      true
+            the map behind HTTPS,       index.example,   ,                              same-origin, https, true
+            a named site's image,       10.0.0.5:8080,   https://app.example.org/a,     ,            ,      true
+            """)
+    void aBrowserMustShowThatItComesFromAKnownPage(
+            String who, String host, String referrer, String site, String forwarded, boolean admitted) {
+        HttpHeaders headers = new DefaultHttpHeaders()
+                .add("User-Agent", "Mozilla/5.0 (X11; Linux x86_64)")
+                .add("Accept-Language", "en");
+        String[][] sent = {
+            {"Host", host}, {"Referer", referrer}, {"Sec-Fetch-Site", site}, {"X-Forwarded-Proto", forwarded}
+        };
+        for (String[] header : sent) {
+            if (header[1] != null) {
+                headers.add(header[0], header[1]);
+            }
+        }
+
+        assertThat(new Origins(List.of("https://app.example.org")).admit(headers, CLUSTER))
+                .as(who)
+                .isEqualTo(admitted);
+    }
+
+    @Test
+    void aProgramMayUseAnyName() {
+        HttpHeaders headers =
+                new DefaultHttpHeaders().add("Host", "balancer.example").add("User-Agent", "curl/8.14");
+
+        assertThat(Origins.NONE.admit(headers, CLUSTER)).isTrue();
+    }
+
     @Test
     void whatNoBrowserWouldSendIsRefused() {
         for (String mistake : List.of("app.example.org", "https://app.example.org/map", "https://*.example.org")) {
