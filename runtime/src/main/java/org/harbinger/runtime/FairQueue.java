@@ -101,6 +101,9 @@ public final class FairQueue {
     private final Runnable turn = this::turn;
     private long leastUsedNanos;
     private long turnEndedNanos;
+    /** Since when there has been work, and no turn. */
+    private long waitingFromNanos;
+
     private long networkFullNanos;
     private boolean turnDue;
     private boolean inStep;
@@ -154,7 +157,27 @@ public final class FairQueue {
         return own.get(large ? 1 : 0);
     }
 
+    /**
+     * Takes a turn now, if work has waited for its share of the loop. Call it before each request is read: in a flood one
+     * look at the sockets lasts so long that every job admitted during it would be shed, and nothing answered.
+     */
+    public void catchUp() {
+        if (!inStep && !waiting.isEmpty() && clock.monotonicNanos() - waitingFromNanos >= SOCKET_SHARES * TURN_NANOS) {
+            work();
+        }
+    }
+
     private void turn() {
+        boolean networkFull = work();
+        turnDue = !waiting.isEmpty();
+        if (turnDue) {
+            // A timer, unlike a queued task, runs after the loop has looked at its sockets.
+            loop.schedule(networkFull ? WINDOW_LOOK_NANOS : 0, turn);
+        }
+    }
+
+    /** Says whether it stopped because the network is full. */
+    private boolean work() {
         long nowNanos = clock.monotonicNanos();
         long leftNanos = Math.clamp(
                 turnEndedNanos == 0 ? 0 : (nowNanos - turnEndedNanos) / SOCKET_SHARES, TURN_NANOS, LONGEST_TURN_NANOS);
@@ -176,12 +199,9 @@ public final class FairQueue {
             line.usedNanos += costNanos;
             leftNanos -= costNanos;
         }
-        turnDue = !waiting.isEmpty();
-        turnEndedNanos = turnDue ? nowNanos : 0;
-        if (turnDue) {
-            // A timer, unlike a queued task, runs after the loop has looked at its sockets.
-            loop.schedule(networkFull ? WINDOW_LOOK_NANOS : 0, turn);
-        }
+        turnEndedNanos = waiting.isEmpty() ? 0 : nowNanos;
+        waitingFromNanos = nowNanos;
+        return networkFull;
     }
 
     private boolean isNetworkBound(long nowNanos) {
@@ -243,6 +263,7 @@ public final class FairQueue {
             if (steps.isEmpty()) {
                 // Time spent idle earns nothing.
                 usedNanos = Math.max(usedNanos, leastUsedNanos);
+                waitingFromNanos = waiting.isEmpty() ? step.sinceNanos : waitingFromNanos;
                 waiting.add(this);
             }
             steps.add(step);

@@ -57,6 +57,32 @@ class FairQueueTest implements Loop, Clock {
     }
 
     @Test
+    void workGetsItsShareOfALoopThatNeverGetsToTheEndOfItsSockets() {
+        int[] answered = {0};
+        for (int look = 0; look < 20; look++) {
+            // A second of requests, at 20 microseconds each. An answer takes ten times that.
+            for (int request = 0; request < 50_000; request++) {
+                queue.catchUp();
+                nowNanos += MILLI / 50;
+                FairQueue.Job job = queue.turnsAway("flood") ? null : queue.admit("flood", false);
+                if (job != null) {
+                    Runnable answer = () -> {
+                        nowNanos += MILLI / 5;
+                        answered[0]++;
+                        job.close();
+                    };
+                    job.queue(step(answer, job::close));
+                }
+            }
+            if (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+        }
+
+        assertThat(answered[0] * MILLI / 5).isGreaterThan(nowNanos / 4);
+    }
+
+    @Test
     void aStepThatThrowsEndsOnlyItsOwnJob() {
         List<String> ended = new ArrayList<>();
         List<FairQueue.Job> jobs = List.of(queue.admit("app", false), queue.admit("app", false));

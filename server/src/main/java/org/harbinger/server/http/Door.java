@@ -6,6 +6,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.util.AttributeKey;
 import java.util.Comparator;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>It closes those whose clients have long done nothing, and near the limit the idlest, so that idle connections
  * cannot keep a health check or the operator out. A newcomer is turned away only if the rest all have requests in hand.
+ * While those that it has closed still fill the limit, newcomers wait in the kernel's queue.
  */
 final class Door extends ChannelInboundHandlerAdapter {
     static final AttributeKey<Turn> TURN = AttributeKey.valueOf("turn");
@@ -30,6 +33,8 @@ final class Door extends ChannelInboundHandlerAdapter {
     private final int batch;
 
     private int newcomersUntilNextLook;
+    /** Told to close, but still holding a descriptor until their loops get to it. */
+    private final Set<Channel> closing = ConcurrentHashMap.newKeySet();
 
     Door(ChannelGroup connections, int limit) {
         this.connections = connections;
@@ -41,7 +46,7 @@ final class Door extends ChannelInboundHandlerAdapter {
     public void channelActive(ChannelHandlerContext context) {
         var checks = context.executor()
                 .scheduleWithFixedDelay(
-                        () -> closeIdlest(Integer.MAX_VALUE, CLIENT_PATIENCE_NANOS),
+                        () -> closeIdlest(context, Integer.MAX_VALUE, CLIENT_PATIENCE_NANOS),
                         CHECK_PERIOD_SECONDS,
                         CHECK_PERIOD_SECONDS,
                         TimeUnit.SECONDS);
@@ -52,29 +57,45 @@ final class Door extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel channel = (Channel) accepted;
-        if (connections.size() >= limit - batch && --newcomersUntilNextLook <= 0) {
+        if (staying() >= limit - batch && --newcomersUntilNextLook <= 0) {
             newcomersUntilNextLook = Math.max(1, batch / 2);
-            closeIdlest(batch, 0);
+            closeIdlest(context, batch, 0);
         }
-        if (connections.size() >= limit) {
+        if (staying() >= limit) {
             channel.unsafe().closeForcibly(); // It has no loop yet, which close() needs.
         } else {
             channel.attr(TURN).set(new Turn());
             context.fireChannelRead(channel);
             connections.add(channel);
         }
+        acceptIfThereIsRoom(context);
     }
 
-    private void closeIdlest(int most, long leastWaitedNanos) {
+    private int staying() {
+        return connections.size() - closing.size();
+    }
+
+    private void acceptIfThereIsRoom(ChannelHandlerContext context) {
+        context.channel().config().setAutoRead(closing.isEmpty() || connections.size() < limit);
+    }
+
+    private void closeIdlest(ChannelHandlerContext context, int most, long leastWaitedNanos) {
         long nowNanos = System.nanoTime();
         connections.stream()
+                .filter(channel -> !closing.contains(channel))
                 .map(channel -> new Idle(channel, channel.attr(TURN).get().waitedNanos(nowNanos)))
                 .filter(idle -> idle.waitedNanos >= leastWaitedNanos)
                 .sorted(Comparator.comparingLong(Idle::waitedNanos).reversed())
                 .limit(most)
                 .toList()
                 .forEach(idle -> {
-                    connections.remove(idle.channel); // Its loop closes it in a moment.
+                    closing.add(idle.channel);
+                    idle.channel.closeFuture().addListener(_ -> {
+                        closing.remove(idle.channel);
+                        if (context.channel().isOpen()) {
+                            context.executor().execute(() -> acceptIfThereIsRoom(context));
+                        }
+                    });
                     idle.channel.eventLoop().execute(() -> Transfer.drop(idle.channel));
                 });
     }

@@ -1,11 +1,11 @@
 package org.harbinger.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Arrays;
 import java.util.Objects;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.ByteBudget;
@@ -27,8 +27,13 @@ abstract class Exchange {
     /** A health check or a reply of up to this much goes on even if the budget has no room for it. */
     private static final int LITTLE_BYTES = 5 << 10;
 
-    /** Beside its bytes, a part of a body is an array in a list. */
-    private static final int BODY_PART_BYTES = 32;
+    /** A handler takes about this many times a body's size to parse it and carry it out. */
+    private static final int WORK_PER_BODY_BYTE = 6;
+
+    /** One that takes a larger body works through it in batches. */
+    private static final int MOST_WORK_BYTES = 32 << 20;
+
+    private static final byte[] NO_BODY = {};
 
     /** While its caller is short of memory, an exchange is cut once its client has done nothing for this long. */
     private static final long SHORT_PATIENCE_NANOS = 1_000_000_000;
@@ -49,9 +54,8 @@ abstract class Exchange {
     /** Null for a search, which has its own, and for writes, the operator's requests and health checks, which never wait. */
     private FairQueue.@Nullable Job job;
 
-    private long bodyBytes;
-    /** The room that has been charged for the rest of the body. */
-    private long roomBytes;
+    private byte[] body = NO_BODY;
+    private int bodyBytes;
 
     private long clientsTurnFromNanos = arrivedNanos;
     private long progressedNanos = arrivedNanos;
@@ -83,6 +87,10 @@ abstract class Exchange {
 
     /** Gives the refusal of a request that is not let in. */
     final @Nullable Reply open(HttpMethod method, String target, HttpHeaders headers, long declaredBytes) {
+        lane.queue().catchUp();
+        if (finished) {
+            return null;
+        }
         try {
             Url url = Url.parse(target);
             Router.Match match = front.router().match(url);
@@ -102,12 +110,14 @@ abstract class Exchange {
             // It may refuse, which must come before a write and not after.
             var _ = Compressed.isAccepted(headers);
             requireBodyFits(route, declaredBytes);
-            holdHead(route, OWN_BYTES + Heads.heapBytes(target, headers), declaredBytes);
+            holdHead(route, OWN_BYTES + Heads.heapBytes(target, headers));
             // Links to pages may carry anything.
             boolean heeded =
                     route.access() != Route.Access.ANYONE || !route.parameters().isEmpty();
             Parameters parameters = (heeded ? url : new Url(url.path(), "")).parameters();
             parameters.allowOnly(route.parameters());
+            // Of several bodies that do not fit together, the first then goes through.
+            makeRoom((int) Math.max(0, declaredBytes));
             request =
                     new Request(caller, headers, parameters, match.pathValue(), this::reply, lane.loop(), arrivedNanos);
             return null;
@@ -125,19 +135,28 @@ abstract class Exchange {
         }
     }
 
-    /** A declared body is charged at once, so that of several which do not fit together, the first goes through. */
-    private void holdHead(Route taken, long headBytes, long declaredBytes) {
-        roomBytes = declaredBytes + declaredBytes / 16;
+    private void holdHead(Route taken, long headBytes) {
         if (taken.isHealthCheck() && headBytes <= LITTLE_BYTES) {
             if (!charge.add(headBytes)) {
                 lane.leftUncharged(this);
             }
         } else {
-            require(headBytes + roomBytes);
+            require(headBytes);
         }
     }
 
-    /** Charges for more, or refuses the request. Any thread. */
+    private void makeRoom(int bytes) {
+        if (bytes > body.length) {
+            require(withWork(bytes) - withWork(body.length));
+            body = Arrays.copyOf(body, bytes);
+        }
+    }
+
+    private static long withWork(long bodyBytes) {
+        return bodyBytes + Math.min(WORK_PER_BODY_BYTE * bodyBytes, MOST_WORK_BYTES);
+    }
+
+    /** Charges for more, or refuses the request. */
     private void require(long bytes) {
         if (charge.add(bytes)) {
             return;
@@ -154,14 +173,13 @@ abstract class Exchange {
         if (route != null && request != null && length > 0) {
             try {
                 progressed();
-                bodyBytes += length;
-                requireBodyFits(route, bodyBytes);
-                roomBytes -= length + BODY_PART_BYTES;
-                if (roomBytes < 0) {
-                    require(-roomBytes);
-                    roomBytes = 0;
+                int needed = bodyBytes + length;
+                requireBodyFits(route, needed);
+                if (needed > body.length) {
+                    makeRoom((int) Math.min(2L * needed, route.maxBodyBytes()));
                 }
-                request.append(ByteBufUtil.getBytes(part));
+                part.getBytes(part.readerIndex(), body, bodyBytes, length);
+                bodyBytes = needed;
             } catch (Refusal refusal) {
                 reply(Reply.failure(refusal));
             }
@@ -175,6 +193,8 @@ abstract class Exchange {
         if (taken == null || whole == null) {
             return;
         }
+        whole.append(bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes));
+        body = NO_BODY;
         handling = true;
         turn.handlingBegan();
         if (taken.handler() instanceof Route.OnLoop
@@ -237,6 +257,7 @@ abstract class Exchange {
             return;
         }
         replied = true;
+        body = NO_BODY;
         request = null;
         progressed();
         clientsTurnFromNanos = progressedNanos;
@@ -300,6 +321,7 @@ abstract class Exchange {
             return;
         }
         finished = true;
+        body = NO_BODY;
         lane.finished(this);
         footprint.exchangeGrew(-toldBytes);
         if (job != null) {

@@ -1,6 +1,7 @@
 package org.harbinger.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -31,6 +32,7 @@ final class Footprint extends ChannelInboundHandlerAdapter {
 
     private int pendingHeaders;
     private long exchangeBytes;
+    private boolean moving;
 
     Footprint(ByteBudget budget) {
         this.charge = budget.open(caller, ByteBudget.Share.STRANGER);
@@ -74,12 +76,34 @@ final class Footprint extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         context.fireChannelReadComplete();
+        long more = chargeableBytes(context) - charge.bytes();
+        if (moving) {
+            charge.force(more);
+        } else if (!charge.add(more)) {
+            Transfer.cut(context.channel());
+        }
+    }
+
+    /** A connection moves to another loop before its first request is judged, so until then it is not refused. */
+    void beginMoving() {
+        moving = true;
+    }
+
+    /** Call it once the requests that came with it have been taken. */
+    void endMoving(Channel channel) {
+        moving = false;
+        long bytes = charge.bytes();
+        charge.force(-bytes);
+        if (!charge.add(bytes)) {
+            Transfer.cut(channel);
+        }
+    }
+
+    private long chargeableBytes(ChannelHandlerContext context) {
         long bytes = 2L * mostPendingBytes
                 + (long) ENTRY_BYTES * pendingHeaders
                 + Math.max(0, unsentBytes(context) - exchangeBytes);
-        if (!charge.add(Math.max(0, bytes - FREE_BYTES) - charge.bytes())) {
-            Transfer.cut(context.channel());
-        }
+        return Math.max(0, bytes - FREE_BYTES);
     }
 
     /** What the socket has yet to take. */

@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -186,6 +187,8 @@ public final class HttpFront implements AutoCloseable {
     /** Stops reading from a connection with no reply under way, moves it, and calls {@code arrived} on its new loop. */
     void leaveReserve(Channel channel, Consumer<HttpLane> arrived) {
         EventLoop loop = host.eventLoops().next();
+        Footprint footprint = channel.pipeline().get(Footprint.class);
+        footprint.beginMoving();
         // A client that has hung up its own side meanwhile still gets the replies that need no waiting.
         channel.config().setAutoRead(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.deregister()
@@ -193,6 +196,7 @@ public final class HttpFront implements AutoCloseable {
                     if (registered.isSuccess()) {
                         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
                         arrived.accept(Objects.requireNonNull(lanes.get(host.loopOf(loop))));
+                        footprint.endMoving(channel);
                         if (((DuplexChannel) channel).isInputShutdown()) {
                             Transfer.drop(channel);
                         }
@@ -200,9 +204,14 @@ public final class HttpFront implements AutoCloseable {
                 }));
     }
 
-    /** Clients drop connections and fail handshakes all day. Anything else is worth a line. */
+    /**
+     * Clients drop connections and fail handshakes all day. One that hangs up just as it moves to another loop shows as an
+     * unchecked exception. Anything else is worth a line.
+     */
     static void logBroken(Throwable cause) {
-        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+        if (!(cause instanceof IOException
+                || cause instanceof UncheckedIOException
+                || cause instanceof DecoderException)) {
             LOG.error("A connection failed", cause);
         }
     }

@@ -207,14 +207,14 @@ class HeldBytesTest {
     void aBodyIsRefusedByItsHeadIfItDoesNotFit() throws IOException {
         String head = "PUT /bulk HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n";
 
-        assertThat(statusOf(send(head.formatted(10 << 20)))).isEqualTo("100");
-        assertThat(statusOf(send(head.formatted(10 << 20)))).isEqualTo("429");
-        assertThat(statusOf(send(head.formatted(20 << 20)))).isEqualTo("413");
+        assertThat(statusOf(send(head.formatted(1_500_000)))).isEqualTo("100");
+        assertThat(statusOf(send(head.formatted(1_500_000)))).isEqualTo("429");
+        assertThat(statusOf(send(head.formatted(3_000_000)))).isEqualTo("413");
     }
 
     private void assertOthersAreServed() throws IOException {
         assertThat(statusOf(send("GET /healthz HTTP/1.1\r\n\r\n"))).isEqualTo("200");
-        assertThat(statusOf(send("GET /page HTTP/1.1\r\nX-Api-Key: app\r\n\r\n")))
+        assertThat(statusOf(send("GET /page HTTP/1.1\r\nX-Api-Key: app\r\nCookie: " + "c".repeat(7_000) + "\r\n\r\n")))
                 .isEqualTo("200");
         assertThat(statusOf(send("PUT /bulk HTTP/1.1\r\nX-Api-Key: operator\r\n\r\n")))
                 .isEqualTo("200");

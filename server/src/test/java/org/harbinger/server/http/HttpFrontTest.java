@@ -264,6 +264,18 @@ class HttpFrontTest {
                 .startsWith("HTTP/1.1 415");
         assertThat(talk("PUT /size HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n" + CLOSE + "0\r\n\r\n"))
                 .startsWith("HTTP/1.1 501");
+        String smuggled = "GET /echo/smuggled HTTP/1.1\r\n" + CLOSE;
+        for (String codings :
+                List.of("gzip", "chunked\r\nTransfer-Encoding: gzip", "chunked\r\nTransfer-Encoding: gzip, chunked")) {
+            try (Socket socket =
+                    send("PUT /size HTTP/1.1\r\nTransfer-Encoding: " + codings + "\r\n\r\n0\r\n\r\n" + smuggled)) {
+                assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+                        .containsPattern("^HTTP/1.1 (400|501)")
+                        .containsOnlyOnce("HTTP/1.1 ");
+            }
+        }
+        assertThat(talk("PUT /size HTTP/1.1\r\nContent-Encoding: identity\r\nContent-Encoding: gzip\r\n" + CLOSE))
+                .startsWith("HTTP/1.1 415");
     }
 
     private static String write(Request request) {
@@ -460,6 +472,37 @@ class HttpFrontTest {
             reply.complete(Reply.of("text/plain", "late".getBytes(US_ASCII)));
             assertThat(new String(sockets.getFirst().getInputStream().readAllBytes(), US_ASCII))
                     .contains("200 OK");
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void connectionsThatABusyLoopHasYetToCloseStillCount() throws Exception {
+        int limit = 32;
+        Semaphore unstuck = new Semaphore(0);
+        List<Socket> sockets = new ArrayList<>();
+        try (HttpFront small = new HttpFront(host, List.of(), (_, _) -> "", (_, _, _) -> {})) {
+            int smallPort = small.listen(HostPort.parse("127.0.0.1:0"), null, limit);
+            small.reserve().loop().execute(unstuck::acquireUninterruptibly);
+            try {
+                for (int i = 0; i < 10 * limit; i++) {
+                    sockets.add(new Socket(InetAddress.getLoopbackAddress(), smallPort));
+                }
+                while (small.connections() < limit) {
+                    Thread.sleep(1);
+                }
+                Thread.sleep(100);
+
+                // A few more may have been accepted in one go.
+                assertThat(small.connections()).isBetween(limit, limit + 16);
+            } finally {
+                unstuck.release();
+            }
+            sockets.getLast().getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+            assertThat(sockets.getLast().getInputStream().read()).isEqualTo('H');
         } finally {
             for (Socket socket : sockets) {
                 socket.close();

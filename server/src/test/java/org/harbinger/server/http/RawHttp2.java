@@ -73,6 +73,13 @@ final class RawHttp2 implements AutoCloseable {
         }
     }
 
+    /** It must fit the server's window of a mebibyte. */
+    void body(int stream, byte[] bytes) throws IOException {
+        for (int from = 0; from < bytes.length; from += FRAME_BYTES) {
+            write(DATA, 0, stream, Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + FRAME_BYTES)));
+        }
+    }
+
     void widen(int stream, int bytes) throws IOException {
         write(WINDOW_UPDATE, 0, stream, ByteBuffer.allocate(4).putInt(bytes).array());
     }

@@ -1,0 +1,13 @@
+# Edited cursors ended another app's listing
+
+**How it showed.** 500 edited cursors with no key gave another app's next page a 410.
+
+**Cause.** A cursor could carry any number of pins, which were then put in a store that forgot the oldest of all apps. Many first pages did the same.
+
+**Fix.** A cursor with more than the eight pins of a real one is refused. The store forgets from the app that has most.
+
+**Test.** `PinsOfOtherAppsTest`; both cases fail without the fix. The script passes.
+
+**Attempts to break it.** None yet.
+
+**Cost.** Apps no longer share a copy of the same pins. Requests without a key are one app, and can still push out each other's.

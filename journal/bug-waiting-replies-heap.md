@@ -1,0 +1,15 @@
+# Replies that waited for their readers filled the heap
+
+**How it showed.** 100 searches a second from clients that did not read ended a server with 1 GB in 15 s.
+
+**Cause.** A reply held about 1 MB after its search had given up its charge. Replies were bounded only by number, and some were not counted at all.
+
+**Fix.** A reply is charged to [the same budget](request-memory.md) until it is sent or cut, and is replaced by a 429 if there is no room. While an
+app is short, its replies that have stood for a second are reset. A reset stream lets go of its reply at once.
+
+**Test.** `HeldBytesTest` counts the pages that a collection leaves, and fails with the budget out. `LimitsTest` floods a server with 512 MB. Both
+scripts pass, the second over both versions of HTTP.
+
+**Attempts to break it.** None yet.
+
+**Cost.** Searches may hold a quarter of the heap where they had a third. An app whose readers are slower than its searches now gets 429.

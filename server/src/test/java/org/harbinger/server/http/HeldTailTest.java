@@ -1,0 +1,117 @@
+package org.harbinger.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.harbinger.server.http.RawHttp2.DATA;
+import static org.harbinger.server.http.RawHttp2.HEADERS;
+import static org.harbinger.server.http.RawHttp2.RESET;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Credentials;
+import org.harbinger.runtime.HostPort;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.Role;
+import org.harbinger.server.routes.SearchRoute;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A verified match that waits for its reader runs out by the server's clock, which a suspend puts ahead of any timer. */
+@Timeout(30)
+class HeldTailTest implements Clock {
+    private static final long HOUR_NANOS = 3_600_000_000_000L;
+    private static final String SEARCH = "/v1/search?kind=k&gte=5";
+
+    private volatile long leapNanos;
+    private RealHost host;
+    private HttpFront front;
+    private int port;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        Credentials.create(folder);
+        host = RealHost.startWithoutDisk(1, Credentials.load(folder, Role.SERVER));
+        SearchRoute search = new SearchRoute(
+                (query, _, _) -> CompletableFuture.completedFuture(answer(query)), _ -> List.of(), this);
+        front = new HttpFront(host, List.of(search.route()), (_, _) -> "", (_, _, _) -> {});
+        port = front.listen(HostPort.parse("127.0.0.1:0"), null);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        front.close();
+        host.close();
+    }
+
+    /** All its matches are verified for an hour. */
+    private Answer answer(Query query) {
+        long untilNanos = monotonicNanos() + HOUR_NANOS;
+        Rows rows = new Rows(0);
+        while (query.mode() != Mode.COUNT && rows.size() < query.limit()) {
+            int row = rows.add(("d".repeat(100) + rows.size()).getBytes(US_ASCII), Label.VERIFIED_MATCH, 0.99f);
+            rows.setReading(row, 7, 1, 1);
+            rows.setVerifiedUntilNanos(row, untilNanos);
+        }
+        return new Answer(new Counts(query.limit(), 0, 0, 0), 1, rows, true, List.of(), null, 0)
+                .countedUntil(untilNanos);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"&limit=1", "&mode=count"})
+    void flowControlNeverLetsItGo(String parameters) throws IOException {
+        try (RawHttp2 client = new RawHttp2(port, 0)) {
+            client.get(1, SEARCH + parameters);
+            client.next(HEADERS);
+
+            leapNanos = HOUR_NANOS;
+            client.widen(1, 65_000);
+
+            assertThat(client.next(RESET, DATA).type()).isEqualTo(RESET);
+        }
+    }
+
+    @Test
+    void aFullSocketIsReset() throws IOException, InterruptedException {
+        try (Socket socket = new Socket()) {
+            socket.setReceiveBufferSize(4_096);
+            socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+            socket.getOutputStream().write(("GET " + SEARCH + " HTTP/1.1\r\n\r\n").getBytes(US_ASCII));
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+
+            leapNanos = HOUR_NANOS;
+            while (front.connections() > 0) {
+                Thread.sleep(1);
+            }
+
+            assertThatIOException().isThrownBy(() -> socket.getInputStream().readAllBytes());
+        }
+    }
+
+    @Override
+    public long monotonicNanos() {
+        return System.nanoTime() + leapNanos;
+    }
+
+    @Override
+    public long wallMillis() {
+        return 0;
+    }
+}
