@@ -188,9 +188,10 @@ public final class CatalogRoutes {
             BulkReport.RefusedLine bad = lines.refused().getFirst();
             throw new Refusal(Refusal.Code.INVALID, bad.parameter(), "line " + bad.line() + ": " + bad.detail());
         }
+        List<JsonLines.Row<Function<Topology, Gateway>>> rows = lines.rows();
         request.write(() -> admin.changeGateways(
-                map -> lines.rows().stream().map(row -> row.value().apply(map)).toList()));
-        return Map.of("saved", lines.rows().size());
+                map -> rows.stream().map(row -> row.value().apply(map)).toList()));
+        return Map.of("saved", rows.size());
     }
 
     private Topology map() {

@@ -1,26 +1,48 @@
 package org.harbinger.server.routes;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.directory.Registry;
+import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Fields;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a JSON Lines body that could be read, and the lines that could not. Blank lines are skipped. */
-record JsonLines<T>(List<Row<T>> rows, List<BulkReport.RefusedLine> refused) {
+/**
+ * The rows of a JSON Lines body. Blank lines are skipped.
+ *
+ * <p>A row takes several times its text once it is parsed, so only where each lies is kept, and a batch is parsed when
+ * its turn comes.
+ */
+final class JsonLines<T> {
     static final int MAX_BYTES = 64 << 20;
     static final int MAX_ROWS = 500_000;
+    static final int MAX_LINE_BYTES = 256 << 10;
+    private static final int MAX_BATCH_BYTES = 4 << 20;
 
     record Row<T>(int line, String id, T value) {}
 
+    private final byte[] body;
+    private final Function<Fields, T> reader;
+    // By row.
+    private final IntArrayList starts = new IntArrayList();
+    private final IntArrayList lines = new IntArrayList();
+
+    private JsonLines(byte[] body, Function<Fields, T> reader) {
+        this.body = body;
+        this.reader = reader;
+    }
+
     static <T> JsonLines<T> parse(byte[] body, Function<Fields, T> reader) {
-        JsonLines<T> parsed = new JsonLines<>(new ArrayList<>(), new ArrayList<>());
+        JsonLines<T> parsed = new JsonLines<>(body, reader);
         int start = 0;
         for (int line = 1; start < body.length; line++) {
             int end = start;
@@ -29,63 +51,115 @@ record JsonLines<T>(List<Row<T>> rows, List<BulkReport.RefusedLine> refused) {
                 blank &= body[end] == ' ' || body[end] == '\t' || body[end] == '\r';
             }
             if (!blank) {
-                parsed.read(line, body, start, end, reader);
+                parsed.note(line, start);
             }
             start = end + 1;
         }
         return parsed;
     }
 
-    private void read(int line, byte[] body, int start, int end, Function<Fields, T> reader) {
-        if (rows.size() + refused.size() == MAX_ROWS) {
+    private void note(int line, int start) {
+        if (starts.size() == MAX_ROWS) {
             throw new Refusal(Refusal.Code.TOO_LARGE, "body", "body must hold at most " + MAX_ROWS + " rows");
         }
-        String id = null;
-        try {
-            Fields fields = Fields.parse(body, start, end);
-            id = fields.id("id");
-            rows.add(new Row<>(line, id, reader.apply(fields)));
-        } catch (Refusal refusal) {
-            refuse(line, id, refusal);
-        }
+        starts.add(start);
+        lines.add(line);
     }
 
-    private void refuse(int line, @Nullable String id, Refusal why) {
-        refused.add(new BulkReport.RefusedLine(line, id, why.parameter(), String.valueOf(why.getMessage())));
-    }
-
-    /** Hands the rows to {@code write} in batches, one after another, and reports on every line. Call it once. */
-    BulkReport writeTo(Request request, Function<List<T>, CompletableFuture<Registry.BulkResult>> write) {
-        // Rows with one id stay together and in order, so that the registry sees when they contradict each other.
-        if (rows.size() > Registry.MAX_BATCH) {
-            rows.sort(Comparator.comparing(Row::id));
-        }
-        int created = 0;
-        int updated = 0;
-        int unchanged = 0;
-        for (int from = 0; from < rows.size(); ) {
-            List<Row<T>> batch = rows.subList(from, endOfBatch(from));
-            Registry.BulkResult result = request.write(
-                    () -> write.apply(batch.stream().map(Row::value).toList()));
-            created += result.created();
-            updated += result.updated();
-            unchanged += result.unchanged();
-            for (Registry.RefusedRow turnedDown : result.refused()) {
-                Row<T> row = batch.get(turnedDown.index());
-                refuse(row.line(), row.id(), turnedDown.refusal());
+    /** The first line that cannot be read, if there is one. */
+    List<BulkReport.RefusedLine> refused() {
+        for (int row = 0; row < starts.size(); row++) {
+            try {
+                read(row);
+            } catch (Refusal why) {
+                return List.of(refusedLine(row, why.parameter(), String.valueOf(why.getMessage())));
             }
-            from += batch.size();
         }
-        refused.sort(Comparator.comparingInt(BulkReport.RefusedLine::line));
-        return new BulkReport(created, updated, unchanged, refused);
+        return List.of();
     }
 
-    private int endOfBatch(int from) {
-        int full = Math.min(from + Registry.MAX_BATCH, rows.size());
+    /** All of them at once, for a small body in which none is {@link #refused}. */
+    List<Row<T>> rows() {
+        return IntStream.range(0, starts.size()).mapToObj(this::read).toList();
+    }
+
+    private Row<T> read(int row) {
+        Fields fields = fieldsOf(row);
+        return new Row<>(lines.getInt(row), fields.id("id"), reader.apply(fields));
+    }
+
+    private Fields fieldsOf(int row) {
+        int start = starts.getInt(row);
+        int end = endOf(row);
+        Refusal.require(end - start <= MAX_LINE_BYTES, "body", "must hold one object a line, of at most 256 KiB");
+        return Fields.parse(body, start, end);
+    }
+
+    private int endOf(int row) {
+        int end = starts.getInt(row);
+        while (end < body.length && body[end] != '\n') {
+            end++;
+        }
+        return end;
+    }
+
+    private @Nullable String idOf(int row) {
+        try {
+            return fieldsOf(row).id("id");
+        } catch (Refusal _) {
+            return null;
+        }
+    }
+
+    private BulkReport.RefusedLine refusedLine(int row, @Nullable String parameter, String detail) {
+        return new BulkReport.RefusedLine(lines.getInt(row), idOf(row), parameter, detail);
+    }
+
+    /** Hands the rows to {@code write} in batches, one after another, and reports on every line. */
+    Reply writeTo(Request request, Function<List<T>, CompletableFuture<Registry.BulkResult>> write) {
+        BulkOutcome outcome = new BulkOutcome(starts.size(), this::refusedLine);
+        long[] order = order();
+        for (int from = 0; from < order.length; ) {
+            int to = endOfBatch(order, from);
+            IntArrayList rows = new IntArrayList();
+            List<T> batch = new ArrayList<>();
+            for (; from < to; from++) {
+                int row = (int) order[from];
+                try {
+                    batch.add(read(row).value());
+                    rows.add(row);
+                } catch (Refusal why) {
+                    outcome.refuse(row, why);
+                }
+            }
+            if (!batch.isEmpty()) {
+                outcome.add(request.write(() -> write.apply(batch)), rows::getInt);
+            }
+        }
+        return outcome.reply(body.length + 4L * Integer.BYTES * starts.size());
+    }
+
+    /**
+     * Each row's number, under the hash of its id if there are several batches. So rows with one id stay together and in
+     * order, and the registry sees when they contradict each other.
+     */
+    private long[] order() {
+        boolean several = starts.size() > Registry.MAX_BATCH || body.length > MAX_BATCH_BYTES;
+        long[] order = new long[starts.size()];
+        Arrays.setAll(order, row -> (several ? (long) Objects.hashCode(idOf(row)) << 32 : 0) | row);
+        Arrays.sort(order);
+        return order;
+    }
+
+    private int endOfBatch(long[] order, int from) {
+        int full = from;
+        for (long bytes = 0;
+                full < order.length && full - from < Registry.MAX_BATCH && bytes < MAX_BATCH_BYTES;
+                full++) {
+            bytes += endOf((int) order[full]) - starts.getInt((int) order[full]);
+        }
         int end = full;
-        while (end > from
-                && end < rows.size()
-                && rows.get(end).id().equals(rows.get(end - 1).id())) {
+        while (end > from && end < order.length && order[end] >> 32 == order[end - 1] >> 32) {
             end--;
         }
         return end > from ? end : full;
