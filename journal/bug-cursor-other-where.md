@@ -8,6 +8,6 @@
 
 **Test.** `CursorWithAnotherFilterTest` fails without the fix.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check read the change, and found nothing.
 
 **Cost.** A filtered listing that spans the upgrade must start again.

@@ -12,6 +12,6 @@ connections a minute, and counts the rest. That hang-up is not logged.
 **Test.** `HttpFrontTest` holds the loop while clients come, and `LimitsTest` hangs up 6,000 times; both failed without the fix, the second by a race.
 `WarningsTest` is a unit test; 6,000 gateways were not run again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check read the change, and found nothing.
 
 **Cost.** Past 20 a minute an address is not named in the log; `status` still names silent gateways.

@@ -8,6 +8,6 @@
 
 **Test.** `PinsOfOtherAppsTest`; both cases fail without the fix. The script passes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check read the change, and found nothing.
 
 **Cost.** Apps no longer share a copy of the same pins. Requests without a key are one app, and can still push out each other's.

@@ -11,6 +11,7 @@ that it visited, not those that it kept.
 **Test.** `TopWithHugeRadiusTest` fails without the cut. The reproduction asserted on real time; it now counts visits, and allows none more than the
 whole Earth takes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check tried the antipode with the largest limit, the pole with the least radius, and no area. Each took under
+0.1 s.
 
 **Cost.** None.

@@ -8,8 +8,8 @@ loops, so more cores meant smaller queries.
 **Fix.** All loops share [one budget](request-memory.md). A round drops the rows that can no longer make the page as parts arrive, asks only as many
 shards at once as half of its share could hold, and gives back what an earlier look held.
 
-**Test.** `WideSearchOnAnIdleServerTest` fails without the fix.
+**Test.** `WideSearchOnAnIdleServerTest` fails without the fix, and the script passes. `SmallHeapListingTest` leaves a search room for four pages.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check read the change, and found nothing.
 
 **Cost.** On a small heap, a large page over many shards takes several round trips.

@@ -10,6 +10,6 @@ refused, and the connection closed, since nobody knows where that body ends.
 
 **Test.** `LimitsTest`, whose cases for the weight and the heads fail without the fix, and `HttpFrontTest`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check sent writes with ten odd headers, and bad lengths over HTTP/2. Each reply agreed with what was done.
 
 **Cost.** None.

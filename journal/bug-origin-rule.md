@@ -10,7 +10,7 @@ believed under any name.
 
 **Test.** `OriginsTest`; six cases fail without the fix. They use the headers that browsers send, and no browser.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check read the change, and found nothing.
 
 **Cost.** Over plain HTTP beyond loopback, a link to the API needs a key, since a hidden frame looks the same, and the map needs `--allow-origin`
 under another name than a server's `--url`. A browser is known by its `User-Agent`, which Firefox lets a page under a rebound name replace. Checking

@@ -10,6 +10,6 @@
 **Test.** `TopWithStrictRejectionTest` fails without the fix. `BruteForceTest` draws every parameter of all three modes from a seed. Its scan reads
 the replica that answers: a first version read another, and differed from it by one sensor near a threshold.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check tried extreme areas with `reject_below=0.9`, and other seeds. It held.
 
 **Cost.** None.

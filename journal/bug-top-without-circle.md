@@ -10,6 +10,6 @@ studies only the likeliest.
 
 **Test.** `TopWithoutCircleTest` and `BruteForceTest`; both fail without the fix.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check ran `BruteForceTest` on other seeds. It held.
 
 **Cost.** Such a search sorts its whole scope, as one of a circle does.

@@ -10,7 +10,8 @@ until which they hold, through a relay and up to the socket, and past it those m
 
 **Test.** `WaitingCountTest` and `CountedVerifiedTest` fail without the fix. `HeldTailTest` holds a count in flow control.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check ran `BruteForceTest` on other seeds. A first page's totals took a listed verified match from the
+predicted, though it had been counted as unchecked. That is fixed.
 
 **Cost.** Each wait asks every shard again. Totals give up a verified match about a second early, and an answer that is held up for a second counts
 only the verified that it lists. One new field between servers.

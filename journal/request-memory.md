@@ -5,7 +5,7 @@ Heads, bodies, rows and replies each had a limit of their own, mostly a count, a
 
 | Question | Chosen | Why not the other |
 |---|---|---|
-| Fixed parts, or shares of what is left | Shares: 2, 4, 5, 6 and 7 eighths | With a fixed part for each of N apps, an idle server refuses one large search |
+| Fixed parts, or shares of what is left | Shares: 1, 2, 4, 5, 6 and 7 eighths | With a fixed part for each of N apps, an idle server refuses one large search |
 | One budget, or one for each loop | One | At 16 cores and 737 MB, a loop's part held less than one first page |
 | When it is spent: cut the oldest, or refuse the newest | Refuse, and cut only what has stood for a second | Under a steady overload the oldest reply is the one being sent, and none would end |
 | A body: charge as it comes, or by its head | By its head | Three loads of 63 MB would each fail half way |
@@ -15,7 +15,7 @@ Heads, bodies, rows and replies each had a limit of their own, mostly a count, a
 ## What went wrong
 
 - A connection's buffers first shared its app's limit, so an app with too many requests lost the whole connection. They now have an eighth more.
-- A new connection is a stranger's until its first request is judged, which is after it has moved to another loop. While strangers were short,
-  that reset apps with long cookies. It is now judged after the move. A head of over 2 kB that comes in several reads can still be reset then.
+- A new connection's unfinished head was first charged with strangers' requests, and refused when they were short. A flood of such heads then reset apps
+  with long cookies, and `/metrics` got 429. Newcomers now have a share of their own, in which the oldest gives way.
 
 Sizes are estimates: 150 bytes for a header or parameter, 2 kB for a request, and six times a body for the work on it, up to 32 MB.

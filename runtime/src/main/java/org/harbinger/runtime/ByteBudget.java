@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ByteBudget {
     /** How much of what the others leave a caller may hold, once a charge has grown. */
     public enum Share {
+        /** Of connections that have yet to say whose they are. */
+        NEWCOMER(1),
         /** Of those who have shown no right to anything. */
         STRANGER(2),
         LARGE(4),

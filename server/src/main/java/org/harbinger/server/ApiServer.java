@@ -60,9 +60,10 @@ public final class ApiServer implements AutoCloseable {
         Gatekeeper gatekeeper = new Gatekeeper(node::topology, standIn, origins);
         operators = new OperatorRequests(clock, host.queryLoops(), node, gatekeeper);
         routes.replaceAll(operators::guard);
-        front = new HttpFront(host, routes, gatekeeper, metrics);
+        front = new HttpFront(host, node::queueOf, routes, gatekeeper, metrics);
 
         metrics.gauge("http.connections", "Open connections from clients", front::connections);
+        metrics.gauge("http.held.bytes", "Memory held by requests and replies under way", front::heldBytes);
         metrics.gauge("loop.lag.seconds", "How far behind the slowest event loop is", () -> front.lagNanos() / 1e9);
         metrics.showQuality(node.quality());
         metrics.countContacts(node.audit());

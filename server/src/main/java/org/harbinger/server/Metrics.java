@@ -91,7 +91,7 @@ final class Metrics implements HttpFront.Observer {
     }
 
     /** One runs at a time, and serves all who asked before it began, so no number of callers takes more than a core. */
-    private SharedBody scrape() {
+    SharedBody scrape() {
         long begunBefore = scrapesBegun.get();
         synchronized (scrapesBegun) {
             if (lastScrape == null || scrapesBegun.get() == begunBefore) {

@@ -37,6 +37,7 @@ import org.harbinger.index.search.wire.DemandNews;
 import org.harbinger.index.search.wire.ReadsReply;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.time.ServerClock;
+import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 
@@ -90,8 +91,8 @@ public final class Shards {
         return relay.search(query, app, loop);
     }
 
-    public boolean turnsAway(String app, Loop loop) {
-        return relay.turnsAway(app, loop);
+    public FairQueue queueOf(Loop loop) {
+        return relay.queueOf(loop);
     }
 
     /** What is wrong in the field, by each shard that this server leads. */

@@ -82,7 +82,7 @@ abstract class Exchange {
     /** Making or sending the reply has thrown. */
     abstract void broke(RuntimeException cause);
 
-    /** Gives up on the client, which finishes this. */
+    /** Gives up on the client. */
     abstract void cut();
 
     /** Gives the refusal of a request that is not let in. */

@@ -5,11 +5,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import java.util.LinkedHashSet;
 import org.harbinger.runtime.ByteBudget;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Charges its last caller for what a connection holds beside its {@link Exchange}s: a head that has yet to end, requests
  * that came ahead of their turn, and unsent bytes of no reply under way. It resets the connection if there is no room.
+ * Until a connection has a caller it is a <em>newcomer</em>, and may be anyone's: so for those the oldest gives way.
  * Confined to the connection's loop.
  */
 final class Footprint extends ChannelInboundHandlerAdapter {
@@ -21,8 +24,10 @@ final class Footprint extends ChannelInboundHandlerAdapter {
 
     private static final int MOST_HEAD_BYTES = Heads.MAX_LINE_BYTES + Heads.MAX_HEADER_BYTES;
 
-    private String caller = HttpFront.STRANGER;
-    private ByteBudget.Charge charge;
+    private final Channel channel;
+    private final Newcomers newcomers;
+    private @Nullable String caller;
+    private volatile ByteBudget.Charge charge;
 
     private int lastReadBytes;
     /** No fewer than have been read since a request was last taken in, up to the size of a head. */
@@ -32,21 +37,47 @@ final class Footprint extends ChannelInboundHandlerAdapter {
 
     private int pendingHeaders;
     private long exchangeBytes;
-    private boolean moving;
 
-    Footprint(ByteBudget budget) {
-        this.charge = budget.open(caller, ByteBudget.Share.STRANGER);
+    /** The newcomers of one front that are charged anything, the oldest first. Thread-safe. */
+    static final class Newcomers {
+        private final LinkedHashSet<Footprint> charged = new LinkedHashSet<>();
+
+        private synchronized void charge(Footprint footprint, long more) {
+            if (!footprint.channel.isOpen()) {
+                return;
+            }
+            charged.add(footprint);
+            while (!footprint.charge.add(more) && charged.contains(footprint)) {
+                Footprint oldest = charged.removeFirst();
+                oldest.charge.close();
+                oldest.channel.eventLoop().execute(() -> Transfer.cut(oldest.channel));
+            }
+        }
+
+        private synchronized void forget(Footprint footprint) {
+            charged.remove(footprint);
+        }
+    }
+
+    Footprint(Channel channel, ByteBudget budget, Newcomers newcomers) {
+        this.channel = channel;
+        this.newcomers = newcomers;
+        this.charge = budget.open("(newcomer)", ByteBudget.Share.NEWCOMER);
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        context.channel().closeFuture().addListener(_ -> charge.close());
+        channel.closeFuture().addListener(_ -> {
+            newcomers.forget(this);
+            charge.close();
+        });
     }
 
     void usedBy(String lastCaller, ByteBudget.Share share) {
-        if (!lastCaller.equals(caller) && !lastCaller.equals(HttpFront.STRANGER)) {
+        if (!lastCaller.equals(caller)) {
+            newcomers.forget(this);
             caller = lastCaller;
-            charge = charge.movedTo(caller, share);
+            charge = charge.movedTo(lastCaller, share);
         }
     }
 
@@ -77,24 +108,9 @@ final class Footprint extends ChannelInboundHandlerAdapter {
     public void channelReadComplete(ChannelHandlerContext context) {
         context.fireChannelReadComplete();
         long more = chargeableBytes(context) - charge.bytes();
-        if (moving) {
-            charge.force(more);
+        if (caller == null && more > 0) {
+            newcomers.charge(this, more);
         } else if (!charge.add(more)) {
-            Transfer.cut(context.channel());
-        }
-    }
-
-    /** A connection moves to another loop before its first request is judged, so until then it is not refused. */
-    void beginMoving() {
-        moving = true;
-    }
-
-    /** Call it once the requests that came with it have been taken. */
-    void endMoving(Channel channel) {
-        moving = false;
-        long bytes = charge.bytes();
-        charge.force(-bytes);
-        if (!charge.add(bytes)) {
             Transfer.cut(channel);
         }
     }

@@ -75,6 +75,11 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
     }
 
     private void take(ChannelHandlerContext context, HttpObject part) {
+        if (!context.channel().isOpen()) {
+            // The decoder gives what it has left after a close, and nothing would finish an exchange begun then.
+            ReferenceCountUtil.release(part);
+            return;
+        }
         if (lane.equals(front.reserve()) && part instanceof HttpRequest head && !front.mayUseReserve(head)) {
             early.addFirst(part);
             moveToQueryLoop(context);

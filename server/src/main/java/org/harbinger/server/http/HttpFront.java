@@ -96,6 +96,7 @@ public final class HttpFront implements AutoCloseable {
 
     private final Dispatcher dispatcher = new Dispatcher();
     private final ByteBudget budget;
+    private final Footprint.Newcomers newcomers = new Footprint.Newcomers();
 
     private volatile boolean draining;
 
@@ -164,7 +165,7 @@ public final class HttpFront implements AutoCloseable {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
         }
-        channel.pipeline().addLast(new Footprint(budget), new Versions(this));
+        channel.pipeline().addLast(new Footprint(channel, budget, newcomers), new Versions(this));
     }
 
     HttpLane reserve() {
@@ -187,8 +188,6 @@ public final class HttpFront implements AutoCloseable {
     /** Stops reading from a connection with no reply under way, moves it, and calls {@code arrived} on its new loop. */
     void leaveReserve(Channel channel, Consumer<HttpLane> arrived) {
         EventLoop loop = host.eventLoops().next();
-        Footprint footprint = channel.pipeline().get(Footprint.class);
-        footprint.beginMoving();
         // A client that has hung up its own side meanwhile still gets the replies that need no waiting.
         channel.config().setAutoRead(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.deregister()
@@ -196,7 +195,6 @@ public final class HttpFront implements AutoCloseable {
                     if (registered.isSuccess()) {
                         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
                         arrived.accept(Objects.requireNonNull(lanes.get(host.loopOf(loop))));
-                        footprint.endMoving(channel);
                         if (((DuplexChannel) channel).isInputShutdown()) {
                             Transfer.drop(channel);
                         }

@@ -60,7 +60,7 @@ final class HttpLane {
     void leftUncharged(Exchange exchange) {
         uncharged.add(exchange);
         if (uncharged.size() > MAX_UNCHARGED_EXCHANGES) {
-            uncharged.removeFirst().cut();
+            end(uncharged.removeFirst());
         }
     }
 
@@ -73,7 +73,12 @@ final class HttpLane {
         exchanges.stream()
                 .filter(exchange -> exchange.isOverdue(nowNanos))
                 .toList()
-                .forEach(Exchange::cut);
+                .forEach(HttpLane::end);
+    }
+
+    private static void end(Exchange exchange) {
+        exchange.cut();
+        exchange.finish();
     }
 
     /** How late the loop's last timer was. Any thread may ask. */

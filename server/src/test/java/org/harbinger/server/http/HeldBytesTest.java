@@ -136,8 +136,29 @@ class HeldBytesTest {
             send("GET /" + "a".repeat(30_000));
         }
 
-        await(() -> front.connections() < 100);
         assertOthersAreServed();
+        await(() -> front.connections() < 50);
+        Socket late = send("GET /small HTTP/1.1\r\nX-Api-Key: app\r\nCookie: " + "c".repeat(7_000));
+        assertThat(statusOf(send("GET /healthz HTTP/1.1\r\n\r\n"))).isEqualTo("200");
+        late.getOutputStream().write("\r\n\r\n".getBytes(ISO_8859_1));
+
+        assertThat(statusOf(late)).isEqualTo("200");
+        assertOthersAreServed();
+    }
+
+    /** It times out before a deadline would end their exchanges. */
+    @Test
+    @Timeout(50)
+    void clientsThatHangUpAnywhereInARequestLeaveNothingCharged() throws IOException {
+        String request = "GET /small HTTP/1.1\r\nHost: a\r\nAccept: */*\r\n\r\n";
+        for (int length = 0; length <= 2 * request.length(); length++) {
+            try (Socket socket = send(request.repeat(2).substring(0, length))) {
+                socket.shutdownOutput();
+                socket.getInputStream().readAllBytes();
+            }
+        }
+
+        await(() -> front.heldBytes() == 0);
     }
 
     @Test
