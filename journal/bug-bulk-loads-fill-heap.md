@@ -7,6 +7,9 @@
 **Fix.** A body is read into one array, and charged to [the budget](request-memory.md) from its head, with an allowance for the work on it. Rows are
 parsed a batch at a time. Each reason for a refusal is kept once, and the report is written as it is read. A line may have 256 KiB.
 
+**What failed first.** `import` and `restore` keep four batches under way, and took a 429 as final. With long rows, four no longer fit in a small heap. They now send a
+refused batch again, alone, which `PipelineTest` holds.
+
 **Test.** `HeldBytesTest` fails with the budget out. `LimitsTest` sends four of the largest loads to a server with 512 MB, and reads 500,000 refusals.
 Both scripts pass at 512 MB.
 
