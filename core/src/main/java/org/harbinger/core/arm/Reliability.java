@@ -1,5 +1,6 @@
 package org.harbinger.core.arm;
 
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import org.harbinger.core.search.ShardSearch;
@@ -36,6 +37,12 @@ final class Reliability {
     private final Recalibration afterAReport = new Recalibration();
     private final Recalibration inAPeriod = new Recalibration();
     private final PriorityQueue<Look> looks = new PriorityQueue<>(Comparator.comparingLong(Look::atMillis));
+    /**
+     * The slots that have a look in that queue. Any other, such as one whose arm came in a snapshot, would show its
+     * crossings and none of its silences.
+     */
+    private final BitSet followed = new BitSet();
+
     /** Of the last few reports: the share that rose over an edge, less the share that fell under one. */
     private volatile float rising;
 
@@ -93,7 +100,9 @@ final class Reliability {
 
     void follow(int slot) {
         HeldArm arm = arms.get(slot);
+        followed.clear(slot);
         if (arm != null && isTestable(arm)) {
+            followed.set(slot);
             looks.add(new Look(slot, arm.wordMillis(), 0, arm.mutedUntilMillis()));
         }
     }
@@ -109,7 +118,7 @@ final class Reliability {
             float before = rising;
             rising = before + ((float) went - before) / TREND_REPORTS;
         }
-        if (!isTestable(arm)) {
+        if (!isTestable(arm) || !followed.get(slot)) {
             return;
         }
         long sinceMillis = Math.max(0, atMillis - PROMPT_MILLIS - arm.mutedUntilMillis());
@@ -126,10 +135,15 @@ final class Reliability {
         while (!looks.isEmpty() && looks.element().atMillis() + PROMPT_MILLIS < nowMillis) {
             Look look = looks.remove();
             HeldArm arm = arms.get(look.slot());
-            if (arm != null && arm.wordMillis() == look.wordMillis() && isTestable(arm)) {
+            if (arm == null || arm.wordMillis() != look.wordMillis()) {
+                continue;
+            }
+            followed.clear(look.slot());
+            if (isTestable(arm)) {
                 learn(look.slot(), arm, look.number(), look.atMillis(), 0);
                 long next = Math.max(1, 2 * look.number());
                 if (hasLooks(arm) && lookMillis(arm, next) < arm.wordMillis() + ArmedOdds.LONGEST_LIFE_MILLIS) {
+                    followed.set(look.slot());
                     looks.add(new Look(look.slot(), look.wordMillis(), next, lookMillis(arm, next)));
                 }
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.ShardSearch;
@@ -101,6 +102,58 @@ class ArmedOddsTest implements ShardSearch.Odds {
         assertThat(chance(Range.atMost(4), fell.wordMillis() + 63_000)).isCloseTo(0.9f, within(0.05f));
     }
 
+    /** A replica that has just been copied holds 2,000 arms, of which one in twenty reports at its next look. */
+    @Test
+    void armsThatCameInASnapshotDoNotTeachThatEveryLookFindsACrossing() {
+        Terms slow = new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 64_000, 0);
+        HeldArm arm = HeldArm.confirmed(slow, 1, 7, 0, null);
+        IntStream.range(0, 2_000).forEach(slot -> arms.set(slot, arm));
+        long lookMillis = arm.mutedUntilMillis() + 16 * 64_000;
+        float before = chance(Range.atLeast(5), lookMillis);
+
+        for (int slot = 1; slot <= 100; slot++) {
+            odds.test(slot, 2, lookMillis + 500, true);
+        }
+
+        assertThat(1 - chance(Range.atLeast(5), lookMillis)).isLessThan(2 * (1 - before));
+    }
+
+    /** Whatever state the arm is in, no range is less likely than a part of it. */
+    @Test
+    void chancesOfNestedRangesAgree() {
+        ShardSearch.Odds spread = new ArmedOddsTest() {
+            @Override
+            public void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
+                double chance = IntStream.rangeClosed(0, 30)
+                        .filter(range::contains)
+                        .mapToDouble(bikes -> Math.pow(0.25, Math.abs(bikes - 7)) * 0.6)
+                        .sum();
+                Arrays.fill(out, from, to, (float) Math.clamp(chance, 1e-4, 1 - 1e-4));
+            }
+        };
+        ArmedOdds armed = new ArmedOdds(Kind.BIKE_DOCK, arms, spread);
+        HeldArm two = HeldArm.confirmed(new Terms(List.of(4.5, 9.5), 63, GAP_MILLIS, 3, 64_000, 2), 1, 7, 0, null);
+        List<Range> ranges = IntStream.of(-5, 2, 5, 6, 7, 9, 10, 12, 2_000)
+                .boxed()
+                .flatMap(min -> IntStream.of(-1, 3, 4, 6, 7, 9, 11, 5_000)
+                        .filter(max -> max >= min)
+                        .mapToObj(max -> new Range(min, max)))
+                .toList();
+        for (HeldArm arm : List.of(
+                ARM, two, two.heard(HOUR_MILLIS, true), two.rushed(HOUR_MILLIS), two.unheard(HOUR_MILLIS / 2))) {
+            arms.set(0, arm);
+            for (Range whole : ranges) {
+                for (Range part : ranges) {
+                    if (whole.min() <= part.min() && part.max() <= whole.max()) {
+                        assertThat(chance(armed, whole, HOUR_MILLIS))
+                                .as("%s beside %s under %s", whole, part, arm)
+                                .isGreaterThanOrEqualTo(chance(armed, part, HOUR_MILLIS) - 0.001f);
+                    }
+                }
+            }
+        }
+    }
+
     @Test
     void aLastWordLastsNoLongerThanTheKindAllows() {
         arms.set(0, ARM);
@@ -110,6 +163,10 @@ class ArmedOddsTest implements ShardSearch.Odds {
     }
 
     private float chance(Range range, long atMillis) {
+        return chance(odds, range, atMillis);
+    }
+
+    private static float chance(ArmedOdds odds, Range range, long atMillis) {
         float[] chance = new float[1];
         odds.probabilities(new int[] {0}, 0, 1, range, atMillis, chance);
         return chance[0];
