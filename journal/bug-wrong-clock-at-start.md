@@ -1,0 +1,14 @@
+# A clock that was wrong from the start was believed
+
+**How it showed.** A server that started four hours behind gave a reading of four hours the age 30 s. After a clock that was ahead, stored samples were ignored until that date.
+
+**Cause.** Other servers were asked only after a leap. And a stored sample had to be newer than the last reading, however that was dated.
+
+**Fix.** `Agreement` asks up to four others at the start and after each step, and goes by the middle time until most agree; of two it takes the later. The server
+logs a warning. Servers tell only their own time, so a wrong one cannot keep itself alive. An answer replaces a reading that is dated after its charge.
+
+A lone server, or a majority with one wrong time, cannot tell. The first answer from another server can take 0.2 s.
+
+**Test.** `WrongClockAtStartTest` fails without the fix.
+
+**Cost.** A few calls at each start, and four every 2 s while clocks differ.
