@@ -1,7 +1,5 @@
 package org.harbinger.core.advice;
 
-import com.google.protobuf.MessageOrBuilder;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,20 +31,6 @@ public final class Advice {
     public static void requireFinite(double number) {
         if (!Double.isFinite(number)) {
             throw new ArithmeticException("a sum is " + number);
-        }
-    }
-
-    /** Checks every number in a message, at any depth. */
-    public static void requireFinite(MessageOrBuilder message) {
-        message.getAllFields().values().forEach(Advice::requireFiniteField);
-    }
-
-    private static void requireFiniteField(Object field) {
-        switch (field) {
-            case Number number -> requireFinite(number.doubleValue());
-            case MessageOrBuilder message -> requireFinite(message);
-            case List<?> list -> list.forEach(Advice::requireFiniteField);
-            default -> {}
         }
     }
 }

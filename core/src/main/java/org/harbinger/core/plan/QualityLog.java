@@ -1,6 +1,7 @@
 package org.harbinger.core.plan;
 
 import java.util.ArrayDeque;
+import org.harbinger.core.advice.Advice;
 import org.harbinger.core.plan.wire.QualityHistory;
 import org.harbinger.core.plan.wire.ShardQuality;
 
@@ -69,6 +70,7 @@ final class QualityLog {
         hours.clear();
         history.getHoursList().forEach(sums -> hours.add(Tally.of(sums)));
         hour = Tally.of(history.getHour());
+        Advice.requireFinite(history.getHourS());
         hourSeconds = history.getHourS();
         recent = Tally.of(history.getRecent());
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.harbinger.core.advice.Advice;
 import org.harbinger.core.plan.wire.AppDebts;
 import org.harbinger.core.plan.wire.Debts;
 import org.harbinger.core.table.SensorTable;
@@ -145,6 +146,7 @@ final class Rations {
     }
 
     void adopt(Debts debts) {
+        debts.getAppsList().forEach(app -> app.getOwedReadsList().forEach(Advice::requireFinite));
         wards = Wards.of(debts.getFirstCellsList());
         changesWhenDrawn = 0;
         owedReads.clear();

@@ -1,6 +1,8 @@
 package org.harbinger.core.plan;
 
 import java.util.Arrays;
+import java.util.List;
+import org.harbinger.core.advice.Advice;
 import org.harbinger.core.plan.wire.Sums;
 
 /** Sums over some answers, beside what a poller would have made of them. A whole answer weighs 1. Not thread-safe. */
@@ -103,7 +105,18 @@ final class Tally {
         return sums;
     }
 
+    /** As the floats in which it is stored. */
+    Tally requireFinite() {
+        for (double[] sums : List.of(figures, tests, surplus, ages)) {
+            for (double sum : sums) {
+                Advice.requireFinite((float) sum);
+            }
+        }
+        return this;
+    }
+
     Sums toMessage() {
+        requireFinite();
         Sums.Builder sums = toFigures();
         Arrays.stream(tests).forEach(sum -> sums.addTests((float) sum));
         Arrays.stream(surplus).forEach(sum -> sums.addSurplus((float) sum));
@@ -117,6 +130,6 @@ final class Tally {
         Arrays.setAll(tally.tests, i -> i < sums.getTestsCount() ? sums.getTests(i) : 0);
         Arrays.setAll(tally.surplus, i -> i < sums.getSurplusCount() ? sums.getSurplus(i) : 0);
         Arrays.setAll(tally.ages, i -> i < sums.getAgesCount() ? sums.getAges(i) : 0);
-        return tally;
+        return tally.requireFinite();
     }
 }
