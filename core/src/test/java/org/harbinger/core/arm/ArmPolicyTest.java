@@ -10,6 +10,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.core.plan.SensorDemand;
 import org.harbinger.core.table.SensorTable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArmPolicyTest {
     private static final ArmPolicy.Setting SETTING = new ArmPolicy.Setting(0.02, 3_600_000, 121, 50);
@@ -77,6 +78,26 @@ class ArmPolicyTest {
 
         assertThat(choose(Kind.BIKE_DOCK, 4, new Asked(1, ranges)).leap()).isEqualTo(2);
         assertThat(choose(Kind.PARKING_BAY, 1, new Asked(1, ranges)).leap()).isZero();
+    }
+
+    /** As many as a gateway of the stand-in city has of armed docks and monitors, when half of them report. */
+    @Test
+    @ExpectedToFail("Nothing bounds how many of a gateway's sensors may leap at once")
+    void sensorsThatLeapTogetherDoNotSwampTheirGateway() {
+        SensorTable table = new SensorTable(625);
+        for (int n = 0; n < 625; n++) {
+            table.add(Sensor.of("s" + n, "bike-dock", "g", 1, 1).withReports(true), 1);
+            table.setReading(n, 7, 1, 0, 0);
+        }
+        Asked demand = new Asked(0.1f, List.of(Range.atLeast(1), Range.atLeast(5)));
+        ArmPolicy policy = new ArmPolicy(Kind.BIKE_DOCK, table, demand, _ -> demand.stakes());
+
+        double ifAllLeapPerSecond = IntStream.range(0, table.slots())
+                .mapToObj(slot -> policy.choose(slot, null, SETTING, 0))
+                .mapToDouble(terms -> 1000.0 / (terms.leap() > 0 ? Terms.LEAP_MILLIS : terms.periodMillis()))
+                .sum();
+
+        assertThat(ifAllLeapPerSecond).isLessThan(0.8 * SETTING.gatewayPerSecond());
     }
 
     private static Terms choose(Kind kind, double value, Asked demand) {
