@@ -1,0 +1,24 @@
+# Stated chances were off for cold stores and falling rivers (partly fixed)
+
+**How it showed.** Soon after a reading, cold stores crossed an edge far oftener than stated: 0.35 stated, 0.63 seen. Unsure forecasts of falling rivers were 0.12 to 0.23 too high.
+
+**Cause.** Up to its first knot, at two minutes, a curve blends from the reading to that knot. That is right for a value that jumps. One that wanders or ramps crosses a near
+edge far sooner. The calibrator cannot mend it, since it pools both sides of the reading, and splitting them would make ranges disagree.
+
+**Fix.** `Onset` mixes three distributions for those minutes (jumps, wanders, ramps), by weights that each replica learns from early readings. Nothing stored changes.
+Calibration error of 4,000 cold stores over eight hours, with quick training, where the gate is 0.03:
+
+| Seed | 12 | 21 | 22 | 23 | 24 |
+|---|--:|--:|--:|--:|--:|
+| Before | 0.034 | 0.043 | 0.028 | 0.041 | 0.026 |
+| After | 0.004 | 0.012 | 0.011 | 0.009 | 0.009 |
+
+The first three had a slower rate of learning. The last two were run only once, on the final code.
+
+**Still open.** The network still learns from early readings as if values jumped, so on a noiseless ramp that is read every minute or two it states 0.55 where 0.70
+is seen (0.29 and 0.58 before). Mending that changes what replicas learn, and kinds' trained models. In small river storms, which pass the gate, forecasts on readings
+of 20 to 120 s lag a fall by 0.09 to 0.16, and older ones by under 0.08. Looking 8 s ahead, and correcting young forecasts in full, did not help. `harbinger quality` is unchanged.
+
+**Test.** `OnsetTest`: one case, whose ratio was 0.51 without the fix, passes, and the other is expected to fail. No test shows the rivers' lag.
+
+**Cost.** An unsure continuous forecast is made up to eight times in its first two minutes, with three curves each time.
