@@ -13,4 +13,6 @@ is applied alike whether or not they fail. `harbinger_advice_resets_total` count
 **Test.** `FirstAnswerOutOfServiceTest` and `FirstReadingAfterOutOfServiceTest`, which fail without the fix. `SpoiltAdviceTest` gives a planner spoilt
 snapshots, samples and messages. No test forces a reset of the calibrations.
 
+**Attack.** An independent check judged about 150,000 sure labels on 12 seeds, with devices that answered at random, moves, splits and restarts. It found nothing.
+
 **Cost.** A reset loses the demand, the prices and the last day of `harbinger quality`.

@@ -8,4 +8,6 @@
 
 **Test.** `LaterPageLabelsTest` fails without the fix. `ShardSearchTest` expected a frozen sensor to be predicted, and no longer does.
 
+**Attack.** An independent check judged about 150,000 sure labels on 12 seeds, with devices that answered at random, moves, splits and restarts. It found nothing.
+
 **Cost.** A sensor that moves or changes its attributes is unchecked in the rest of that listing.

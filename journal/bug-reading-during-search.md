@@ -9,4 +9,6 @@ publishes a reading's time after dropping the cached forecast, and `ArmedOdds` i
 
 **Test.** `ReadingDuringSearchTest` fails without the fix.
 
+**Attack.** An independent check read the fix, and found nothing. It ran no test of it.
+
 **Cost.** Eight bytes and two reads for each sensor in a scope.

@@ -8,4 +8,7 @@
 
 **Test.** `ShortMaxAgeTest` and `ShortMaxAgeRejectionTest` fail without the fix.
 
+**Attack.** An independent check judged about 150,000 sure labels on 12 seeds, with devices that answered at random, moves, splits and restarts. It found nothing, but saw in the code
+that a verified row still lasted 5 s. It now ends at the limit.
+
 **Cost.** A sensor rests for 6 s after a read, so such a search often finds it unchecked.

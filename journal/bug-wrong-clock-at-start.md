@@ -11,4 +11,6 @@ A lone server, or a majority with one wrong time, cannot tell. The first answer 
 
 **Test.** `WrongClockAtStartTest` fails without the fix.
 
+**Attack.** An independent check read the fix, and found nothing. It ran no test of it.
+
 **Cost.** A few calls at each start, and four every 2 s while clocks differ.
