@@ -17,6 +17,8 @@ The cancel may never be confirmed, as when the old gateway is dead. For a budget
 
 An arm is abandoned after three failed cancels, or once its gateway has been deleted for five minutes. A gateway that is only cut off may still acknowledge reports, so the split stays.
 
+**What failed first.** Meanwhile the new gateway's reads were plain. A burn then found a report numbered below such a read, from a device that holds a single arm. Those reads now carry a cancel too, though its confirmation counts for nothing.
+
 **Test.** `GatewayChangeBudgetTest`, which fails without the fix, and `FormerGatewayTest` for a former gateway that is cut off, deleted or out of reach.
 
 **Cost.** One read for each armed sensor that changes gateway, and about nine minutes with no other read if the cancel needs all three tries. An abandoned arm takes 5 reads an hour for good. An arm that was

@@ -63,6 +63,20 @@ class FormerGatewayTest {
         assertThatNoHourHasOver(30);
     }
 
+    /** Otherwise its later reports would be numbered below a read. */
+    @Test
+    void shouldEndTheArmOfADeviceThatHoldsOnlyOneWithItsFirstReadThroughTheNewGateway() {
+        restart("south", northsRadio);
+        cluster.sim.network().isolate(cluster.gateway("north"));
+        cluster.runSeconds(600);
+        moveSouth(-0.12);
+        int reads = north.reads;
+        driveFor(300);
+
+        assertThat(north.reads).isGreaterThan(reads);
+        assertThat(north.arm.getEdgesList()).isEmpty();
+    }
+
     @Test
     void shouldKeepBackTheLastReportOfAnArmWhoseGatewayHasBeenDeleted() {
         cluster.gateway("north").crash();

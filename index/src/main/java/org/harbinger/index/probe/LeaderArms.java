@@ -59,7 +59,6 @@ final class LeaderArms {
         boolean tookAnArm = state.arm(slot) != null;
         if (!table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING)
                 || !link.canArm()
-                || ArmBudgets.isStray(state, slot)
                 || (!tookAnArm && misses >= MISSES_BEFORE_A_PLAIN_READ)) {
             return null;
         }
@@ -71,7 +70,7 @@ final class LeaderArms {
                 contents.search().evidence().maxAgeMillis(),
                 pollSeconds,
                 link.capacityPerSecond());
-        Terms terms = answersArms && ArmBudgets.isArmable(state, slot)
+        Terms terms = answersArms && !ArmBudgets.isStray(state, slot) && ArmBudgets.isArmable(state, slot)
                 ? policy.choose(slot, state.arm(slot), setting, wallMillis)
                 : null;
         if (terms != null) {

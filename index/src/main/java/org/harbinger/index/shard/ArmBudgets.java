@@ -16,7 +16,8 @@ import org.harbinger.index.shard.wire.OpenCharge;
  *
  * <p>The split rests on {@link SensorTable#REPORTING}, which is set before an arm is sent. It is cleared by the sensor's own
  * word through the gateway that sent the arm. If that word cannot be had, the arm is abandoned: its gateway will not
- * acknowledge another report, and the last one is kept back from the reads for good.
+ * acknowledge another report, and the last one is kept back from the reads for good. The split then ends as it does after a
+ * lost ledger, through the sensor's present gateway.
  *
  * <p>Only a charge with a budget, or {@link ArmNews}, makes an {@link Origin}. Older logs have neither, and apply as they did.
  */
@@ -64,14 +65,15 @@ public final class ArmBudgets {
     /** Whether a charge goes through the right gateway, with terms that keep to the budget. */
     static boolean allows(ShardState state, int slot, OpenCharge charge) {
         ArmTerms terms = charge.getArm();
-        if (charge.hasArm() && isStray(state, slot)) {
-            return terms.getEdgesCount() == 0
-                    && charge.getGateway().equals(origin(state, slot).gateway());
+        boolean stray = isStray(state, slot);
+        if (stray && charge.getGateway().equals(origin(state, slot).gateway())) {
+            return charge.hasArm() && terms.getEdgesCount() == 0;
         }
         int budget = state.table.readsPerHour(slot);
         return charge.getGateway().equals(state.table.gatewayId(slot))
                 && (terms.getEdgesCount() == 0
-                        || (isArmable(state, slot)
+                        || (!stray
+                                && isArmable(state, slot)
                                 && terms.getGapMs() >= SharedBudget.leastGapMillis(budget)
                                 && terms.getBurst() <= SharedBudget.burst(budget)
                                 && terms.getMostReports() <= Terms.MOST_REPORTS));
@@ -79,11 +81,11 @@ public final class ArmBudgets {
 
     /** Notes what a sensor may hold after a probe that may have reached it. */
     static void closed(ShardState state, int slot, Close close, OpenCharge charge) {
-        if (!charge.hasArm()) {
-            return;
-        }
         Origin before = origin(state, slot);
         boolean arms = charge.getArm().getEdgesCount() > 0;
+        if (!charge.hasArm() || (!arms && before.isKnown() && !before.gateway().equals(charge.getGateway()))) {
+            return;
+        }
         Held held = close.getHeld();
         if (held == Held.HELD_REFUSED || (!arms && held == Held.HELD_CANCELLED)) {
             if (arms) {
@@ -99,7 +101,7 @@ public final class ArmBudgets {
         if (replaced || !before.isKnown() || (arms && charge.getBudget() >= before.budget())) {
             state.arms.setOrigin(slot, before.sentBy(charge.getGateway(), charge.getBudget()));
         } else if (isStray(state, slot) && !arms && before.failedTries() + 1 >= MOST_TRIES) {
-            endSplit(state, slot, before.abandoned(), true);
+            state.arms.setOrigin(slot, before.abandoned());
         } else if (isStray(state, slot) || isOverBudget(state, slot)) {
             state.arms.setOrigin(slot, before.afterFailedTry());
         }
@@ -127,10 +129,10 @@ public final class ArmBudgets {
         String gateway = news.getOrigin().getGateway();
         if (news.getGatewayGone()) {
             if (isStray(state, slot) && before.gateway().equals(gateway)) {
-                endSplit(state, slot, before.abandoned(), true);
+                state.arms.setOrigin(slot, before.abandoned());
             }
         } else if (!before.isKnown() && gateway.isEmpty()) {
-            endSplit(state, slot, before, false);
+            endSplit(state, slot, before, before.abandonedArms() > 0);
         } else if (!before.isKnown()) {
             state.arms.setOrigin(slot, before.sentBy(gateway, news.getOrigin().getBudget()));
         }

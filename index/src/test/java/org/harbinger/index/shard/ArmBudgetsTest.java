@@ -63,7 +63,7 @@ class ArmBudgetsTest {
     }
 
     @Test
-    void onceAnOlderArmHasAnOriginOnlyThatGatewayMayCancelIt() {
+    void onceAnOlderArmHasAnOriginOnlyACancelThroughThatGatewayCounts() {
         probe("north", ARM, OLDER_LOG);
         apply(Contacts.newBuilder()
                 .addArms(ArmNews.newBuilder()
@@ -71,8 +71,8 @@ class ArmBudgetsTest {
                         .setOrigin(ArmOrigin.newBuilder().setGateway("north").setBudget(30))));
         placeBehind("south");
 
-        assertThat(List.of(probe("south", CANCEL, 30), probe("south", ARM, 30), probe("north", ARM, 30)))
-                .containsOnly(false);
+        assertThat(List.of(probe("south", ARM, 30), probe("north", ARM, 30))).containsOnly(false);
+        assertThat(probe("south", CANCEL, 30)).isTrue();
         assertThat(state.readsPerHour(0)).isEqualTo(15);
         assertThat(probe("north", CANCEL, 30)).isTrue();
         assertThat(state.readsPerHour(0)).isEqualTo(30);
