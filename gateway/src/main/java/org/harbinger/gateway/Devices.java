@@ -2,10 +2,12 @@ package org.harbinger.gateway;
 
 import java.net.URI;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,7 +17,7 @@ final class Devices {
     private static final Map<String, Integer> USUAL_PORTS = Map.of("coap", 5683, "http", 80, "https", 443);
 
     /** What a request for a URL comes to, however that is spelt. */
-    private record Resource(boolean coap, String host, int port, String path, String query) {}
+    private record Resource(boolean coap, String host, int port, String path, List<String> query) {}
 
     private Devices() {}
 
@@ -42,10 +44,14 @@ final class Devices {
         String path = url.normalize().getPath();
         return new Resource(
                 url.getScheme().equals("coap"),
-                url.getHost().toLowerCase(Locale.ROOT),
+                url.getHost().toLowerCase(Locale.ROOT).replaceAll("\\.$", ""),
                 // One device may serve both http and https.
                 portOf(url) == USUAL_PORTS.getOrDefault(url.getScheme(), 0) ? 0 : portOf(url),
-                path.isEmpty() ? "/" : path,
-                Objects.requireNonNullElse(url.getQuery(), ""));
+                path.replaceAll("/+$", ""),
+                Pattern.compile("&")
+                        .splitAsStream(Objects.requireNonNullElse(url.getQuery(), ""))
+                        .filter(part -> !part.isEmpty())
+                        .sorted()
+                        .toList());
     }
 }

@@ -6,50 +6,60 @@ import tools.jackson.databind.JsonNode;
 /**
  * What the members of a device's reply say about whether it works.
  *
- * <p>Vendors agree on no names, so words are matched wherever they stand in a key or a status, at any depth. Being out of
- * service rejects the sensor for sure, so a word that may be about something else, as in {@code "door": "closed"}, only
- * keeps the value from verifying.
+ * <p>Vendors agree on no names, so words are matched wherever they stand in a key or a text, at any depth. Being out of
+ * service rejects the sensor for sure, and a fault silences it. So a word that may be about something else, as in {@code
+ * "door_status": "closed"}, only keeps the value from verifying.
  */
 final class Health {
-    private static final String FAULTS = "err|errno|errors?|errored|exception|faults?|faulty|fail|failed|failing"
-            + "|failures?|invalid|bad|broken|malfunction|malfunctioning|defect|defective|corrupt|corrupted|unhealthy"
-            + "|unreliable|nok|not_(ok|valid|ready|good|working|healthy)|out_of_range";
+    private static final String FAULTS = "(is|has)?(err|error|fault)(code|msg|message|flag|text|no)?|errors|errored"
+            + "|exception|faults|faulty|fail|failed|failing|failures?|invalid|bad|broken|malfunction|malfunctioning"
+            + "|defect|defective|corrupt|corrupted|unhealthy|unreliable|nok|out_of_range"
+            + "|not_(ok|valid|ready|good|working|healthy|responding)";
 
     private static final Pattern FAULT = holding(FAULTS);
     private static final Pattern NO_FAULT =
             Pattern.compile("(?<![^_])((no|not|without)_(" + FAULTS + ")|(" + FAULTS + ")_free)(?![^_])");
     /** These mean a fault as a status. As a key, one may be a setting. */
-    private static final Pattern FAULTY_STATUS = holding("timeout|timed_out|critical|fatal|no_data|[45]\\d\\d");
+    private static final Pattern FAULTY_STATUS = holding("timeout|timed_out|fatal|no_data|[45]\\d\\d");
 
     private static final Pattern PAST_FAULT = holding("last|previous|count|counter|total|rate");
     private static final Pattern PRECISION = holding("margin|std|standard|bound|bar|tolerance");
     private static final Pattern SOUND_KEY =
-            Pattern.compile("(.*_)?(valid|validity|ok|success|successful|healthy|good|working|reliable)");
+            Pattern.compile("(.*_)?(is)?(valid|validity|ok|success|successful|healthy|good|working|reliable)");
 
-    private static final Pattern OLD = Pattern.compile("(.*_)?(stale|cached?|outdated|expired|old|last_known|stored)"
-            + "(_(data|value|reading|sample|flag|hit))?");
+    private static final Pattern OLD =
+            Pattern.compile("(.*_)?(is)?(stale|cached?|outdated|expired|old|last_known|stored)"
+                    + "(_(data|value|reading|sample|flag|hit|for|since|s|ms|secs|seconds))?");
     private static final Pattern FRESH_KEY = Pattern.compile("(.*_)?(fresh|live|realtime|real_time)");
 
-    private static final Pattern SERVING_KEY = Pattern.compile("(is_)?(renting|in_service|operational)");
-    private static final Pattern NOT_SERVING =
-            Pattern.compile("(is_)?(out_of_(service|order)|not_in_service|(in_|under_)?maintenance(_mode)?)");
-    /** These two say the same only of the device as a whole. */
-    private static final Pattern ON_KEY = Pattern.compile("(is_)?(installed|online|enabled|active)");
+    private static final Pattern ON_KEY =
+            Pattern.compile("(is_)?(renting|in_service|operational|installed|online|enabled|active)");
+    private static final Pattern OFF = Pattern.compile("(is_)?(out_of_(service|order)|not_(in_service|renting)"
+            + "|(in_|under_)?maintenance(_mode)?|offline|closed|disabled|inactive)");
 
-    private static final Pattern OFF = Pattern.compile("(is_)?(offline|closed|disabled|inactive)");
-    private static final Pattern DOUBTFUL_STATUS = holding("offline|closed|disabled|inactive|maintenance|disconnected"
-            + "|unavailable|unknown|uncertain|suspect|degraded|warning|warming|warmup|calibrating|initiali[sz]ing");
+    private static final Pattern DOUBTFUL_TEXT = holding("offline|disconnected|unreachable|unresponsive|maintenance"
+            + "|out_of_(service|order)|stale|cached?|outdated|expired");
+    private static final Pattern DOUBTFUL_STATUS = holding("closed|disabled|inactive|unavailable|not_available|unknown"
+            + "|uncertain|suspect|degraded|warning|critical|warming|warmup|calibrating|initiali[sz]ing|down|dead"
+            + "|suspended|stopped");
     private static final Pattern DOUBTFUL_KEY = Pattern.compile(
             "(.*_)?(offline|disconnected|out_of_(service|order)|degraded|warming_up|calibrating|suspect|warnings?)");
     private static final Pattern READY_KEY =
-            Pattern.compile("(.*_)?(renting|in_service|operational|online|connected|ready)");
+            Pattern.compile("(.*_)?(renting|in_service|operational|online|connected|ready)|status|result");
 
-    private static final Pattern STATUS_KEY = Pattern.compile("(.*_)?(status|quality)");
-    private static final Pattern REPORTING_KEY = Pattern.compile("(.*_)?(status|quality|state|health|condition|result"
-            + "|validity|flags?|message|msg|mode|alarms?|alerts?|reason|remarks?|notes?)(_(code|text|name))?");
-    private static final Pattern WHOLE_DEVICE_KEY =
-            Pattern.compile("(.*_)?(status|quality)|state|meta|metadata|data|properties|device|sensor|station");
-    private static final Pattern NO = Pattern.compile("false|0|no|n|none|null|off|ok|");
+    private static final String WHOLE = "(device|sensor|station|dock|bay|gauge|monitor|data|reading|service)";
+    private static final Pattern STATUS_KEY = Pattern.compile("(" + WHOLE + "_)?(status|quality)");
+    private static final Pattern REPORTING_KEY = Pattern.compile("code|(.*_)?(status|quality|state|health|condition"
+            + "|result|validity|flags?|message|msg|mode|alarms?|alerts?|reason|remarks?|notes?)(_(code|text|name))?");
+    private static final Pattern WHOLE_DEVICE_KEY = Pattern.compile(
+            WHOLE + "|(" + WHOLE + "_)?(status|quality|state|health|flags?|code|meta|metadata|properties)(_code)?");
+    /** Bad air is a reading, and Bad Homburg a place. */
+    private static final Pattern NOT_ABOUT_HEALTH_KEY = Pattern.compile("(air|water)_quality(_index)?|aqi|iaq");
+
+    private static final Pattern NAME_KEY =
+            Pattern.compile("(.*_)?(name|title|address|street|city|site|location|place|id|url|unit)");
+    private static final Pattern NO = Pattern.compile("false|0|no|n|none|null|off|");
+    private static final Pattern FINE = Pattern.compile("ok|success");
 
     private boolean outOfService;
     private boolean faulty;
@@ -82,54 +92,81 @@ final class Health {
         return doubtful;
     }
 
+    /** {@code ofTheDevice} while every key that leads here names the device as a whole. */
     private void note(String key, JsonNode member, boolean ofTheDevice, boolean inAReport) {
-        if (member.isNull()) {
+        if (member.isNull()
+                || (member.isValueNode() && NOT_ABOUT_HEALTH_KEY.matcher(key).matches())) {
             return;
         }
-        boolean reports = inAReport || REPORTING_KEY.matcher(key).matches();
-        String text = textOf(member);
-        boolean no = NO.matcher(text).matches();
-        if (!no && !(member.isContainer() && key.equals("cache"))) {
+        boolean cache = member.isObject() && key.equals("cache");
+        if (affirms(member) && !cache) {
             noteClaim(withoutNegatedFaults(key), ofTheDevice);
-        } else if (no && !text.equals("ok")) {
+        } else if (member.isValueNode() && NO.matcher(textOf(member)).matches()) {
             noteDenial(withoutNegatedFaults(key), ofTheDevice);
         }
-        if (reports && (member.isString() || key.matches("(.*_)?(status|code)"))) {
-            String status = withoutNegatedFaults(text);
-            noteClaim(status, ofTheDevice && STATUS_KEY.matcher(key).matches());
-            faulty |= FAULTY_STATUS.matcher(status).matches();
-            doubtful |= DOUBTFUL_STATUS.matcher(status).matches();
-        }
+        boolean reports = inAReport || REPORTING_KEY.matcher(key).matches();
         boolean whole = ofTheDevice && WHOLE_DEVICE_KEY.matcher(key).matches();
-        member.forEachEntry((name, inner) -> note(Remarks.words(name), inner, whole, reports));
+        if (reports && (member.isString() || (member.isNumber() && key.matches("(.*_)?(status|code)")))) {
+            noteStatus(textOf(member), whole, whole && STATUS_KEY.matcher(key).matches());
+            doubtful |= member.isNumber() && member.numberValue().doubleValue() < 0;
+        } else if (member.isString() && !NAME_KEY.matcher(key).matches()) {
+            noteText(textOf(member));
+        }
+        member.forEachEntry(
+                (name, inner) -> note((cache ? "cache_" : "") + Remarks.words(name), inner, whole, reports));
         if (member.isArray()) {
-            member.forEach(inner -> note(key, inner, false, reports));
+            member.forEach(inner -> note(key, inner, inner.isValueNode() && ofTheDevice, reports));
         }
     }
 
-    private void noteClaim(String claim, boolean ofTheDevice) {
-        boolean off = OFF.matcher(claim).matches();
-        outOfService |= NOT_SERVING.matcher(claim).matches() || (off && ofTheDevice);
-        old |= OLD.matcher(claim).matches();
-        boolean fault =
-                FAULT.matcher(claim).matches() && !PRECISION.matcher(claim).matches();
-        faulty |= fault && !PAST_FAULT.matcher(claim).matches();
-        doubtful |= fault || off || DOUBTFUL_KEY.matcher(claim).matches();
+    /** A key whose member says yes. */
+    private void noteClaim(String key, boolean ofTheDevice) {
+        boolean off = OFF.matcher(key).matches();
+        boolean fault = FAULT.matcher(key).matches() && !PRECISION.matcher(key).matches();
+        outOfService |= off && ofTheDevice;
+        old |= OLD.matcher(key).matches();
+        faulty |= fault && !PAST_FAULT.matcher(key).matches();
+        doubtful |= fault || off || DOUBTFUL_KEY.matcher(key).matches();
     }
 
     private void noteDenial(String key, boolean ofTheDevice) {
         boolean off = ON_KEY.matcher(key).matches();
-        outOfService |= SERVING_KEY.matcher(key).matches() || (off && ofTheDevice);
+        outOfService |= off && ofTheDevice;
         faulty |= SOUND_KEY.matcher(key).matches();
         old |= FRESH_KEY.matcher(key).matches();
         doubtful |= off || READY_KEY.matcher(key).matches();
     }
 
-    private static String textOf(JsonNode member) {
+    private void noteStatus(String status, boolean ofTheDevice, boolean ofItsService) {
+        boolean off = OFF.matcher(status).matches();
+        boolean fault =
+                FAULT.matcher(status).matches() || FAULTY_STATUS.matcher(status).matches();
+        outOfService |= off && ofItsService;
+        faulty |= fault && ofTheDevice;
+        old |= OLD.matcher(status).matches();
+        doubtful |= off || fault || DOUBTFUL_STATUS.matcher(status).matches();
+        noteText(status);
+    }
+
+    private void noteText(String text) {
+        doubtful |= FAULT.matcher(text).matches() || DOUBTFUL_TEXT.matcher(text).matches();
+    }
+
+    /** Whether it, or anything in it, says other than no, nothing or all right. */
+    private static boolean affirms(JsonNode member) {
         if (member.isContainer()) {
-            return member.isEmpty() ? "" : "yes";
+            return member.valueStream().anyMatch(Health::affirms);
         }
-        return member.isNumber() && member.numberValue().doubleValue() == 0 ? "0" : Remarks.words(member.asString());
+        String text = textOf(member);
+        return !member.isNull()
+                && !NO.matcher(text).matches()
+                && !FINE.matcher(text).matches();
+    }
+
+    private static String textOf(JsonNode value) {
+        return value.isNumber() && value.numberValue().doubleValue() == 0
+                ? "0"
+                : withoutNegatedFaults(Remarks.words(value.asString()));
     }
 
     private static String withoutNegatedFaults(String words) {

@@ -23,7 +23,8 @@ final class Remarks {
     private static final Pattern WORD_BREAK = Pattern.compile("(?<=[a-z0-9])(?=[A-Z])|[^A-Za-z0-9]+");
     private static final Pattern TIME_KEY = Pattern.compile("(.*_)?(time|timestamp|datetime|date|epoch|ts|at|when"
             + "|observed|measured|taken|reported|updated?|modified|sampled|recorded|seen)(_(s|ms|us|ns|utc|unix))?");
-    private static final Pattern AGE_KEY = Pattern.compile("(.*_)?(age|ago|staleness)(_(?<unit>\\w+))?");
+    private static final Pattern AGE_KEY = Pattern.compile("(.*_)?(age|ago|staleness|elapsed)(_(?<unit>\\w+))?"
+            + "|(secs|seconds)_since(_last)?_(reading|sample|measurement|update)");
     private static final Pattern OTHER_EVENT_KEY = Pattern.compile("(last_)?(installed|calibrated|calibration|boot"
             + "|booted|uptime|up_time|response_time|next|expires|max_age)(_.*)?");
     /** Such a member is taken for a time only if it reads as one of the past ten years. */

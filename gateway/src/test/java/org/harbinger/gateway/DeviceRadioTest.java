@@ -162,10 +162,16 @@ class DeviceRadioTest {
     @Test
     void aUrlUnderSeveralIdsIsReadUnderOnlyOne() throws IOException {
         Map<String, URI> devices = Map.of(
-                "a", URI.create("http://dock.test/bikes"),
-                "b", URI.create("http://dock.test/bikes"),
-                "c", URI.create("https://DOCK.test:443/./%62ikes#now"),
-                "d", URI.create("http://dock.test/bikes?bay=2"));
+                "a",
+                URI.create("http://dock.test/bikes"),
+                "b",
+                URI.create("http://dock.test/bikes"),
+                "c",
+                URI.create("https://DOCK.test:443/./%62ikes#now"),
+                "d",
+                URI.create("http://dock.test/bikes?bay=2&row=1"),
+                "e",
+                URI.create("http://dock.test./bikes/?row=1&bay=2"));
         try (DeviceRadio radio = radio(devices, Duration.ofSeconds(4))) {
             assertThat(devices.keySet()).filteredOn(radio::reaches).containsExactlyInAnyOrder("a", "d");
         }

@@ -1,0 +1,88 @@
+package org.harbinger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.OptionalLong;
+import org.harbinger.protocol.wire.Result;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MoreRemarksTest {
+    private static final long SENT = 1_800_000_000_000L;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"errcode\": 40001",
+                "\"errmsg\": \"sensor failure\"",
+                "\"errorcode\": 5",
+                "\"ERRORMESSAGE\": \"fan\"",
+                "\"status\": false",
+                "\"result\": false",
+                "\"status\": -1",
+                "\"code\": 500",
+                "\"valid\": \"invalid\"",
+                "\"sensor\": \"error\"",
+                "\"sensor\": \"offline\"",
+                "\"data\": \"stale\"",
+                "\"source\": \"cache\"",
+                "\"cache\": {\"hit\": true}",
+                "\"staleSeconds\": 600",
+                "\"stale_for\": 600",
+                "\"elapsed\": 600",
+                "\"seconds_since_reading\": 600",
+                "\"message\": \"returning cached value\"",
+                "\"status\": \"data is stale\"",
+                "\"msg\": \"sensor not responding\"",
+                "\"isvalid\": false",
+                "\"status\": \"not renting\"",
+                "\"status\": \"down\"",
+                "\"status\": \"not available\"",
+                "\"status\": \"suspended\"",
+                "\"status\": \"dead\"",
+                "\"age\": 0.0004",
+                "\"age\": -1",
+                "\"age\": null",
+                "\"a\": [{\"b\": [{\"fault\": 1}]}]"
+            })
+    void aValueThatItsDeviceCallsOldOrFaultyIsNotFresh(String member) {
+        assertThat(read(member)).as(member).isNotEqualTo(Result.RESULT_READING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"door_status\": \"closed\"",
+                "\"alarm_status\": \"inactive\"",
+                "\"heater_status\": \"disabled\"",
+                "\"alarm_status\": {\"active\": false}",
+                "\"charger\": {\"in_service\": false}",
+                "\"docks\": [{\"n\": 1, \"out_of_order\": true}, {\"n\": 2, \"out_of_order\": false}]"
+            })
+    void aWordAboutAPartRejectsNoSensor(String member) {
+        assertThat(read(member)).as(member).isNotEqualTo(Result.RESULT_OUT_OF_SERVICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"error\": {\"code\": 0, \"message\": \"\"}",
+                "\"errors\": {\"crc\": 0, \"fan\": false}",
+                "\"error\": \"no error\"",
+                "\"error_message\": \"success\"",
+                "\"status\": \"no errors\"",
+                "\"air_quality\": \"bad\"",
+                "\"air_quality\": \"unhealthy\"",
+                "\"aqi\": {\"status\": \"critical\"}",
+                "\"air_quality\": \"412\""
+            })
+    void aWorkingDeviceIsStillHeard(String member) {
+        assertThat(read(member)).as(member).isIn(Result.RESULT_READING, Result.RESULT_STALE_READING);
+    }
+
+    private static Result read(String member) {
+        byte[] body = ("{\"value\": 0, " + member + "}").getBytes(StandardCharsets.UTF_8);
+        return Payloads.read(body, OptionalLong.empty(), SENT, SENT + 200).result();
+    }
+}
