@@ -8,4 +8,6 @@
 
 **Test.** `AgedReplyTest`, which fails without the fix. `PayloadsTest` had asserted that `ageMs: 50` is fresh, and that 60 s is 59.8. It now asserts the stricter result of each.
 
+**Checked.** The script that showed it passes on real processes. An independent check tried ages of 0.0004, -1 and null, and none verified.
+
 **Cost.** A device that sends `age: 0` no longer verifies. The tutorial never said that it would.

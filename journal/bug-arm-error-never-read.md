@@ -11,4 +11,6 @@ If it has, every other try from the third miss on is a cancel.
 
 **Test.** `GatewayFaultsTest` (a device that never answers an arm, and one that stops) and `ObserveTest` (4.04). Both fail without the fix.
 
+**Checked.** The script that showed it passes on real processes. An independent check read the fix and found nothing, and ran no test.
+
 **Cost.** A sensor that comes back from a long silence may be armed one read later. One that ignores arms gives a reading for every third to fifth contact, until `reports` is switched off.

@@ -9,5 +9,7 @@ and the second the keyed token. A report under any unknown token is rejected, wh
 
 **Test.** Two cases of `ObserveTest`, which fail without the fix.
 
+**Checked.** No independent check has tried to break it.
+
 **Cost.** After a gateway's restart, arming a device again takes three reads. Replacing the gateway's key changes its tokens at the next restart. An arm under the former key then ends only by the rejection of its next
 report, which no budget holds if the sensor has had its whole budget back by then. CoAP is not encrypted, so whoever can read the radio still sees the token.

@@ -8,4 +8,6 @@
 
 **Test.** `GatewayFaultsTest.shouldNotCallAGatewaySilentOnceItsSensorsHaveLeft`, which fails without the fix.
 
+**Checked.** The script that showed it passes on real processes. No independent check has tried to break it.
+
 **Cost.** One pass over a shard each second, while it has a silent gateway.

@@ -12,4 +12,8 @@ Refusing a list with a repeated URL would have stopped a whole region for one ro
 
 **Test.** `IgnoredRemarksTest` (12 cases) and the repeated URL in `DeviceRadioTest` fail without the fix. `PayloadsTest` and `DeviceRadioTest` have further words and the headers.
 
+**Checked.** The script for the headers passes. An independent check broke the first fix in 34 of 41 cases, now `MoreRemarksTest`. `"door_status": "closed"` was a sure rejection, `"air_quality": "bad"` silenced a working
+monitor, and `errcode` or `"source": "cache"` still verified. Now only keys that name the whole device reject it, or silence it by a status, and a doubtful word in any text but a name keeps the value from verifying.
+It also noted that a trailing slash or a reordered query hid a repeated URL, which is mended.
+
 **Cost.** An HTTP device whose `Date` is over a second slow no longer verifies, and one that is over an hour slow gives no reply. The words are English, and a vendor's own code such as `"q": 4` still means nothing.

@@ -9,4 +9,6 @@ nothing else is closed after 4 s. It is not closed at once, since its peer may b
 
 **Test.** `NetworkTest.aFrameGoesOnlyToTheRoleAndNameThatItIsFor`, which fails without the fix.
 
+**Checked.** The script that showed it passes on real processes. No independent check has tried to break it.
+
 **Cost.** None.

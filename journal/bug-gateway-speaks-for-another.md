@@ -9,4 +9,6 @@ the log, so older entries apply as they did. A request goes only to a certificat
 
 **Test.** Two cases of `RogueGatewayTest`, which fail without the fix.
 
+**Checked.** The script that showed it passes on real processes. No independent check has tried to break it.
+
 **Cost.** None. Holders of the shared certificate from `init` may still bear any id, as documented.

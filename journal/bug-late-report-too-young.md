@@ -9,6 +9,8 @@ gateway's clock in each report. The lab's stock device now repeats without waiti
 
 The doubt is not added to the age, since the age also says when the sensor may next report. An earlier guess at that would trust its silence too soon.
 
-**Test.** `RelayArmsTest` for the gateway, `GatewayFaultsTest` for a paused server, and `DeviceTest` for the lab.
+**Test.** `RelayArmsTest` for the gateway, `GatewayFaultsTest` for a paused server or gateway, and `DeviceTest` for the lab. Each class fails without its fix.
+
+**Checked.** An independent check read the fix and found nothing, and ran no test.
 
 **Cost.** A report through the reference gateway counts as 55 s old. A stall of under 3 s is not noticed, and must fit in the 10 s.

@@ -8,4 +8,6 @@
 
 **Test.** `MisaddressedGatewayTest`, which fails without the fix.
 
+**Checked.** An independent check read the fix and found nothing, and ran no test.
+
 **Cost.** None.

@@ -21,5 +21,7 @@ An arm is abandoned after three failed cancels, or once its gateway has been del
 
 **Test.** `GatewayChangeBudgetTest`, which fails without the fix, and `FormerGatewayTest` for a former gateway that is cut off, deleted or out of reach.
 
+**Checked.** An independent check moved, removed and switched a busy dock at random, amid restarts and cuts, for five hours on each of 16 seeds. No hour had over 30 contacts. `WanderingArmTest` keeps two of those seeds.
+
 **Cost.** One read for each armed sensor that changes gateway, and about nine minutes with no other read if the cancel needs all three tries. An abandoned arm takes 5 reads an hour for good. An arm that was
 already astray before the upgrade is not known, and ends at its gateway within its life.

@@ -9,4 +9,6 @@
 
 **Test.** `RogueGatewayTest` (the flood) and `NetworkTest` (the frame) fail without the fix. `ReportInboxTest` checks the two new bounds.
 
+**Checked.** The script that showed it passes on real processes. No independent check has tried to break it.
+
 **Cost.** A vendor's gateway that sends a frame over 1 MiB, about 5,000 crossings with the longest ids, is now hung up on.

@@ -8,4 +8,6 @@
 
 **Test.** `RotationTest.aCertificateFromAnIntermediateUnderTheNewAuthoritysNameIsRefused`, which fails without the fix.
 
+**Checked.** The script that showed it passes, with its mark raised to the servers' new protocol. As first written it is served nothing at all, and so proves nothing. No independent check has tried to break it.
+
 **Cost.** One more signature check for each connection.

@@ -14,4 +14,6 @@
 | The real gap and repeats, and [changes of terms in two reads](bug-rearm-keeps-old-edges.md) | 2.40 | 2.28 | 2.83 |
 | The same, with this fix | 4.08 | 1.09 | 3.05 |
 
+**Checked.** No independent check has tried to break it.
+
 **Cost.** The last row. It and the first are both just over the 3% that may go unchecked.

@@ -8,4 +8,6 @@
 
 **Test.** `NetworkTest.silentStrangersMakeRoomForAServerAndNeverDisplaceOne`, which fails without the fix.
 
+**Checked.** The script that showed it passes on real processes. No independent check has tried to break it.
+
 **Cost.** None. Strangers can still hold 4,096 descriptors, for 10 s each.

@@ -8,4 +8,6 @@
 
 **Test.** `VerifiedTakenAtTest`, which fails without the fix.
 
+**Checked.** No independent check has tried to break it.
+
 **Cost.** None.

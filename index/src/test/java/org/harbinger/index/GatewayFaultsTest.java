@@ -101,6 +101,14 @@ class GatewayFaultsTest {
         assertThatACrossingIsNoYoungerAfterHalfAMinute(cluster.machine("s0")::resume);
     }
 
+    @Test
+    void shouldNotDateAReportByWhenAPausedGatewayHeardIt() {
+        arm(docks);
+        cluster.gateway("north").pause();
+
+        assertThatACrossingIsNoYoungerAfterHalfAMinute(cluster.gateway("north")::resume);
+    }
+
     /** The outage is shorter than the kind's {@code max_age_s}, which would otherwise hide the difference. */
     @Test
     void shouldDoubtSilenceAfterAShortPowerCut() {

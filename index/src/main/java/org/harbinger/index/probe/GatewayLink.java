@@ -311,11 +311,6 @@ final class GatewayLink {
     }
 
     boolean isGone(long nowMillis) {
-        return unregisteredMillis(nowMillis) > GONE_MILLIS;
-    }
-
-    /** How long the map has lacked this gateway; 0 if it has it. */
-    long unregisteredMillis(long nowMillis) {
-        return gateway == null ? nowMillis - unregisteredSinceMillis : 0;
+        return gateway == null && nowMillis - unregisteredSinceMillis > GONE_MILLIS;
     }
 }

@@ -26,8 +26,6 @@ import org.harbinger.protocol.wire.Result;
 final class Settlement {
     /** How long our own probe may take to be answered. */
     private static final long OUTCOME_PATIENCE_MILLIS = 10_000;
-    /** By then a map that lacks a gateway is not merely stale: the operator has declared the gateway gone. */
-    private static final long GATEWAY_GONE_MILLIS = 300_000;
 
     /** An open charge being watched since a moment and a request. {@code sent} if its probe is this leader's. */
     private record Watched(long seq, long sinceMillis, long nonce, boolean sent) {}
@@ -105,7 +103,7 @@ final class Settlement {
         if (nowMillis - open.sinceMillis < (open.sent ? OUTCOME_PATIENCE_MILLIS : GatewayLink.PROBE_LIFE_MILLIS)) {
             return;
         }
-        if (link.hasSettled(charge, open.nonce) || link.unregisteredMillis(nowMillis) > GATEWAY_GONE_MILLIS) {
+        if (link.hasSettled(charge, open.nonce) || link.isGone(nowMillis)) {
             closes.accept(Close.newBuilder().setId(id).setSeq(seq).setEnding(Ending.ENDING_UNKNOWN));
         } else {
             link.ask(nowMillis);
