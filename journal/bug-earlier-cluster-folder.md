@@ -6,6 +6,6 @@
 
 **Fix.** Each creation has [its own id](cluster-identity.md), in the map, the `server` file and every frame. Servers of two clusters ignore each other and log why. Neither changes its data.
 
-**Test.** `EarlierClusterTest`. `ReleasedClusterTest` starts the folders of three real servers of each release, which must agree on one id by themselves, and keeps one out of a new cluster.
+**Test.** `EarlierClusterTest`. `ReleasedClusterTest` starts the folders of three real servers of each release, which must agree on one id by themselves, and keeps one out of a new cluster. The first fails 3 of 4 without the fix.
 
 **Cost.** Two clusters that 0.1.0 created with one set of credentials still have the same id.

@@ -6,6 +6,6 @@
 
 **Fix.** At its start a server reads the stored map as it does any change. The same path restores its cluster's id and its epoch.
 
-**Test.** `DamagedAddressesTest` and `AddressesAfterPowerCutTest`.
+**Test.** `DamagedAddressesTest` and `AddressesAfterPowerCutTest`. All three cases fail without the fix.
 
 **Cost.** None.

@@ -7,6 +7,6 @@
 **Fix.** This release is 0.2.0, and the operator's client says so in `User-Agent`. A server refuses the listing that the older commands make: no `User-Agent`, `limit=10000` and a `models` parameter.
 That stops the first release's `backup` and `export`, and aa481e6's `backup`, which does not check that the cluster is whole.
 
-**Test.** `OlderCommandTest` sends their requests.
+**Test.** `OlderCommandTest` sends their requests. It fails with only the refusal taken out. The real commands of both releases are refused.
 
 **Cost.** Another program that makes exactly that request must now send a `User-Agent`. The refusal says so.

@@ -19,7 +19,7 @@ In the second the map must wait. A first version left out every server that the 
 **Fix.** A holder of the map notes the time in `map.held` every 5 s. Idle servers are left out if every voter is intact, they agree on who votes, all but one ran within 35 s, and no server that answers has a newer map that needs them.
 Any change of members reaches two voters, so one that is no old copy would know of it. Otherwise the gate is as it was, and `status` now names the servers and the command.
 
-**Test.** `MapWitnessesTest`, and `IdleWitnessesTest`, which has the second run.
+**Test.** `MapWitnessesTest`, and `IdleWitnessesTest`, which has the second run. Both fail without the fix. The five real servers that first showed it now go on.
 
 **Still open.** After two of the map's servers were stopped for longer, or at the upgrade from 0.1.0, it waits as before, until one of the absent servers starts or the operator recovers.
 `IdleWitnessesTest.shouldNotWaitForRetiredServersAfterALongPowerCut` is expected to fail. Removing absent servers avoids it.

@@ -8,6 +8,6 @@ And while the map waited for a server, its replacement never joined at a new add
 **Fix.** A seed is hearsay: it fills a gap in the address book, and is called on while the map's leader is not heard. An address changes when the server [takes its name over](cluster-identity.md) there, which needs no map.
 A server that hears no leader also asks those that it reaches where the map's servers are.
 
-**Test.** `MovedServerTest` and `NewAddressTest`.
+**Test.** `MovedServerTest` and `NewAddressTest`. All four cases fail without the fix. The real servers that first showed it now stay healthy.
 
 **Cost.** While it hears no leader of the map, each server sends one small frame a second to each seed and to one other server.
