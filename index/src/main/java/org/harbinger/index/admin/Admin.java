@@ -66,7 +66,8 @@ public interface Admin {
     /**
      * The explicit way on when groups have lost their majority: each goes on from its most complete replica that can be
      * reached, without {@code lostServers}, which must be stopped. Writes that only those held are lost. The affected
-     * budgets count as spent and sequence numbers jump ahead. Gives a line for each thing done.
+     * budgets count as spent and sequence numbers jump ahead. Until it ends the registry waits and no
+     * answer is complete; an interrupted one is finished by another call. Gives a line for each thing done or found missing.
      */
     CompletableFuture<List<String>> forceRecovery(List<String> lostServers);
 
@@ -87,8 +88,19 @@ public interface Admin {
     /** Deletes a kind that has no sensors, with its shared model, and says whether there was one. */
     CompletableFuture<Boolean> deleteKind(String name);
 
-    /** Says whether a restore is under way, during which no answer is complete. Gives whether one was before. */
+    /**
+     * Begins a restore, during which no answer is complete and new gateways start paused; or abandons it, and with it
+     * whatever a recovery found missing. Gives whether answers were incomplete before.
+     */
     CompletableFuture<Boolean> markRestore(boolean underWay);
+
+    /**
+     * Ends a restore whose backup has been loaded. Gives lines about the sensors that a recovery lost and that are still
+     * missing; if there are any, answers stay incomplete.
+     *
+     * @param ownBackup whether it is of this cluster, and so makes up for lost sensors that nothing names
+     */
+    CompletableFuture<List<String>> endRestore(boolean ownBackup);
 
     /** Adds those of a backup's sensors that are not registered, between {@link #beginRestore} and the restore's end. */
     CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors);

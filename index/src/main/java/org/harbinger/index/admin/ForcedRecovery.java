@@ -2,60 +2,66 @@ package org.harbinger.index.admin;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.Directory;
+import org.harbinger.index.directory.DirectoryMachine;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
-import org.harbinger.index.map.ShardRange;
+import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.Surveys;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.Change;
 import org.harbinger.index.map.wire.ClusterEntry;
 import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.Forced;
 import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.placement.GroupTasks;
+import org.harbinger.index.map.wire.Outset;
 import org.harbinger.index.placement.PlacementDraft;
-import org.harbinger.index.placement.Split;
-import org.harbinger.index.shard.wire.Command;
-import org.harbinger.index.shard.wire.Distrust;
 import org.harbinger.runtime.Host;
 
 /**
- * Going on after history may have been lost: a forced recovery, or a restore from backup.
+ * One run of a forced recovery: going on after history may have been lost.
  *
- * <p>Lost entries may have charged ledgers and numbered readings. So both first raise the cluster's sequence floor
- * above any number that can have been given out, and then tell each affected shard to count its ledgers as spent and to
- * number from that floor. An interrupted run is finished by running it again.
+ * <ol>
+ *   <li>The map enters a new epoch, as {@code recovering}. The registry then waits, no split begins, and no answer is
+ *       complete.
+ *   <li>Each stuck group is entered in the map as forced, and goes on from a survivor, or is replaced.
+ *   <li>{@link Refitting} makes the groups agree with each other and with the map, and ends that state.
+ * </ol>
+ *
+ * <p>What the last step must know is in the map before it happens, so an interrupted run is finished by another. Its
+ * later epoch shuts the first one out.
  */
 final class ForcedRecovery {
-    /** More readings than a sensor's budget allows in 60 years. */
-    private static final long SEQ_LEAP = 1L << 24;
-    /** Sequence numbers must stay exact in JSON. */
-    private static final long MAX_SEQ = 1L << 52;
     /** Long enough for any election that can succeed. */
     private static final long ELECTION_NANOS = 5_000_000_000L;
 
-    private static final int MOST_ROUNDS = 3;
+    private static final int MOST_ROUNDS = 8;
 
     private final Host host;
     private final Replicas replicas;
     private final MapCache map;
     private final MapWatch watch;
     private final Surveys surveys;
-    private final ShardCalls shards;
-    private final Directory directory;
+    private final Announcer announcer;
+    private final Refitting refitting;
+    private final List<String> lost;
+    /** By group. */
+    private final Map<Long, String> survivors = new ConcurrentHashMap<>();
+
+    /** 0 until the run has begun in the map. */
+    private volatile long epoch;
 
     /** Two looks at the cluster. Recovery can destroy data, so it acts only on what both show. */
     private record Findings(Diagnosis first, Diagnosis last) {
@@ -78,66 +84,33 @@ final class ForcedRecovery {
             MapWatch watch,
             Surveys surveys,
             ShardCalls shards,
-            Directory directory) {
+            Directory directory,
+            List<String> lost) {
         this.host = host;
         this.replicas = replicas;
         this.map = map;
         this.watch = watch;
         this.surveys = surveys;
-        this.shards = shards;
-        this.directory = directory;
+        this.announcer = new Announcer(host, map, watch);
+        this.refitting = new Refitting(host, map, shards, directory, announcer);
+        this.lost = lost;
     }
 
-    /** See {@link Admin#beginRestore}. */
-    CompletableFuture<Void> distrustAll(long highestSeq) {
-        Refusal.require(highestSeq >= 0 && highestSeq < MAX_SEQ, "highest_seq", "must be from 0 to 2^52");
-        return map.edit(
-                        patience(),
-                        seen -> seen.cluster().getSeqFloor() >= highestSeq + SEQ_LEAP
-                                ? List.of()
-                                : List.of(Entries.of(raisedFloor(seen, highestSeq))))
-                .thenCompose(topology -> Futures.discard(Futures.each(
-                        topology.kinds(),
-                        kind -> shards.submitToAll(kind.name(), distrustForRestore(topology), patience()))));
-    }
-
-    /** See {@link Admin#forceRecovery}. The map goes first, since other groups may be waiting only for it. */
-    CompletableFuture<List<String>> force(List<String> lost) {
+    /** See {@link Admin#forceRecovery}. */
+    CompletableFuture<List<String>> run() {
         map.topology().requireJoined();
         lost.forEach(map.topology()::requireServer);
-        List<String> log = Collections.synchronizedList(new ArrayList<>());
         return Futures.each(
                         map.topology().serverNames(),
                         server -> watch.consult(server).handle((_, _) -> server))
-                .thenCompose(_ -> recoverStuck(lost, log, MOST_ROUNDS))
-                .thenCompose(_ -> Futures.inTurn(map.topology().groups(), this::restoreRange))
-                .thenCompose(_ -> directory.reconcile())
-                .thenApply(relearnt -> {
-                    log.add("Every group has a leader. The directory agrees with the shards, and relearnt " + relearnt
-                            + " ids.");
-                    return List.copyOf(log);
-                });
-    }
-
-    /** A group that changed or lost its leader between the two looks is left for the next round. */
-    private CompletableFuture<Void> recoverStuck(List<String> lost, List<String> log, int roundsLeft) {
-        return examine(lost)
-                .thenCompose(found -> recoverMap(found, lost, log))
-                .thenCompose(found -> (found.stuck().isEmpty() ? Futures.done() : recoverGroups(found, lost, log))
-                        .thenCompose(_ -> {
-                            if (found.stuck().equals(found.last().leaderless())) {
-                                return Futures.done();
-                            }
-                            if (roundsLeft == 1) {
-                                throw new Refusal(
-                                        Refusal.Code.CONFLICT, "groups keep losing their leaders; see status");
-                            }
-                            return recoverStuck(lost, log, roundsLeft - 1);
-                        }));
+                .thenCompose(_ -> examine())
+                .thenCompose(this::begin)
+                .thenCompose(found -> recoverStuck(found, MOST_ROUNDS))
+                .thenCompose(_ -> refitting.finish(epoch));
     }
 
     /** Looks twice, an election apart, and refuses unless every silent server of a stuck group is named as lost. */
-    private CompletableFuture<Findings> examine(List<String> lost) {
+    private CompletableFuture<Findings> examine() {
         return Diagnosis.firstHand(map.topology(), surveys)
                 .thenCompose(first -> first.leaderless().isEmpty()
                         ? CompletableFuture.completedFuture(new Findings(first, first))
@@ -145,9 +118,10 @@ final class ForcedRecovery {
                                 .thenCompose(_ -> Diagnosis.firstHand(map.topology(), surveys))
                                 .thenApply(last -> new Findings(first, last)))
                 .thenApply(found -> {
+                    // Once it is written off, a lost server comes back empty.
                     List<String> running =
                             lost.stream().filter(found.last()::answers).toList();
-                    if (!running.isEmpty()) {
+                    if (epoch == 0 && !running.isEmpty()) {
                         throw new Refusal(Refusal.Code.CONFLICT, "lost", "these servers still answer: " + running);
                     }
                     List<String> full = found.last().fullDisksOf(found.stuck());
@@ -167,123 +141,144 @@ final class ForcedRecovery {
                 });
     }
 
-    private CompletableFuture<Findings> recoverMap(Findings found, List<String> lost, List<String> log) {
+    /** A stuck map goes first, since other groups may be waiting only for it. */
+    private CompletableFuture<Findings> begin(Findings found) {
+        Outset outset = Outset.newBuilder()
+                .addAllLostServers(lost)
+                .setWallMs(host.clock().wallMillis())
+                .build();
         GroupEntry group = found.stuck().isEmpty() ? null : found.stuck().getFirst();
         if (group == null || group.getId() != Topology.MAP_GROUP) {
-            return CompletableFuture.completedFuture(found);
+            return enter(outset).thenApply(_ -> found);
         }
         if (found.isGone(group)) {
             throw new Refusal(
                     Refusal.Code.CONFLICT, "no replica of the map is left; create a cluster and restore a backup");
         }
-        Change newestCopy =
-                Change.newBuilder().setRecovered(map.topology().since(0)).build();
         // The survivor's log may end in changes that no cache has seen.
-        return revive(group, found.last(), newestCopy.toByteString(), log)
-                .thenCompose(_ -> retry(map::refresh))
-                .thenCompose(_ -> examine(lost));
+        Change newestCopy = Change.newBuilder()
+                .setRecovered(map.topology().since(0))
+                .setOutset(outset)
+                .build();
+        return revive(group, found.last(), newestCopy.toByteString())
+                .thenCompose(_ -> patience().retry(map::refresh))
+                .thenCompose(revived -> {
+                    if (!survivors.containsKey(Topology.MAP_GROUP)) {
+                        return enter(outset);
+                    }
+                    epoch = revived.epoch();
+                    return Futures.done();
+                })
+                .thenCompose(_ -> examine());
     }
 
-    private CompletableFuture<Void> recoverGroups(Findings found, List<String> lost, List<String> log) {
-        List<GroupEntry> gone = found.stuck().stream().filter(found::isGone).toList();
+    private CompletableFuture<Void> enter(Outset outset) {
+        return map.edit(patience(), seen -> {
+                    List<Entry> entries = Recoveries.outset(seen, outset);
+                    epoch = entries.getFirst().getCluster().getEpoch();
+                    return entries;
+                })
+                .thenCompose(announcer::announce);
+    }
+
+    /** A group that changed or lost its leader between the two looks, or that the map had forgotten, waits a round. */
+    private CompletableFuture<Void> recoverStuck(Findings found, int roundsLeft) {
+        return recoverGroups(found)
+                .thenCompose(_ -> found.stuck().equals(found.last().leaderless())
+                        ? refitting.findForgottenShards(epoch)
+                        : CompletableFuture.completedFuture(true))
+                .thenCompose(again -> {
+                    if (!again) {
+                        return Futures.done();
+                    }
+                    if (roundsLeft == 1) {
+                        throw new Refusal(Refusal.Code.CONFLICT, "groups keep losing their leaders; see status");
+                    }
+                    return examine().thenCompose(next -> recoverStuck(next, roundsLeft - 1));
+                });
+    }
+
+    private CompletableFuture<?> recoverGroups(Findings found) {
         List<GroupEntry> left =
-                found.stuck().stream().filter(group -> !gone.contains(group)).toList();
-        return map.edit(patience(), seen -> writeOff(seen, found.last(), lost, gone))
-                .thenCompose(_ -> Futures.each(
-                        left,
-                        group -> revive(
-                                group,
-                                found.last(),
-                                group.hasShard() ? distrust().build().toByteString() : ByteString.EMPTY,
-                                log)))
-                .thenRun(() -> gone.forEach(group -> log.add(title(group) + " had no replica left, and starts empty."
-                        + (group.hasShard()
-                                ? " No answer is complete until you restore a backup, or import its"
-                                        + " sensors again and run: harbinger restore --abandon"
-                                : ""))));
+                found.stuck().stream().filter(group -> !found.isGone(group)).toList();
+        return map.edit(patience(), seen -> writeOff(seen, found))
+                .thenCompose(marked -> announcer
+                        .announce(marked)
+                        .thenCompose(_ ->
+                                Futures.each(left, group -> revive(group, found.last(), firstCommand(group, marked)))))
+                .thenCompose(_ -> map.edit(patience(), this::withSurvivors));
     }
 
-    /** Raises the floor, marks the lost servers as down, and replaces the groups that are wholly gone. */
-    private List<Entry> writeOff(Topology seen, Diagnosis found, List<String> lost, List<GroupEntry> gone) {
-        PlacementDraft layout = new PlacementDraft(seen, Map.of(), found::answers);
-        for (GroupEntry group : gone) {
+    /** Enters the stuck groups as forced, raises the floor of numbers, and replaces the groups that are wholly gone. */
+    private List<Entry> writeOff(Topology seen, Findings found) {
+        ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
+        for (GroupEntry group : found.stuck()) {
             GroupEntry now = seen.group(group.getId());
-            if (now != null && !now.equals(group)) {
+            if (found.isGone(group) && now != null && !now.equals(group)) {
                 throw new Refusal(
                         Refusal.Code.UNAVAILABLE, title(group) + " changed while it was examined; run this again");
             }
+            Recoveries.note(
+                    cluster,
+                    Forced.newBuilder()
+                            .setGroup(group.getId())
+                            .setHolds(Diagnosis.holds(group))
+                            .setGone(found.isGone(group))
+                            .setIncomplete(found.last().hasNoWholeReplica(group))
+                            .build());
         }
-        layout.replaceLost(gone.stream().map(GroupEntry::getId).toList());
+        if (!found.stuck().isEmpty()) {
+            cluster.setSeqFloor(
+                    Recoveries.seqFloorAbove(cluster.getSeqFloor(), host.clock().wallMillis()));
+        }
+        PlacementDraft layout = new PlacementDraft(seen, Map.of(), found.last()::answers);
+        layout.cutSplitsShort(cluster.getRepairs().getRecovery().getGroupsList().stream()
+                .map(Forced::getGroup)
+                .toList());
+        layout.untangleRanges();
+        layout.replaceLost(found.stuck().stream()
+                .filter(found::isGone)
+                .map(GroupEntry::getId)
+                .toList());
         List<Entry> entries = new ArrayList<>(layout.changes());
-        // An empty shard would answer wholly that there is nothing, so its sensors are owed as in a restore.
-        boolean owed = seen.cluster().getRestoring() || gone.stream().anyMatch(GroupEntry::hasShard);
-        entries.add(Entries.of(raisedFloor(seen, 0).setRestoring(owed)));
-        lost.forEach(name -> entries.add(Entries.of(seen.requireServer(name).withDown(true))));
+        entries.add(Entries.of(cluster));
         return entries;
     }
 
-    private CompletableFuture<Void> revive(
-            GroupEntry group, Diagnosis found, ByteString firstCommand, List<String> log) {
+    private List<Entry> withSurvivors(Topology seen) {
+        ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
+        survivors.forEach((group, server) -> Recoveries.note(
+                cluster, Forced.newBuilder().setGroup(group).setSurvivor(server).build()));
+        return survivors.isEmpty() ? List.of() : List.of(Entries.of(cluster));
+    }
+
+    /** What shuts out earlier changes before the group serves anything. */
+    private static ByteString firstCommand(GroupEntry group, Topology marked) {
+        if (group.getId() == Topology.MAP_GROUP) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "the map has lost its leader; run this again");
+        }
+        return group.hasShard()
+                ? Refitting.hold(marked, true).build().toByteString()
+                : DirectoryMachine.fenceOfAll(marked.version());
+    }
+
+    /** A group that was waiting only for another may elect a leader meanwhile, and that will do. */
+    private CompletableFuture<Void> revive(GroupEntry group, Diagnosis found, ByteString firstCommand) {
         return replicas.recover(group.getId(), found.holders(group), firstCommand)
-                .handle((server, failure) -> {
-                    if (failure != null) {
-                        throw new Refusal(
-                                Refusal.Code.UNAVAILABLE,
-                                title(group) + " was not recovered ("
-                                        + Futures.cause(failure).getMessage() + "); run this again");
-                    }
-                    return server;
-                })
-                .thenAccept(server -> log.add(title(group) + " goes on from its replica on " + server + "."
-                        + (group.hasShard() ? " Its sensors' budgets count as spent." : "")));
-    }
-
-    /** Repeats the steps of a finished split, in case a shard's surviving replica had not seen them. */
-    private CompletableFuture<Void> restoreRange(GroupEntry group) {
-        if (!group.hasShard() || !group.getCreated() || group.getShard().getParent() != 0) {
-            return Futures.done();
-        }
-        Topology topology = map.topology();
-        ShardRange next =
-                topology.shardAt(group.getShard().getKind(), group.getShard().getToCell());
-        GroupEntry upper = next.fromCell() == group.getShard().getToCell() ? topology.group(next.group()) : null;
-        List<Command.Builder> steps =
-                new ArrayList<>(List.of(GroupTasks.open(topology, group.getShard()), Split.activate(0)));
-        if (upper != null) {
-            steps.addAll(List.of(Split.seal(upper), Split.drop(upper)));
-        }
-        return Futures.inTurn(steps, step -> retry(() -> shards.submit(group.getId(), step)));
-    }
-
-    /**
-     * The wall clock is in the floor for one case: a backup that is restored twice. The second cluster knows nothing
-     * of the first's floor, but starts later, and microseconds pass faster than readings are taken.
-     */
-    private ClusterEntry.Builder raisedFloor(Topology seen, long highestSeq) {
-        long floor = Math.max(
-                Math.max(seen.cluster().getSeqFloor(), highestSeq) + SEQ_LEAP,
-                Math.min(MAX_SEQ, host.clock().wallMillis() * 1_000));
-        return seen.cluster().toBuilder().setSeqFloor(floor);
-    }
-
-    private Command.Builder distrustForRestore(Topology restoring) {
-        Command.Builder command = distrust();
-        command.getDistrustBuilder().setKeepsReadings(true).setMapVersion(restoring.version());
-        return command;
-    }
-
-    private Command.Builder distrust() {
-        return Command.newBuilder()
-                .setDistrust(Distrust.newBuilder()
-                        .setSeqFloor(map.topology().cluster().getSeqFloor()));
+                .thenAccept(server -> survivors.put(group.getId(), server))
+                .exceptionallyCompose(failure -> Diagnosis.firstHand(map.topology(), surveys)
+                        .thenAccept(now -> {
+                            if (!now.hasLeader(group)) {
+                                throw new Refusal(
+                                        Refusal.Code.UNAVAILABLE,
+                                        title(group) + " was not recovered ("
+                                                + Futures.cause(failure).getMessage() + "); run this again");
+                            }
+                        }));
     }
 
     private static String title(GroupEntry group) {
-        return "Group " + group.getId() + " (" + Diagnosis.holds(group) + ")";
-    }
-
-    private <T> CompletableFuture<T> retry(Supplier<CompletableFuture<T>> step) {
-        return patience().retry(step);
+        return RecoveryReport.title(group.getId(), Diagnosis.holds(group));
     }
 
     private Patience patience() {

@@ -3,8 +3,9 @@ package org.harbinger.index.directory;
 import com.google.protobuf.ByteString;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.arm.Terms;
 import org.harbinger.index.directory.wire.Intent;
+import org.harbinger.index.shard.LostLedgers;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +21,15 @@ public record BackedUp(
      * Places it in one step with all that was known, so no query finds it without its misses. Its budget counts as
      * spent. Its reading keeps its time and gets a new number, since clients may have seen later ones.
      *
-     * @param left the id's tombstone, if it has one
+     * @param tombstone the id's, if it has one
      */
-    Intent intent(Carried left, long seqFloor) {
-        // An open charge is closed under the last number, which the reading must then not take.
-        long seq = left.hasOpenCharge() ? left.getLastSeq() : Math.max(left.getLastSeq(), seqFloor) + 1;
+    Intent intent(Carried tombstone, long seqFloor) {
+        Carried left = LostLedgers.asOf(tombstone, seqFloor);
+        // An open charge is closed under the last number, which the reading must then not take. An arm's reports follow
+        // it.
+        long seq = left.getLastSeq() + (left.hasOpenCharge() ? 0 : Terms.MOST_REPORTS + 1);
         Intent.Builder intent = Registrations.intentFor(sensor).toBuilder();
-        Carried.Builder carried = intent.getSensorBuilder()
-                .getCarriedBuilder()
-                .mergeFrom(left)
-                .setLedgerLost(true)
-                .setDebtMs(Math.max(left.getDebtMs(), Ledger.spentMillis(sensor.readsPerHour())))
+        Carried.Builder carried = LostLedgers.assumed(left, intent.getSensor())
                 .setLastSeq(seq)
                 .setKind(sensor.kind())
                 .setMisses(misses)
@@ -44,6 +43,7 @@ public record BackedUp(
                     .setSeq(seq)
                     .setTakenAtMs(reading.takenAtMillis()));
         }
+        intent.getSensorBuilder().setCarried(carried);
         return intent.build();
     }
 }

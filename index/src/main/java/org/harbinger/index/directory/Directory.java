@@ -65,7 +65,7 @@ public final class Directory implements Registry {
         this.mapWriter = new MapWriter(map, new Precedence(host.clock(), rpc, map));
         this.sensors = new SensorWriter(partitions, resolver, handover, mapWriter, host.background());
         this.models = new ModelWriter(resolver, sensors, shards, mapWriter);
-        this.reconciler = new Reconciler(host, partitions, shards, handover, map);
+        this.reconciler = new Reconciler(host, partitions, shards, map);
         new IntentSweeper(host, replicas, handover).start();
     }
 
@@ -275,9 +275,9 @@ public final class Directory implements Registry {
         return mapWriter;
     }
 
-    /** Makes the directory and the shards agree again, after either may have lost entries. Gives the rows relearnt. */
-    public CompletableFuture<Integer> reconcile() {
-        return reconciler.run();
+    /** For forced recoveries and restores. */
+    public Reconciler reconciler() {
+        return reconciler;
     }
 
     private <R> CompletableFuture<R> withSensors(

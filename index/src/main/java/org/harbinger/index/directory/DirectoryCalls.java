@@ -20,6 +20,8 @@ import org.harbinger.index.directory.wire.KindFence;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Rows;
 import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Recoveries;
+import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.WriteStamp;
 import org.harbinger.runtime.Checksum;
@@ -71,18 +73,21 @@ final class DirectoryCalls {
         return commit(DirectoryCommand.newBuilder().setStep(step).build(), rows, patience);
     }
 
-    /** Records a write on each row, with the row's intent if it has one. That version of the map allowed it. */
-    CompletableFuture<List<Boolean>> intend(List<Row> rows, WriteStamp stamp, long mapVersion, Patience patience) {
+    /** Records a write on each row, with the row's intent if it has one. That map allowed it. */
+    CompletableFuture<List<Boolean>> intend(List<Row> rows, WriteStamp stamp, Topology seen, Patience patience) {
         DirectoryCommand.Builder command = DirectoryCommand.newBuilder().setStep(DirectoryCommand.Step.STEP_INTEND);
-        return commit(command.setStamp(stamp).setMapVersion(mapVersion).build(), rows, patience);
+        return commit(
+                command.setStamp(stamp)
+                        .setMapVersion(seen.version())
+                        .setVersionFloor(Recoveries.versionFloor(seen.epoch()))
+                        .build(),
+                rows,
+                patience);
     }
 
     /** Raises a fence in every partition, and says whether what it names is unused in all. */
     CompletableFuture<Boolean> fence(KindFence fence, Patience patience) {
-        DirectoryCommand command = DirectoryCommand.newBuilder()
-                .setStep(DirectoryCommand.Step.STEP_FENCE)
-                .addRows(Row.newBuilder().setFence(fence))
-                .build();
+        DirectoryCommand command = DirectoryMachine.fenceCommand(fence);
         return Futures.gather(
                         map.topology().directoryGroups(),
                         group -> patience.retry(() -> submit(group.getDirectoryPartition(), command)))
@@ -136,7 +141,7 @@ final class DirectoryCalls {
     }
 
     /** Stored rows depend on this hash. */
-    private static long partitionOf(String id, int partitions) {
+    static long partitionOf(String id, int partitions) {
         return Math.floorMod(Checksum.crc32c(id.getBytes(StandardCharsets.UTF_8)), partitions);
     }
 }

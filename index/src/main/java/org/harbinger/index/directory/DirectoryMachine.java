@@ -41,6 +41,19 @@ public final class DirectoryMachine implements StateMachine {
         return heapBytes;
     }
 
+    /** The command that turns away every write that goes by an older map. */
+    public static ByteString fenceOfAll(long mapVersion) {
+        return fenceCommand(KindFence.newBuilder().setMapVersion(mapVersion).build())
+                .toByteString();
+    }
+
+    static DirectoryCommand fenceCommand(KindFence fence) {
+        return DirectoryCommand.newBuilder()
+                .setStep(DirectoryCommand.Step.STEP_FENCE)
+                .addRows(Row.newBuilder().setFence(fence))
+                .build();
+    }
+
     @Override
     public ByteString apply(long index, ByteString bytes) {
         DirectoryCommand command = Futures.parse(DirectoryCommand.parser(), bytes);
@@ -134,10 +147,11 @@ public final class DirectoryMachine implements StateMachine {
                 || row.getLastWrite().equals(command.getStamp());
         boolean otherIntent =
                 row.hasIntent() && !(asked.hasIntent() && row.getIntent().equals(asked.getIntent()));
-        if (row.getEpoch() != asked.getEpoch() || !sameLastWrite || otherIntent) {
+        long epoch = asked.hasIntent() ? Math.max(asked.getEpoch(), command.getVersionFloor()) : asked.getEpoch();
+        if (row.getEpoch() != (row.hasIntent() ? epoch : asked.getEpoch()) || !sameLastWrite || otherIntent) {
             return false;
         }
-        Row.Builder next = row.toBuilder();
+        Row.Builder next = row.toBuilder().setEpoch(epoch);
         if (command.hasStamp()) {
             next.setLastWrite(command.getStamp());
         }

@@ -66,7 +66,7 @@ final class DirectoryTable {
         Row row(int number) {
             Row.Builder row = Row.newBuilder()
                     .setIdBytes(UnsafeByteOperations.unsafeWrap(ids.get(number)))
-                    .setEpoch((int) epochs.get(number));
+                    .setEpoch(epochs.get(number));
             if (kinds.get(number) != NO_HOME) {
                 row.setHome(Home.newBuilder()
                         .setKind(kindNames.get((int) kinds.get(number) - 1))

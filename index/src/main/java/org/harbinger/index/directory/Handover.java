@@ -1,15 +1,21 @@
 package org.harbinger.index.directory;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.harbinger.core.ledger.Ledger;
+import java.util.function.Function;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.wire.DirectoryCommand.Step;
+import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Recoveries;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.shard.LostLedgers;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;
@@ -19,6 +25,7 @@ import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Point;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.RowResult;
+import org.harbinger.index.shard.wire.RowStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * intent at once, from the start, however late: the writer, a reader that finds it, and the partition's leader.
  */
 final class Handover {
+    private static final String RECOVERING = "a forced recovery has not finished";
+
     private final DirectoryCalls directory;
     private final ShardCalls shards;
     private final MapCache map;
@@ -46,39 +55,90 @@ final class Handover {
         this.map = map;
     }
 
-    /** Finishes the intent of each of {@code rows}. */
+    /**
+     * Finishes the intent of each of {@code rows}. While a forced recovery runs it fails in a way that is repeated, even for
+     * no rows, and so makes every call of the registry wait.
+     */
     CompletableFuture<Void> finish(List<Row> rows, Patience patience) {
-        List<Row> leaving = rows.stream().filter(Handover::leavesHome).toList();
-        List<Row> finished = rows.stream().map(row -> nameOf(row).build()).toList();
-        return freeze(leaving, patience)
-                .thenCompose(carried -> CompletableFuture.allOf(
-                        place(
-                                rows.stream()
-                                        .filter(row -> row.getIntent().hasTarget())
-                                        .toList(),
-                                carried,
-                                patience),
-                        keep(
-                                leaving.stream()
-                                        .filter(row -> !row.getIntent().hasTarget())
-                                        .toList(),
-                                carried,
-                                patience)))
-                .thenCompose(_ -> depart(leaving, patience))
-                .thenCompose(_ -> Futures.discard(directory.commit(Step.STEP_FINISH, finished, patience)));
+        long epoch = map.topology().epoch();
+        requireNoRecovery(epoch);
+        List<Row> arriving =
+                rows.stream().filter(row -> row.getIntent().hasTarget()).toList();
+        List<Row> removed = rows.stream()
+                .filter(row -> leavesHome(row) && !row.getIntent().hasTarget())
+                .toList();
+        return freeze(rows.stream().filter(Handover::leavesHome).toList(), patience)
+                .thenCompose(carried -> place(arriving, carried, patience)
+                        .thenCombine(keep(removed, carried, patience), (overtaken, _) -> overtaken))
+                .thenCompose(overtaken -> {
+                    requireNoRecovery(epoch);
+                    return complete(
+                                    rows.stream()
+                                            .filter(row -> !overtaken.containsKey(row))
+                                            .toList(),
+                                    patience)
+                            .thenCompose(_ -> overtaken.isEmpty() ? Futures.done() : renumber(overtaken, patience));
+                })
+                .thenRun(() -> requireNoRecovery(epoch));
     }
 
-    /** Takes each row's sensor from its home, as the change after the row's epoch. */
-    CompletableFuture<List<RowResult>> depart(List<Row> rows, Patience patience) {
-        return shards.write(
-                rows,
-                Row::getHome,
-                batch -> Command.newBuilder().setDepart(Depart.newBuilder().addAllRows(leavers(batch))),
-                patience);
+    private CompletableFuture<?> complete(List<Row> rows, Patience patience) {
+        return write(
+                        rows.stream().filter(Handover::leavesHome).toList(),
+                        Row::getHome,
+                        batch -> Command.newBuilder()
+                                .setDepart(Depart.newBuilder().addAllRows(leavers(batch))),
+                        patience)
+                .thenCompose(_ -> directory.commit(
+                        Step.STEP_FINISH,
+                        rows.stream().map(row -> nameOf(row).build()).toList(),
+                        patience));
+    }
+
+    /**
+     * A shard that did not place a row has seen a later version. Usually the intent was finished by others, and this does
+     * nothing. If it is still open, the directory lost versions in the recovery of an older release, and now gets past them.
+     */
+    private CompletableFuture<Void> renumber(Map<Row, Long> overtaken, Patience patience) {
+        List<Row> raised = new ArrayList<>();
+        overtaken.forEach((row, version) -> raised.add(
+                row.toBuilder().setEpoch(Math.max(version, row.getEpoch() + 2)).build()));
+        return directory
+                .commit(Step.STEP_RELEARN, raised, patience)
+                .thenCompose(_ -> directory.rows(raised.stream().map(Row::getId).toList(), patience))
+                .thenCompose(now -> finish(now.stream().filter(Row::hasIntent).toList(), patience));
+    }
+
+    /** A recovery decides by itself what becomes of a change that it meets, so the writer must look again. */
+    private void requireNoRecovery(long sinceEpoch) {
+        Topology topology = map.topology();
+        requireNoRecovery(topology);
+        if (topology.epoch() != sinceEpoch) {
+            throw Patience.notYet(RECOVERING);
+        }
+    }
+
+    static void requireNoRecovery(Topology topology) {
+        if (topology.isRecovering()) {
+            throw Patience.notYet(RECOVERING);
+        }
+    }
+
+    private CompletableFuture<List<RowResult>> write(
+            List<Row> rows,
+            Function<Row, Home> homeOf,
+            Function<List<Row>, Command.Builder> command,
+            Patience patience) {
+        return shards.write(rows, homeOf, command, patience).thenApply(results -> {
+            if (results.stream().anyMatch(result -> result.getStatus() == RowStatus.ROW_STATUS_OUTDATED)) {
+                throw Patience.notYet(RECOVERING);
+            }
+            return results;
+        });
     }
 
     private CompletableFuture<Map<String, Carried>> freeze(List<Row> rows, Patience patience) {
-        return shards.write(
+        return write(
                         rows,
                         Row::getHome,
                         batch -> Command.newBuilder()
@@ -95,22 +155,32 @@ final class Handover {
                 });
     }
 
-    private CompletableFuture<List<RowResult>> place(List<Row> rows, Map<String, Carried> carried, Patience patience) {
-        return shards.write(
-                rows,
-                row -> row.getIntent().getTarget(),
-                batch -> {
-                    Place.Builder place = Place.newBuilder();
-                    batch.forEach(row -> place.addRows(registration(row, carried.get(row.getId()))));
-                    return Command.newBuilder().setPlace(place);
-                },
-                patience);
+    /** Gives the rows that were not placed, each with the version that was in its way. */
+    private CompletableFuture<Map<Row, Long>> place(List<Row> rows, Map<String, Carried> carried, Patience patience) {
+        return write(
+                        rows,
+                        row -> row.getIntent().getTarget(),
+                        batch -> {
+                            Place.Builder place = Place.newBuilder();
+                            batch.forEach(row -> place.addRows(registration(row, carried.get(row.getId()))));
+                            return Command.newBuilder().setPlace(place);
+                        },
+                        patience)
+                .thenApply(results -> {
+                    Map<Row, Long> overtaken = new LinkedHashMap<>();
+                    for (int i = 0; i < rows.size(); i++) {
+                        if (results.get(i).getOvertakenBy() != 0) {
+                            overtaken.put(rows.get(i), results.get(i).getOvertakenBy());
+                        }
+                    }
+                    return overtaken;
+                });
     }
 
     private CompletableFuture<List<Boolean>> keep(List<Row> rows, Map<String, Carried> carried, Patience patience) {
         List<Row> tombstones = rows.stream()
                 .map(row -> {
-                    Carried left = carried.getOrDefault(row.getId(), unknownPast(1));
+                    Carried left = carried.getOrDefault(row.getId(), unknownPast());
                     Carried.Builder tombstone = Carried.newBuilder()
                             .setDebtMs(left.getDebtMs())
                             .setLastSeq(left.getLastSeq())
@@ -132,12 +202,12 @@ final class Handover {
                 row.getIntent().getSensor().toBuilder().setId(row.getId()).setVersion(row.getEpoch() + 1L);
         if (frozen != null) {
             registration.setCarried(frozen);
-        } else if (registration.hasCarried()) {
-            return registration.build(); // From a backup.
-        } else if (row.hasTombstone()) {
-            registration.setCarried(row.getTombstone());
-        } else if (row.getEpoch() > 0 || map.topology().cluster().getSeqFloor() > 0) {
-            registration.setCarried(unknownPast(registration.getReadsPerHour()));
+        } else if (!registration.hasCarried() && hasPast(row)) {
+            Carried left = row.hasTombstone() ? LostLedgers.asOf(row.getTombstone(), seqFloor()) : unknownPast();
+            registration.setCarried(
+                    left.getLedgerLost()
+                            ? LostLedgers.assumed(left, registration.build()).build()
+                            : left);
         }
         return registration.build();
     }
@@ -146,12 +216,20 @@ final class Handover {
      * The safe assumption about a sensor that its home does not have. Usually its true state has been saved already, and
      * this one is ignored; it counts only after a forced recovery or a restore.
      */
-    private Carried unknownPast(int readsPerHour) {
-        return Carried.newBuilder()
-                .setLedgerLost(true)
-                .setDebtMs(Ledger.spentMillis(readsPerHour))
-                .setLastSeq(map.topology().cluster().getSeqFloor())
-                .build();
+    private Carried unknownPast() {
+        return Carried.newBuilder().setLedgerLost(true).setLastSeq(seqFloor()).build();
+    }
+
+    /** Once contacts may have been forgotten, even an id that looks new may have one. */
+    private boolean hasPast(Row row) {
+        return row.hasHome()
+                || row.hasTombstone()
+                || row.getEpoch() != Recoveries.versionFloor(map.topology().epoch())
+                || seqFloor() > 0;
+    }
+
+    private long seqFloor() {
+        return map.topology().cluster().getSeqFloor();
     }
 
     private static boolean leavesHome(Row row) {
@@ -170,7 +248,8 @@ final class Handover {
         Leaver.Builder leaver = Leaver.newBuilder()
                 .setId(row.getId())
                 .setVersion(row.getEpoch() + 1L)
-                .setCell(row.getHome().getCell());
+                .setCell(row.getHome().getCell())
+                .setMoves(row.getIntent().hasTarget());
         if (row.getIntent().getTarget().getKind().equals(row.getHome().getKind())) {
             Registration target = row.getIntent().getSensor();
             leaver.setDestination(Point.newBuilder().setLat(target.getLat()).setLon(target.getLon()));

@@ -1,83 +1,191 @@
 package org.harbinger.index.directory;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
-import org.harbinger.index.directory.wire.DirectoryCommand.Step;
-import org.harbinger.index.directory.wire.Home;
+import org.harbinger.index.directory.Verdict.Fate;
+import org.harbinger.index.directory.Verdict.Sighting;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.shard.wire.Registration;
-import org.harbinger.index.shard.wire.SensorDetail;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Repairs;
+import org.harbinger.index.shard.wire.AskTraces;
 import org.harbinger.runtime.Host;
 
 /**
- * Restores "one owner for each sensor" after a forced recovery, by comparing every shard with the directory. The higher
- * version wins: a directory that lost rows learns them from the shards, and a shard that lost a departure repeats it.
- * Learning a row can expose a stale copy in a shard already passed, so passes go on until one changes nothing.
+ * Makes the directory and the shards agree, during a forced recovery, once both are closed to all other changes. It takes
+ * a bucket of ids at a time, gives each a {@link Verdict}, and has {@link Corrections} carry those out. It is done with a
+ * bucket only when a look at it finds nothing to change.
  */
-final class Reconciler {
+public final class Reconciler {
+    /** Bounds the heap that one bucket takes, to some tens of megabytes. */
+    private static final int BUCKET_IDS = 100_000;
+
+    private static final int MOST_LOOKS = 4;
+
     private final Host host;
     private final DirectoryCalls directory;
     private final ShardCalls shards;
-    private final Handover handover;
     private final MapCache map;
 
-    Reconciler(Host host, DirectoryCalls directory, ShardCalls shards, Handover handover, MapCache map) {
+    Reconciler(Host host, DirectoryCalls directory, ShardCalls shards, MapCache map) {
         this.host = host;
         this.directory = directory;
         this.shards = shards;
-        this.handover = handover;
         this.map = map;
     }
 
-    /** Gives the number of rows that the directory learnt again. */
-    CompletableFuture<Integer> run() {
-        List<ShardRange> ranges = map.topology().kinds().stream()
-                .flatMap(kind -> map.topology().shardsOf(kind.name()).stream())
-                .toList();
-        AtomicInteger relearnt = new AtomicInteger();
-        return Futures.inTurn(ranges, range -> compare(range).thenAccept(relearnt::addAndGet))
-                .thenCompose(_ -> relearnt.get() == 0
-                        ? CompletableFuture.completedFuture(0)
-                        : run().thenApply(more -> more + relearnt.get()));
+    /**
+     * @param held the map of the recovery that every shard is held by, and fitted to
+     * @param sensors about how many the shards have
+     * @param shardsLost whether any may have lost entries
+     */
+    public CompletableFuture<Reconciliation> run(Topology held, long sensors, boolean shardsLost) {
+        int partitions = held.directoryGroups().size();
+        int buckets = partitions * (int) (1 + sensors / partitions / BUCKET_IDS);
+        Run run = new Run(held, buckets, shardsLost);
+        return Futures.inTurn(IntStream.range(0, buckets).boxed().toList(), bucket -> run.settle(bucket, MOST_LOOKS))
+                .thenApply(_ -> new Reconciliation(run.relearnt, run.turnedBack, run.missing));
     }
 
-    private CompletableFuture<Integer> compare(ShardRange range) {
-        Patience patience = new Patience(host, Registry.PATIENCE_NANOS);
-        return patience.retry(
-                        () -> shards.read(range.group(), ShardRead.newBuilder().setAllSensors(true)))
-                .thenCompose(reply -> {
-                    List<Registration> held = reply.getSensorsList().stream()
-                            .map(SensorDetail::getRegistration)
-                            .toList();
-                    return directory
-                            .rows(held.stream().map(Registration::getId).toList(), patience)
-                            .thenCompose(rows -> repair(range.kind(), held, rows, patience));
+    /** The sensors that recoveries have found missing since an epoch, and that nobody has registered again. */
+    public CompletableFuture<List<String>> missing(long sinceEpoch) {
+        List<String> ids = new ArrayList<>();
+        return Futures.inTurn(
+                        map.topology().directoryGroups(),
+                        partition -> scan(partition.getDirectoryPartition(), 0, row -> {
+                            if (isMissing(row, sinceEpoch)) {
+                                ids.add(row.getId());
+                            }
+                        }))
+                .thenApply(_ -> ids);
+    }
+
+    private static boolean isMissing(Row row, long sinceEpoch) {
+        return row.getTombstone().getMissingEpoch() >= sinceEpoch;
+    }
+
+    private CompletableFuture<Void> scan(int partition, int fromRow, Consumer<Row> reader) {
+        return patience()
+                .retry(() -> directory.page(partition, fromRow, Registry.MAX_BATCH))
+                .thenCompose(rows -> {
+                    rows.forEach(reader);
+                    return rows.size() < Registry.MAX_BATCH
+                            ? Futures.done()
+                            : scan(partition, fromRow + rows.size(), reader);
                 });
     }
 
-    private CompletableFuture<Integer> repair(String kind, List<Registration> held, List<Row> rows, Patience patience) {
-        List<Row> forgotten = new ArrayList<>();
-        List<Row> stale = new ArrayList<>();
-        for (int i = 0; i < rows.size(); i++) {
-            Registration copy = held.get(i);
-            Row row = rows.get(i);
-            Home home = Registrations.home(kind, copy.getLat(), copy.getLon());
-            Row.Builder here = Row.newBuilder().setId(row.getId()).setHome(home);
-            if (copy.getVersion() > row.getEpoch() + (row.hasIntent() ? 1L : 0L)) {
-                forgotten.add(here.setEpoch(Math.toIntExact(copy.getVersion())).build());
-            } else if (copy.getVersion() < row.getEpoch() && !home.equals(row.getHome())) {
-                stale.add(here.setEpoch(row.getEpoch() - 1).build());
+    private Patience patience() {
+        return new Patience(host, Registry.PATIENCE_NANOS);
+    }
+
+    /** Its steps follow one another. */
+    private final class Run {
+        private final Topology held;
+        private final int buckets;
+        private final Verdict.Damage damage;
+        private final long lossEpoch;
+        private final List<String> turnedBack = new ArrayList<>();
+        private final List<String> missing = new ArrayList<>();
+        private int relearnt;
+
+        Run(Topology held, int buckets, boolean shardsLost) {
+            this.held = held;
+            this.buckets = buckets;
+            this.damage = new Verdict.Damage(held, shardsLost);
+            Repairs repairs = held.cluster().getRepairs();
+            this.lossEpoch = repairs.hasLoss()
+                    ? repairs.getLoss().getSinceEpoch()
+                    : repairs.getRecovery().getEpoch();
+        }
+
+        CompletableFuture<Void> settle(int bucket, int looksLeft) {
+            return look(bucket).thenCompose(verdicts -> {
+                List<Verdict> wrong = verdicts.stream()
+                        .filter(one -> one.fate() != Fate.AGREED)
+                        .toList();
+                if (wrong.isEmpty()) {
+                    verdicts.stream()
+                            .map(Verdict::row)
+                            .filter(row -> isMissing(row, lossEpoch))
+                            .forEach(row -> missing.add(row.getId()));
+                    return Futures.done();
+                }
+                if (looksLeft == 1) {
+                    throw new Refusal(
+                            Refusal.Code.UNAVAILABLE,
+                            "the directory and the shards still differ on sensor "
+                                    + wrong.getFirst().row().getId() + "; run this again");
+                }
+                wrong.forEach(this::count);
+                return Futures.inSlices(
+                                wrong,
+                                Corrections.MOST_AT_ONCE,
+                                slice -> new Corrections(directory, shards, held, patience()).apply(slice))
+                        .thenCompose(_ -> settle(bucket, looksLeft - 1));
+            });
+        }
+
+        private void count(Verdict verdict) {
+            if (verdict.fate() == Fate.RELEARNT) {
+                relearnt++;
+            } else if (verdict.fate() == Fate.TURNED_BACK) {
+                turnedBack.add(verdict.row().getId());
             }
         }
-        return handover.depart(stale, patience)
-                .thenCompose(_ -> directory.commit(Step.STEP_RELEARN, forgotten, patience))
-                .thenApply(_ -> forgotten.size());
+
+        private CompletableFuture<List<Verdict>> look(int bucket) {
+            Map<String, Row> rows = new LinkedHashMap<>();
+            Map<String, List<Sighting>> sightings = new HashMap<>();
+            Consumer<Row> reader = row -> {
+                if (DirectoryCalls.partitionOf(row.getId(), buckets) == bucket) {
+                    rows.put(row.getId(), row);
+                }
+            };
+            return scan(bucket % held.directoryGroups().size(), 0, reader)
+                    .thenCompose(_ -> Futures.gather(
+                            held.kinds().stream()
+                                    .flatMap(kind -> held.shardsOf(kind.name()).stream())
+                                    .toList(),
+                            shard -> trace(shard, bucket)))
+                    .thenApply(found -> {
+                        for (Sighting one : found) {
+                            String id = one.trace().getId();
+                            rows.computeIfAbsent(
+                                    id, _ -> Row.newBuilder().setId(id).build());
+                            sightings
+                                    .computeIfAbsent(id, _ -> new ArrayList<>(1))
+                                    .add(one);
+                        }
+                        return rows.values().stream()
+                                .map(row -> Verdict.on(row, sightings.getOrDefault(row.getId(), List.of()), damage))
+                                .toList();
+                    });
+        }
+
+        private CompletableFuture<List<Sighting>> trace(ShardRange shard, int bucket) {
+            ShardRead.Builder read = ShardRead.newBuilder()
+                    .setTraces(AskTraces.newBuilder().setBuckets(buckets).setBucket(bucket));
+            return patience().retry(() -> shards.read(shard.group(), read)).thenApply(reply -> {
+                if (reply.getInfo().getVersionFloor() != Recoveries.versionFloor(held.epoch())) {
+                    throw Recoveries.overtaken();
+                }
+                return reply.getTraces().getTracesList().stream()
+                        .map(trace -> new Sighting(shard.group(), shard.kind(), trace))
+                        .toList();
+            });
+        }
     }
 }

@@ -24,6 +24,7 @@ import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWriter;
 import org.harbinger.index.map.Precedence;
+import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.WriteStamp;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,14 @@ final class SensorWriter {
 
         static Plan refused(Refusal refusal) {
             return new Plan(Outcome.of(refusal), null, HeapRoom.NONE);
+        }
+
+        Outcome outcomeIn(Topology topology) {
+            if (intent == null) {
+                return outcome;
+            }
+            Saved saved = outcome.savedOrThrow();
+            return Outcome.of(new Saved(saved.change(), leapt(saved.version() - 1, topology) + 1));
         }
 
         /** Whether the row is written to, if only with a stamp. */
@@ -173,7 +182,7 @@ final class SensorWriter {
     CompletableFuture<Set<String>> stamp(List<Found> found, Patience patience) {
         return standing(found, patience).thenCompose(standing -> {
             found.forEach(one -> standing.requireNoLaterWrite(one.row()));
-            return carryOut(found.stream().map(Found::row).toList(), standing.topology.version(), patience);
+            return carryOut(found.stream().map(Found::row).toList(), standing.topology, patience);
         });
     }
 
@@ -190,7 +199,7 @@ final class SensorWriter {
         for (int i = 0; i < found.size(); i++) {
             Plan plan = plans.get(i).in(topology);
             Row row = found.get(i).row();
-            outcomes.add(plan.outcome);
+            outcomes.add(plan.outcomeIn(topology));
             plan.room.require(topology);
             if (plan.intent != null) {
                 standing.requireNoLaterWrite(row);
@@ -199,7 +208,7 @@ final class SensorWriter {
                 writes.add(row);
             }
         }
-        return carryOut(writes, topology.version(), patience)
+        return carryOut(writes, topology, patience)
                 .thenApply(overtaken -> IntStream.range(0, found.size())
                         .mapToObj(i -> Optional.of(outcomes.get(i))
                                 .filter(_ ->
@@ -228,21 +237,29 @@ final class SensorWriter {
     }
 
     /** Records each row's write and finishes its intent. Gives the ids of those rows that had changed first. */
-    private CompletableFuture<Set<String>> carryOut(List<Row> rows, long mapVersion, Patience patience) {
+    private CompletableFuture<Set<String>> carryOut(List<Row> rows, Topology topology, Patience patience) {
+        Handover.requireNoRecovery(topology);
         patience.requireStillWanted();
         WriteStamp stamp = precedence.stampOf(patience.arrival());
-        return directory.intend(rows, stamp, mapVersion, patience).thenCompose(applied -> {
+        return directory.intend(rows, stamp, topology, patience).thenCompose(applied -> {
             List<Row> intents = new ArrayList<>();
             Set<String> overtaken = new HashSet<>();
             for (int i = 0; i < rows.size(); i++) {
                 if (!applied.get(i)) {
                     overtaken.add(rows.get(i).getId());
                 } else if (rows.get(i).hasIntent()) {
-                    intents.add(rows.get(i));
+                    intents.add(rows.get(i).toBuilder()
+                            .setEpoch(leapt(rows.get(i).getEpoch(), topology))
+                            .build());
                 }
             }
             return handover.finish(intents, patience).thenApply(_ -> overtaken);
         });
+    }
+
+    /** The epoch of a row once it has taken an intent. */
+    private static long leapt(long epoch, Topology topology) {
+        return Math.max(epoch, Recoveries.versionFloor(topology.epoch()));
     }
 
     private CompletableFuture<List<Found>> resolve(List<SensorWrite> sensors, Patience patience) {

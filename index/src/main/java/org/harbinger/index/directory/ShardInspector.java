@@ -11,6 +11,7 @@ import org.harbinger.index.directory.wire.ShardReply;
 import org.harbinger.index.placement.Split;
 import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.index.shard.wire.AskTraces;
 import org.harbinger.index.shard.wire.SensorDetail;
 
 /** Answers a {@link ShardRead} from a replica, on its loop. */
@@ -25,7 +26,7 @@ final class ShardInspector {
         }
         ShardReply.Builder reply = ShardReply.newBuilder().setInfo(shard.info());
         String gateway = read.getGateway();
-        List<String> ids = read.getAllSensors() || !gateway.isEmpty() ? shard.ids() : read.getIdsList();
+        List<String> ids = gateway.isEmpty() ? read.getIdsList() : shard.ids();
         for (String id : ids) {
             SensorDetail sensor = shard.detail(id, read.getWithModels());
             if (sensor != null && gateway.isEmpty()) {
@@ -43,6 +44,11 @@ final class ShardInspector {
             if (slot != SensorTable.NO_SLOT) {
                 reply.setEstimate(Estimates.make(contents, slot, read.getEstimate()));
             }
+        }
+        if (read.hasTraces()) {
+            AskTraces ask = read.getTraces();
+            reply.setTraces(
+                    shard.traces(ask, id -> DirectoryCalls.partitionOf(id, ask.getBuckets()) == ask.getBucket()));
         }
         if (read.getCut()) {
             reply.setCut(cut(shard.cells()));

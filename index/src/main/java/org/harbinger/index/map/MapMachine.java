@@ -3,6 +3,7 @@ package org.harbinger.index.map;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.harbinger.cluster.StateMachine;
@@ -38,7 +39,11 @@ final class MapMachine implements StateMachine {
                 change.getEntriesList().stream().allMatch(entry -> entry.getVersion() == topology.versionOf(entry));
         if (change.hasRecovered()) {
             Topology newest = topology.with(change.getRecovered());
-            write(newest.since(0).getEntriesList(), newest.version() + RECOVERY_LEAP);
+            List<Entry> entries = new ArrayList<>(newest.since(0).getEntriesList());
+            if (change.hasOutset()) {
+                entries.addAll(Recoveries.outsetOfMap(newest, change.getOutset()));
+            }
+            write(entries, newest.version() + RECOVERY_LEAP);
         } else if (applies) {
             write(change.getEntriesList(), topology.version() + 1);
         }

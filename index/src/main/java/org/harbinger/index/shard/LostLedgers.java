@@ -18,6 +18,17 @@ public final class LostLedgers {
 
     private LostLedgers() {}
 
+    /** A tombstone from before the last recovery or restore may have been followed by a life that was lost. */
+    public static Carried asOf(Carried tombstone, long seqFloor) {
+        return tombstone.getLastSeq() >= seqFloor
+                ? tombstone
+                : tombstone.toBuilder()
+                        .setLedgerLost(true)
+                        .setLastSeq(seqFloor)
+                        .clearOpenCharge()
+                        .build();
+    }
+
     /** {@code known}, with the ledger and arm that {@code sensor} must be assumed to have. */
     public static Carried.Builder assumed(Carried known, Registration sensor) {
         Carried.Builder carried = known.toBuilder()

@@ -55,12 +55,23 @@ record Mending(ShardState state, Registrar registrar, Splitting splitting, Consu
     private List<RowResult> mend(Place command) {
         List<Registration> fresh =
                 command.getRowsList().stream().filter(row -> !holds(row)).toList();
+        fresh.forEach(row -> dropIfSealed(row.getId()));
         List<RowResult> results = registrar.place(command);
         fresh.stream()
                 .filter(this::holds)
                 .forEach(row -> LostLedgers.distrust(
                         state, state.table.slotOf(row.getId()), row.getCarried().getLastSeq(), false));
         return results;
+    }
+
+    /** An id has one slot, so a copy beyond the shard's range must make way. What it carried is in the command. */
+    private void dropIfSealed(String id) {
+        int slot = state.table.slotOf(id);
+        if (slot != SensorTable.NO_SLOT && !state.isWritable(state.table.cell(slot))) {
+            state.retire(slot, state.table.change() + 1);
+            state.openCharges.remove(id);
+            state.unanchored.remove(id);
+        }
     }
 
     private boolean holds(Registration row) {

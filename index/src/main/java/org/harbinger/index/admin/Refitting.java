@@ -1,0 +1,284 @@
+package org.harbinger.index.admin;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.directory.Directory;
+import org.harbinger.index.directory.Reconciliation;
+import org.harbinger.index.directory.Registry;
+import org.harbinger.index.directory.ShardCalls;
+import org.harbinger.index.directory.wire.ShardRead;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Recoveries;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.ClusterEntry;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.Forced;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.Loss;
+import org.harbinger.index.map.wire.Recovery;
+import org.harbinger.index.map.wire.Repairs;
+import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.placement.GroupTasks;
+import org.harbinger.index.placement.PlacementDraft;
+import org.harbinger.index.placement.Split;
+import org.harbinger.index.shard.wire.Applied;
+import org.harbinger.index.shard.wire.AskTraces;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Hold;
+import org.harbinger.index.shard.wire.Recover;
+import org.harbinger.index.shard.wire.ShardInfo;
+import org.harbinger.index.shard.wire.UploadKindModel;
+import org.harbinger.runtime.Host;
+
+/**
+ * The end of a forced recovery, once every group has a leader. Each may have gone on from another moment, so it closes
+ * them all to other changes, and then:
+ *
+ * <ol>
+ *   <li>seals what each shard has beyond its range in the map, as one has that missed a split;
+ *   <li>gives every shard of a kind the newest of their shared models;
+ *   <li>makes the directory and the shards agree, which also saves the sealed sensors that their new shard lacks;
+ *   <li>drops what is sealed, checks the ranges, and opens everything again.
+ * </ol>
+ */
+record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory, Announcer announcer) {
+    /** Groups are replaced and splits finished by the map's leader, which may first wait for a server to count as dead. */
+    private static final long PLACING_NANOS = 120_000_000_000L;
+
+    /** A shard as the map has it, and as it is. */
+    private record Seen(GroupEntry group, ShardInfo info, UploadKindModel kindModel) {
+        ShardEntry range() {
+            return group.getShard();
+        }
+
+        boolean isOpen() {
+            return info.getToCell() != 0;
+        }
+
+        /** Whether it still has the cells of another, which was split off it. */
+        boolean covers(Seen other) {
+            return range().getKind().equals(other.range().getKind())
+                    && range().getToCell() <= other.range().getFromCell()
+                    && other.range().getToCell() <= info.getToCell();
+        }
+    }
+
+    /** The command that closes a shard to earlier changes, and distrusts it if it was {@code forced}. */
+    static Command.Builder hold(Topology held, boolean forced) {
+        return step(
+                held,
+                Recover.newBuilder()
+                        .setHold(Hold.newBuilder()
+                                .setMapVersion(held.version())
+                                .setSeqFloor(forced ? held.cluster().getSeqFloor() : 0)));
+    }
+
+    /** Enters in the map the shards whose split a forced map has forgotten, and says whether there were any. */
+    CompletableFuture<Boolean> findForgottenShards(long epoch) {
+        return placed(epoch).thenCompose(this::look).thenCompose(all -> {
+            List<Seen> parents = all.stream()
+                    .filter(one ->
+                            one.isOpen() && one.info.getToCell() < one.range().getToCell())
+                    .toList();
+            return map.edit(patience(), seen -> {
+                        PlacementDraft layout = new PlacementDraft(seen, Map.of(), _ -> true);
+                        parents.forEach(one -> layout.enterSuccessor(one.group.getId(), one.info));
+                        List<Entry> entries = new ArrayList<>(layout.changes());
+                        entries.add(Entries.of(Recoveries.heldBy(epoch, seen)));
+                        return entries;
+                    })
+                    .thenApply(_ -> !parents.isEmpty());
+        });
+    }
+
+    /** Gives the lines for the operator. */
+    CompletableFuture<List<String>> finish(long epoch) {
+        long firstEpoch = recoveryIn(map.topology()).getEpoch();
+        return placed(epoch)
+                .thenCompose(this::look)
+                .thenCompose(all -> map.edit(patience(), seen -> withEmptied(epoch, seen, all))
+                        .thenCompose(held -> refit(held, all)))
+                .thenCompose(done -> announcer
+                        .outliveCounts()
+                        .thenCompose(_ -> map.edit(patience(), seen -> ending(epoch, seen, done)))
+                        .thenCompose(ended -> announcer
+                                .announce(ended)
+                                .thenApply(_ ->
+                                        RecoveryReport.lines(ended.cluster().getRepairs(), firstEpoch, done))));
+    }
+
+    private CompletableFuture<Reconciliation> refit(Topology held, List<Seen> all) {
+        long sensors = all.stream().mapToLong(one -> one.info.getSensors()).sum();
+        boolean shardsLost = all.stream().anyMatch(one -> isForced(held, one.group));
+        return directory
+                .fenceAll(held.version(), patience())
+                .thenCompose(_ -> forEach(all, one -> fit(held, one, all)))
+                .thenCompose(_ -> directory.reconciler().run(held, sensors, shardsLost))
+                .thenCompose(done -> forEach(all, one -> release(held, one)).thenApply(_ -> done));
+    }
+
+    /** The map, once every group in it has been created and no split is under way. */
+    private CompletableFuture<Topology> placed(long epoch) {
+        return new Patience(host, PLACING_NANOS)
+                .retry(() -> map.refresh().thenApply(seen -> {
+                    if (seen.epoch() != epoch) {
+                        throw Recoveries.overtaken();
+                    }
+                    if (seen.groups().stream()
+                            .anyMatch(group ->
+                                    !group.getCreated() || group.getShard().getParent() != 0)) {
+                        throw Patience.notYet("a group is still being created or split");
+                    }
+                    return seen;
+                }));
+    }
+
+    private CompletableFuture<List<Seen>> look(Topology topology) {
+        ShardRead.Builder read =
+                ShardRead.newBuilder().setTraces(AskTraces.newBuilder().setKindModel(true));
+        List<Seen> all = new ArrayList<>();
+        return Futures.inTurn(
+                        topology.groups().stream().filter(GroupEntry::hasShard).toList(),
+                        group -> patience()
+                                .retry(() -> shards.read(group.getId(), read))
+                                .thenAccept(reply -> all.add(new Seen(
+                                        group,
+                                        reply.getInfo(),
+                                        shared(reply.getTraces().getKindModel(), all)))))
+                .thenApply(_ -> all);
+    }
+
+    /** A model can take megabytes, and most shards have the same. */
+    private static UploadKindModel shared(UploadKindModel model, List<Seen> others) {
+        return others.stream()
+                .map(Seen::kindModel)
+                .filter(model::equals)
+                .findFirst()
+                .orElse(model);
+    }
+
+    /** Saved before any shard is opened or cut back, since nothing shows it afterwards. */
+    private static List<Entry> withEmptied(long epoch, Topology seen, List<Seen> all) {
+        ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
+        Recovery.Builder recovery = cluster.getRepairsBuilder().getRecoveryBuilder();
+        all.stream()
+                .filter(one -> wasEmptied(seen, one) && all.stream().noneMatch(other -> other.covers(one)))
+                .map(one -> one.group.getId())
+                .filter(id -> !recovery.getEmptiedList().contains(id))
+                .forEach(recovery::addEmptied);
+        return List.of(Entries.of(cluster));
+    }
+
+    /** A survivor that held anything has applied its first command. */
+    private static boolean wasEmptied(Topology seen, Seen shard) {
+        long floor = Recoveries.versionFloor(recoveryIn(seen).getEpoch());
+        return !shard.isOpen()
+                || isNoted(seen, forced -> forced.getGroup() == shard.group.getId() && forced.getIncomplete())
+                || (isForced(seen, shard.group)
+                        && shard.info.getVersionFloor() < floor
+                        && shard.info.getSensors() == 0);
+    }
+
+    /** Whether a group was forced, or has taken the place of one. */
+    private static boolean isForced(Topology seen, GroupEntry group) {
+        return group.getId() >= Recoveries.groupFloor(recoveryIn(seen).getEpoch())
+                || isNoted(seen, forced -> forced.getGroup() == group.getId());
+    }
+
+    private static boolean isNoted(Topology seen, Predicate<Forced> test) {
+        return recoveryIn(seen).getGroupsList().stream().anyMatch(test);
+    }
+
+    private static Recovery recoveryIn(Topology seen) {
+        return seen.cluster().getRepairs().getRecovery();
+    }
+
+    private CompletableFuture<Void> fit(Topology held, Seen shard, List<Seen> all) {
+        List<Command.Builder> steps = new ArrayList<>();
+        if (!shard.isOpen()) {
+            steps.add(GroupTasks.open(held, shard.range()));
+        }
+        steps.add(hold(held, isForced(held, shard.group)));
+        steps.add(step(held, Recover.newBuilder().setFitToCell(shard.range().getToCell())));
+        all.stream()
+                .filter(other -> other.range().getKind().equals(shard.range().getKind()))
+                .map(Seen::kindModel)
+                .max(Comparator.comparingLong(UploadKindModel::getVersion))
+                .filter(newest -> newest.getVersion() > shard.kindModel.getVersion())
+                .ifPresent(newest -> steps.add(Command.newBuilder().setUploadKindModel(newest)));
+        return Futures.inTurn(steps, command -> submit(shard, command));
+    }
+
+    private CompletableFuture<Void> release(Topology held, Seen shard) {
+        ShardEntry range = shard.range();
+        GroupEntry next =
+                held.group(held.shardAt(range.getKind(), range.getToCell()).group());
+        CompletableFuture<?> trimmed = next != null && next.getShard().getFromCell() == range.getToCell()
+                ? submit(shard, Split.drop(next))
+                : Futures.done();
+        return trimmed.thenCompose(
+                        _ -> submit(shard, step(held, Recover.newBuilder().setRelease(true))))
+                .thenAccept(applied -> {
+                    ShardInfo info = applied.getInfo();
+                    if (info.getVersionFloor() != Recoveries.versionFloor(held.epoch())) {
+                        throw Recoveries.overtaken();
+                    }
+                    if (info.getFromCell() != range.getFromCell()
+                            || info.getToCell() != range.getToCell()
+                            || info.getWritableToCell() != range.getToCell()) {
+                        throw new Refusal(
+                                Refusal.Code.UNAVAILABLE,
+                                "shard " + shard.group.getId() + " does not have its range yet; run this again");
+                    }
+                });
+    }
+
+    private static List<Entry> ending(long epoch, Topology seen, Reconciliation done) {
+        ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
+        if (!seen.isRecovering()) {
+            return List.of();
+        }
+        Repairs.Builder repairs = cluster.getRepairsBuilder();
+        Recovery recovery = repairs.getRecovery().toBuilder()
+                .setTurnedBack(done.turnedBack().size())
+                .build();
+        boolean unnamed = repairs.getLoss().getUnnamed()
+                || (recovery.getEmptiedCount() > 0
+                        && seen.directoryGroups().stream().anyMatch(group -> isForced(seen, group)));
+        if (unnamed || repairs.hasLoss() || !done.missing().isEmpty()) {
+            Loss loss = repairs.hasLoss()
+                    ? repairs.getLoss()
+                    : Loss.newBuilder().setSinceEpoch(recovery.getEpoch()).build();
+            repairs.setLoss(RecoveryReport.naming(loss, done.missing()).setUnnamed(unnamed));
+            cluster.setRestoring(true);
+        }
+        repairs.setRecovery(recovery.getGroupsCount() > 0 ? recovery : repairs.getEarlier())
+                .clearEarlier();
+        return List.of(Entries.of(cluster.setRecovering(false)));
+    }
+
+    private static Command.Builder step(Topology held, Recover.Builder step) {
+        return Command.newBuilder().setRecover(step.setVersionFloor(Recoveries.versionFloor(held.epoch())));
+    }
+
+    private static CompletableFuture<Void> forEach(List<Seen> all, Function<Seen, CompletableFuture<Void>> call) {
+        return Futures.discard(Futures.each(all, call));
+    }
+
+    private CompletableFuture<Applied> submit(Seen shard, Command.Builder command) {
+        return patience().retry(() -> shards.submit(shard.group.getId(), command));
+    }
+
+    private Patience patience() {
+        return new Patience(host, Registry.PATIENCE_NANOS);
+    }
+}

@@ -1,0 +1,133 @@
+package org.harbinger.index.admin;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.directory.Directory;
+import org.harbinger.index.directory.Registry;
+import org.harbinger.index.directory.ShardCalls;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Recoveries;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.ClusterEntry;
+import org.harbinger.index.map.wire.Loss;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Distrust;
+import org.harbinger.runtime.Host;
+
+/** The state of a restore in the map, from its start to its end. {@link Admin} describes each step. */
+record Restores(Host host, MapCache map, ShardCalls shards, Directory directory, Announcer announcer) {
+    /** Two clusters would each spend a sensor's whole budget, and cancel each other's arms. */
+    static List<Gateway> asAdded(List<Gateway> gateways, Topology seen) {
+        boolean pauses = seen.cluster().getRepairs().getPausesNewGateways();
+        return gateways.stream()
+                .map(one -> pauses && seen.gateway(one.id()) == null
+                        ? new Gateway(one.id(), one.address(), one.readsPerSecond(), true)
+                        : one)
+                .toList();
+    }
+
+    CompletableFuture<Boolean> mark(boolean underWay) {
+        return map.serve(patience -> (underWay ? Futures.done() : announcer.outliveCounts())
+                .thenCompose(_ -> patience.retry(map::refresh))
+                .thenCompose(before -> edit(patience, cluster -> underWay ? begun(cluster) : ended(cluster))
+                        .thenCompose(saved -> announcer.announce(saved, patience))
+                        .thenApply(_ -> before.cluster().getRestoring())));
+    }
+
+    CompletableFuture<Void> distrustAll(long highestSeq) {
+        Refusal.require(highestSeq >= 0 && highestSeq < Recoveries.MAX_SEQ, "highest_seq", "must be from 0 to 2^52");
+        return map.serve(patience -> edit(
+                        patience,
+                        cluster -> cluster.setSeqFloor(Recoveries.seqFloorAbove(
+                                Math.max(cluster.getSeqFloor(), highestSeq),
+                                host.clock().wallMillis()))))
+                .thenCompose(raised -> Futures.each(raised.kinds(), kind -> distrust(kind.name(), raised))
+                        .thenCompose(_ -> announcer.announce(raised)));
+    }
+
+    CompletableFuture<List<String>> end(boolean ownBackup) {
+        return announcer
+                .outliveCounts()
+                .thenCompose(_ -> patience().retry(map::refresh))
+                .thenCompose(before -> {
+                    Loss loss = before.cluster().getRepairs().getLoss();
+                    return (loss.getSensors() == 0
+                                    ? CompletableFuture.completedFuture(List.<String>of())
+                                    : directory.reconciler().missing(loss.getSinceEpoch()))
+                            .thenCompose(missing -> end(before, missing, loss.getUnnamed() && !ownBackup));
+                });
+    }
+
+    private CompletableFuture<List<String>> end(Topology before, List<String> missing, boolean unnamed) {
+        Loss left = RecoveryReport.naming(before.cluster().getRepairs().getLoss(), missing)
+                .setUnnamed(unnamed)
+                .build();
+        boolean whole = missing.isEmpty() && !unnamed;
+        return map.serve(patience -> edit(patience, cluster -> {
+                    if (cluster.getEpoch() != before.epoch()) {
+                        throw new Refusal(Refusal.Code.CONFLICT, "a recovery has come between; run the restore again");
+                    }
+                    boolean abandoned = !cluster.getRepairs().hasLoss();
+                    ended(cluster);
+                    if (!whole && !abandoned) {
+                        cluster.setRestoring(true).getRepairsBuilder().setLoss(left);
+                    }
+                    return cluster;
+                }))
+                .thenCompose(saved -> announcer.announce(saved, patience()))
+                .thenApply(_ -> whole
+                        ? List.of()
+                        : List.of(
+                                missing.isEmpty()
+                                        ? "This backup is not of this cluster, so sensors may be still missing."
+                                        : RecoveryReport.named("These sensors are still missing", missing),
+                                RecoveryReport.describe(left) + " " + RecoveryReport.WAY_ON));
+    }
+
+    /** A shard that is being split passes the command over. */
+    private CompletableFuture<Void> distrust(String kind, Topology raised) {
+        Command.Builder command = Command.newBuilder()
+                .setDistrust(Distrust.newBuilder()
+                        .setSeqFloor(raised.cluster().getSeqFloor())
+                        .setKeepsReadings(true)
+                        .setMapVersion(raised.version())
+                        .setCautious(true));
+        Patience patience = patience();
+        return patience.retry(() -> shards.submitToAll(kind, command, patience).thenAccept(replies -> {
+            if (replies.stream()
+                    .anyMatch(one ->
+                            one.getInfo().getWritableToCell() < one.getInfo().getToCell())) {
+                throw Patience.notYet("a shard is being split");
+            }
+        }));
+    }
+
+    private CompletableFuture<Topology> edit(Patience patience, UnaryOperator<ClusterEntry.Builder> change) {
+        return directory.mapWriter().edit(patience, "the restore", seen -> {
+            if (seen.isRecovering()) {
+                throw new Refusal(Refusal.Code.CONFLICT, "a forced recovery must finish first; see status");
+            }
+            return List.of(Entries.of(change.apply(seen.cluster().toBuilder())));
+        });
+    }
+
+    private static ClusterEntry.Builder begun(ClusterEntry.Builder cluster) {
+        cluster.getRepairsBuilder().setPausesNewGateways(true);
+        return cluster.setRestoring(true);
+    }
+
+    private static ClusterEntry.Builder ended(ClusterEntry.Builder cluster) {
+        cluster.getRepairsBuilder().clearPausesNewGateways().clearLoss();
+        return cluster.setRestoring(false);
+    }
+
+    private Patience patience() {
+        return new Patience(host, Registry.PATIENCE_NANOS);
+    }
+}

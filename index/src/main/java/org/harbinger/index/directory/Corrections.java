@@ -1,0 +1,165 @@
+package org.harbinger.index.directory;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.directory.Verdict.Fate;
+import org.harbinger.index.directory.Verdict.Sighting;
+import org.harbinger.index.directory.wire.DirectoryCommand.Step;
+import org.harbinger.index.directory.wire.Home;
+import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.directory.wire.ShardRead;
+import org.harbinger.index.map.Recoveries;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.wire.AskTraces;
+import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Depart;
+import org.harbinger.index.shard.wire.Leaver;
+import org.harbinger.index.shard.wire.Place;
+import org.harbinger.index.shard.wire.Recover;
+import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.RowResult;
+import org.harbinger.index.shard.wire.RowStatus;
+
+/**
+ * Carries out {@link Verdict}s, each as one change with the first version of the recovery's epoch: places the sensor, takes
+ * every other copy away, and then writes its row. Wherever that is cut short, the next run comes to the same end.
+ */
+record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, Patience patience) {
+    static final int MOST_AT_ONCE = 5_000;
+
+    /** With the largest models, a batch still fits in one command. */
+    private static final int BATCH_ROWS = 500;
+
+    private record Stale(Sighting copy, boolean moves) {}
+
+    CompletableFuture<List<Boolean>> apply(List<Verdict> verdicts) {
+        List<Verdict> placed = verdicts.stream().filter(Verdict::places).toList();
+        List<Stale> stale = verdicts.stream()
+                .filter(verdict -> verdict.fate() != Fate.RELEARNT)
+                .flatMap(verdict -> verdict.sightings().stream()
+                        .filter(Sighting::isListed)
+                        .map(copy -> new Stale(copy, verdict.places())))
+                .toList();
+        return copies(placed)
+                .thenCompose(copies -> submit(placed, this::ownerOf, batch -> mend(batch, copies)))
+                .thenCompose(_ -> submit(stale, one -> one.copy.group(), this::depart))
+                .thenCompose(_ -> directory.commit(
+                        Step.STEP_RELEARN, verdicts.stream().map(this::rowAfter).toList(), patience));
+    }
+
+    private CompletableFuture<Map<String, Registration>> copies(List<Verdict> placed) {
+        List<Sighting> sources =
+                placed.stream().map(Verdict::best).filter(Objects::nonNull).toList();
+        return Futures.scatter(sources, Sighting::group, BATCH_ROWS, (group, batch) -> {
+                    AskTraces.Builder ask = AskTraces.newBuilder();
+                    batch.forEach(source -> ask.addCopies(source.trace().getId()));
+                    return patience.retry(() ->
+                                    shards.read(group, ShardRead.newBuilder().setTraces(ask)))
+                            .thenApply(
+                                    reply -> oneForEach(batch, reply.getTraces().getCopiesList()));
+                })
+                .thenApply(found -> {
+                    Map<String, Registration> byId = new HashMap<>();
+                    found.forEach(copy -> byId.put(copy.getId(), copy));
+                    return byId;
+                });
+    }
+
+    private Command.Builder mend(List<Verdict> batch, Map<String, Registration> copies) {
+        Place.Builder place = Place.newBuilder();
+        for (Verdict verdict : batch) {
+            Registration copy = copies.get(verdict.row().getId());
+            Registration.Builder sensor = verdict.fate() == Fate.FINISHED
+                    ? verdict.row().getIntent().getSensor().toBuilder()
+                    : Objects.requireNonNull(copy).toBuilder();
+            if (copy != null) {
+                sensor.setCarried(copy.getCarried());
+                sensor.getCarriedBuilder()
+                        .getPlaceBuilder()
+                        .setLat(copy.getLat())
+                        .setLon(copy.getLon());
+            }
+            sensor.getCarriedBuilder().setLastSeq(Math.max(sensor.getCarried().getLastSeq(), seqAbove(verdict)));
+            place.addRows(sensor.setId(verdict.row().getId()).setVersion(version()));
+        }
+        return Command.newBuilder()
+                .setRecover(Recover.newBuilder().setVersionFloor(version() - 1).setMend(place));
+    }
+
+    private Command.Builder depart(List<Stale> batch) {
+        Depart.Builder depart = Depart.newBuilder();
+        batch.forEach(one -> depart.addRows(Leaver.newBuilder()
+                .setId(one.copy.trace().getId())
+                .setVersion(version())
+                .setCell(one.copy.trace().getCell())
+                .setMoves(one.moves)));
+        return Command.newBuilder().setDepart(depart);
+    }
+
+    private Row rowAfter(Verdict verdict) {
+        Row.Builder row = verdict.row().toBuilder().clearIntent().clearHome().clearTombstone();
+        row.setEpoch(
+                verdict.fate() == Fate.RELEARNT
+                        ? Objects.requireNonNull(verdict.best()).version()
+                        : version());
+        if (verdict.fate() == Fate.REMOVED || verdict.fate() == Fate.MISSING) {
+            return row.setTombstone(Carried.newBuilder()
+                            .setLedgerLost(true)
+                            .setLastSeq(seqAbove(verdict))
+                            .setMissingEpoch(verdict.fate() == Fate.MISSING ? held.epoch() : 0))
+                    .build();
+        }
+        return row.setHome(homeOf(verdict)).build();
+    }
+
+    private <T> CompletableFuture<List<RowResult>> submit(
+            List<T> items, ToLongFunction<T> groupOf, Function<List<T>, Command.Builder> command) {
+        return Futures.scatter(
+                items,
+                groupOf,
+                BATCH_ROWS,
+                (group, batch) -> patience.retry(() -> shards.submit(group, command.apply(batch)))
+                        .thenApply(applied -> oneForEach(
+                                batch,
+                                applied.getRowsList().stream()
+                                        .filter(row -> row.getStatus() == RowStatus.ROW_STATUS_OK)
+                                        .toList())));
+    }
+
+    /** Only a later run changes a shard that this one holds. */
+    private static <R> List<R> oneForEach(List<?> asked, List<R> replies) {
+        if (replies.size() != asked.size()) {
+            throw Recoveries.overtaken();
+        }
+        return replies;
+    }
+
+    private long ownerOf(Verdict verdict) {
+        Home home = homeOf(verdict);
+        return held.shardAt(home.getKind(), home.getCell()).group();
+    }
+
+    private static Home homeOf(Verdict verdict) {
+        return verdict.fate() == Fate.FINISHED
+                ? verdict.row().getIntent().getTarget()
+                : Objects.requireNonNull(verdict.best()).home();
+    }
+
+    private long seqAbove(Verdict verdict) {
+        return Math.max(
+                verdict.lastSeq() + LostLedgers.LOST_CHARGES, held.cluster().getSeqFloor());
+    }
+
+    private long version() {
+        return Recoveries.versionFloor(held.epoch()) + 1;
+    }
+}

@@ -1,0 +1,144 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.TestCluster.KIND;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Refusal.Code;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.admin.ClusterStatus.Health;
+import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.map.Topology;
+import org.junit.jupiter.api.Test;
+
+/** What the map keeps of a forced recovery: that it is unfinished, what it did, and what is missing since. */
+class RecoveryStateTest {
+    private static final List<String> LOST = List.of("s0", "s1");
+
+    @Test
+    void shouldStayClosedAfterAnInterruptionAndThenTellOfEveryRun() {
+        TestCluster cluster = new TestCluster(1, 3);
+        List<Sensor> sensors = cluster.register(120);
+        loseTwo(cluster);
+        cluster.admin().forceRecovery(LOST);
+        assertThat(cluster.sim.runUntil(() -> hasSurvivors(cluster.node().topology()), Duration.ofMinutes(1)))
+                .isTrue();
+        cluster.machine("s2").losePower();
+        cluster.start("s2");
+        for (String server : LOST) {
+            cluster.machine(server).disk().wipe();
+            cluster.start(server);
+        }
+        cluster.runSeconds(60);
+
+        assertThat(cluster.status().groups()).allMatch(group -> group.copies() == 3);
+        assertThat(cluster.status().problems().getFirst().what()).contains("recovery has not finished");
+        assertThat(cluster.search("s2", TestCluster.everything()).complete()).isFalse();
+        assertThat(cluster.refusal(cluster.registry().delete("d0")).code()).isEqualTo(Code.UNAVAILABLE);
+        assertThat(cluster.refusal(cluster.registry().list(null, 10, false)).code())
+                .isEqualTo(Code.UNAVAILABLE);
+        assertThat(cluster.refusal(cluster.admin().markRestore(false)).code()).isEqualTo(Code.CONFLICT);
+        assertThat(cluster.refusal(cluster.admin().splitBusiest(1)).code()).isEqualTo(Code.UNAVAILABLE);
+
+        // The second of these stands for a client that repeats its request after the reply was lost.
+        for (int run = 0; run < 2; run++) {
+            assertThat(cluster.await(cluster.admin().forceRecovery(List.of())))
+                    .filteredOn(line -> line.contains("goes on from its replica on s2"))
+                    .hasSameSizeAs(cluster.node().topology().groups());
+        }
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldGiveOutNoVersionAgainAndEndAListingOfTheRegistry() {
+        TestCluster cluster = new TestCluster(2, 3);
+        cluster.register(40);
+        cluster.settle();
+        cluster.machine("s2").crash();
+        Random random = new Random(1);
+        long seen = 0;
+        for (int change = 0; change < 5; change++) {
+            seen = cluster.await(cluster.registry().put(TestCluster.sensor("d0", random)))
+                    .version();
+        }
+        String cursor = cluster.await(cluster.registry().list(null, 5, false)).next();
+        LOST.forEach(server -> cluster.machine(server).crash());
+        cluster.start("s2");
+        cluster.runSeconds(10);
+        cluster.await(cluster.admin().forceRecovery(LOST));
+
+        long version = cluster.await(cluster.registry().put(TestCluster.sensor("d0", random)))
+                .version();
+        assertThat(version).isGreaterThan(seen).isLessThan(1L << 53);
+        assertThat(cluster.await(cluster.registry().get("d0")).version()).isEqualTo(version);
+        assertThat(cluster.refusal(cluster.registry().list(cursor, 5, false)).code())
+                .isEqualTo(Code.EXPIRED);
+    }
+
+    @Test
+    void shouldNameWhatIsMissingUntilABackupBringsItAllBack() {
+        TestCluster cluster = new TestCluster(4, 9);
+        List<Sensor> sensors = cluster.register(400);
+        cluster.settle();
+        Topology map = cluster.node().topology();
+        List<String> lost = sensors.stream()
+                .map(one -> holders(map, one))
+                .filter(servers -> !servers.containsAll(map.membersOf(Topology.MAP_GROUP)))
+                .filter(servers -> map.directoryGroups().stream()
+                        .noneMatch(partition -> servers.containsAll(partition.getMembersList())))
+                .findFirst()
+                .orElseThrow();
+        List<Sensor> gone = sensors.stream()
+                .filter(one -> lost.containsAll(holders(map, one)))
+                .toList();
+        lost.forEach(server -> cluster.machine(server).crash());
+
+        assertThat(String.join("\n", cluster.await(cluster.admin().forceRecovery(lost))))
+                .contains("missing: "
+                        + String.join(
+                                ", ", gone.stream().map(Sensor::id).sorted().toList()) + "\n");
+
+        assertThat(restore(cluster, gone.subList(1, gone.size())).getFirst())
+                .endsWith("still missing: " + gone.getFirst().id());
+        assertThat(cluster.search(cluster.running().getFirst(), TestCluster.everything())
+                        .complete())
+                .isFalse();
+        assertThat(cluster.status().health()).isEqualTo(Health.IMPAIRED);
+        assertThat(cluster.status().problems().getFirst().what())
+                .contains("1 sensor (" + gone.getFirst().id() + ")");
+
+        assertThat(restore(cluster, gone)).isEmpty();
+        cluster.assertHolds(sensors);
+    }
+
+    private static List<String> restore(TestCluster cluster, List<Sensor> sensors) {
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        CompletableFuture<?> loaded = cluster.admin()
+                .restoreSensors(sensors.stream()
+                        .map(one -> new BackedUp(one, null, 0, false, ByteString.EMPTY))
+                        .toList());
+        cluster.await(loaded);
+        return cluster.await(cluster.admin().endRestore(true));
+    }
+
+    private static List<String> holders(Topology map, Sensor sensor) {
+        return map.shardAt(KIND, Cells.of(sensor.lat(), sensor.lon())).members();
+    }
+
+    private static boolean hasSurvivors(Topology map) {
+        return map.cluster().getRepairs().getRecovery().getGroupsList().stream()
+                .anyMatch(forced -> !forced.getSurvivor().isEmpty());
+    }
+
+    private static void loseTwo(TestCluster cluster) {
+        cluster.settle();
+        LOST.forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(10);
+    }
+}
