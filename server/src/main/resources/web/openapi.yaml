@@ -419,7 +419,9 @@ paths:
     post:
       tags: [Cluster]
       summary: Go on without servers that are lost for good
-      description: Stop them first. Writes that only they held are lost, and the affected budgets count as spent.
+      description: >-
+        Stop them first. Writes that only they held are lost, and the affected budgets count as spent. Until it has
+        finished, no answer is complete and requests about sensors wait. If it fails, send it again.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryInput"}}}
@@ -437,17 +439,35 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/basis:
+    get:
+      tags: [Cluster]
+      summary: What a backup, an export or a restore must know of the cluster
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/RestoreBasis"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/current/end:
+    post:
+      tags: [Cluster]
+      summary: End the restore
+      description: Answers stay incomplete if sensors that a recovery lost are still missing.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RestoreEndInput"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/RestoreEnd"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current:
     put:
       tags: [Cluster]
       summary: Say that a restore is under way
-      description: No answer is complete until it is deleted. `existed` says whether one was under way already.
+      description: Until it ends, no answer is complete and new gateways start paused. `existed` says whether one was under way already.
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       tags: [Cluster]
-      summary: End or abandon the restore
+      summary: Abandon the restore, and any sensors that a recovery lost
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -927,6 +947,24 @@ components:
       required: [done]
       properties:
         done: {type: array, items: {type: string}}
+    RestoreBasis:
+      type: object
+      required: [cluster, epoch, incomplete, revoked_keys, kinds_with_max_age]
+      properties:
+        cluster: {type: string, description: "Its id; empty if a release without ids created it"}
+        epoch: {type: integer, description: "Rises with each forced recovery"}
+        incomplete: {type: boolean, description: "A restore or a recovery is unfinished, or sensors are known to be missing"}
+        revoked_keys: {type: array, items: {type: string}, description: "Their names and hashes"}
+        kinds_with_max_age: {type: array, items: {type: string}, description: "Those whose max_age_s is not the default"}
+    RestoreEndInput:
+      type: object
+      properties:
+        own_backup: {type: boolean, description: "The backup is of this cluster, and so makes up for lost sensors that nothing names"}
+    RestoreEnd:
+      type: object
+      required: [missing]
+      properties:
+        missing: {type: array, items: {type: string}, description: "Lines about what is still missing; none if answers are complete again"}
     RestoreInput:
       type: object
       required: [highest_seq]

@@ -3,6 +3,7 @@ package org.harbinger.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,13 +42,16 @@ final class BackupCommand implements Runnable {
 
     /** Gives the number of sensors saved: all that stayed registered, each as it was at some moment of the call. */
     static long save(Operator operator, Path file) {
+        Wholeness whole = Wholeness.require(operator);
         BackupFile.Catalog catalog = catalogOf(operator);
+        BackupFile.Origin origin =
+                new BackupFile.Origin(whole.basis().cluster(), whole.basis().kindsWithMaxAge());
         Pages<BackupFile.Lines> pages = new Pages<>(Pages.Fetch.from(operator, "&models=true"), sensors -> {
-            requireCovered(catalog, sensors);
+            requireCovered(operator, catalog, sensors);
             return BackupFile.Lines.of(sensors);
         });
         try {
-            return BackupFile.write(file, catalog, pages);
+            return BackupFile.write(file, new BackupFile.Head(catalog, origin), pages, whole::requireStill);
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
@@ -73,13 +77,17 @@ final class BackupCommand implements Runnable {
                         new TypeReference<List<BackupFile.Key>>() {}));
     }
 
-    /** Refuses to write a backup that could not be restored. */
-    private static void requireCovered(BackupFile.Catalog catalog, List<SensorState> sensors) {
+    /** Refuses to write a backup that lacks a kind, or a gateway that the cluster has. */
+    private static void requireCovered(Operator operator, BackupFile.Catalog catalog, List<SensorState> sensors) {
         Set<String> kinds = catalog.kinds().stream().map(Kind::name).collect(Collectors.toSet());
-        Set<String> gateways = catalog.gateways().stream().map(Gateway::id).collect(Collectors.toSet());
+        Set<String> gateways =
+                catalog.gateways().stream().map(Gateway::id).collect(Collectors.toCollection(HashSet::new));
         for (SensorState state : sensors) {
-            if (!kinds.contains(state.sensor().kind())
-                    || !gateways.contains(state.sensor().gateway())) {
+            String gateway = state.sensor().gateway();
+            boolean addedSince = gateways.add(gateway)
+                    && operator.gateways().join().stream()
+                            .anyMatch(now -> now.id().equals(gateway));
+            if (!kinds.contains(state.sensor().kind()) || addedSince) {
                 throw new IllegalArgumentException(
                         "the kind or gateway of sensor " + state.sensor().id()
                                 + " was added or removed during the backup; nothing was saved, so run it again");

@@ -5,11 +5,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -23,19 +21,31 @@ import org.harbinger.api.Kind;
 import org.harbinger.client.Operator;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Model;
+import org.harbinger.wire.RestoreBasis;
 import org.harbinger.wire.SensorState;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MappingIterator;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * A backup: gzipped JSON Lines, with the {@link Catalog} first and then one sensor a line. Gzip's own checksum and
+ * A backup: gzipped JSON Lines, with the {@link Head} first and then one sensor a line. Gzip's own checksum and
  * length show whether it is whole.
  */
 final class BackupFile {
     static final int FORMAT = 1;
 
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final String ORIGIN = "origin";
+
+    /** The first line: the catalog, with its origin as one more field. */
+    record Head(Catalog catalog, Origin origin) {}
+
+    /** As in {@link RestoreBasis}. Older backups have none. */
+    record Origin(String cluster, @Nullable List<String> kindsWithMaxAge) {
+        static final Origin UNKNOWN = new Origin("", null);
+    }
 
     /** Everything but the sensors. A kind model's id is its kind. */
     record Catalog(
@@ -73,38 +83,31 @@ final class BackupFile {
 
     private BackupFile() {}
 
-    /** Creates {@code file}, for its owner only, and counts its sensors. It appears only once it is whole and on disk. */
+    /** As the other, for a backup of no known origin. */
     static long write(Path file, Catalog catalog, Iterator<Lines> pages) throws IOException {
-        if (Files.exists(file)) {
-            throw new IOException(file + " exists, and a backup never replaces a file");
-        }
-        Path folder = file.toAbsolutePath().resolveSibling("");
-        if (!Files.isDirectory(folder)) {
-            throw new IOException("there is no folder " + folder);
-        }
-        Path draft = Files.createTempFile(folder, ".backup", null);
-        long sensors = 0;
-        try {
-            try (OutputStream out = new QuickGzip(Files.newOutputStream(draft))) {
-                out.write(Json.lines(List.of(catalog)));
+        return write(file, new Head(catalog, Origin.UNKNOWN), pages, () -> {});
+    }
+
+    /** Creates {@code file}, as a {@link WholeFile}, and counts its sensors. {@code lastCheck} may still call that off. */
+    static long write(Path file, Head head, Iterator<Lines> pages, Runnable lastCheck) throws IOException {
+        return WholeFile.create(file, bytes -> {
+            long sensors = 0;
+            try (OutputStream out = new QuickGzip(bytes)) {
+                ObjectNode first = Json.MAPPER.valueToTree(head.catalog);
+                out.write(Json.lines(List.of(first.set(ORIGIN, Json.MAPPER.valueToTree(head.origin)))));
                 while (pages.hasNext()) {
                     Lines page = pages.next();
                     sensors += page.count;
                     out.write(page.json);
                 }
             }
-            try (FileChannel written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-                written.force(true);
-            }
-            Files.move(draft, file);
+            lastCheck.run();
             return sensors;
-        } finally {
-            Files.deleteIfExists(draft);
-        }
+        });
     }
 
-    /** Hands {@code file}'s sensors to {@code batches}, and gives its catalog. Damage may show only at the end. */
-    static Catalog read(Path file, Consumer<Lines> batches) throws IOException {
+    /** Hands {@code file}'s sensors to {@code batches}, and gives its first line. Damage may show only at the end. */
+    static Head read(Path file, Consumer<Lines> batches) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new IOException("there is no file " + file);
         }
@@ -128,7 +131,10 @@ final class BackupFile {
                     count = 0;
                 }
             }
-            return Json.MAPPER.treeToValue(head, Catalog.class);
+            JsonNode origin = ((ObjectNode) head).remove(ORIGIN);
+            return new Head(
+                    Json.MAPPER.treeToValue(head, Catalog.class),
+                    origin == null ? Origin.UNKNOWN : Json.MAPPER.treeToValue(origin, Origin.class));
         } catch (ZipException | EOFException | JacksonException damaged) {
             throw new IOException(file + " is damaged, cut short or not a backup", damaged);
         }

@@ -8,15 +8,13 @@ import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.transfer.Export;
@@ -32,13 +30,15 @@ import picocli.CommandLine.Option;
         description = "Writes the registered sensors in a form that imports back unchanged.",
         footer = "  harbinger export --out sensors.csv")
 final class ExportCommand implements Callable<Integer> {
+    private static final String GZIP = ".GZ";
+
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
 
     @Option(
             names = "--out",
             paramLabel = "FILE",
-            description = "Replaced only by a whole export; otherwise standard output.")
+            description = "Replaced only by a whole export, and gzipped if it ends in .gz; otherwise standard output.")
     @Nullable
     Path file;
 
@@ -63,23 +63,15 @@ final class ExportCommand implements Callable<Integer> {
         } else if (Files.exists(file) && !Files.isRegularFile(file)) {
             writeTo(Files.newOutputStream(file));
         } else {
-            Path partial = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
-            try {
-                long count = writeTo(Files.newOutputStream(partial));
-                try (FileChannel written = FileChannel.open(partial, StandardOpenOption.WRITE)) {
-                    written.force(true); // Or a power cut could leave neither this export nor the one that it replaces.
-                }
-                Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-                System.out.printf(Locale.ROOT, "Wrote %,d sensors to %s%n", count, file);
-            } finally {
-                Files.deleteIfExists(partial);
-            }
+            long count = WholeFile.replace(file, this::writeTo);
+            System.out.printf(Locale.ROOT, "Wrote %,d sensors to %s%n", count, file);
         }
         return 0;
     }
 
     private long writeTo(OutputStream bytes) throws IOException {
-        try (Writer out = new BufferedWriter(new OutputStreamWriter(bytes, StandardCharsets.UTF_8));
+        try (Writer out = new BufferedWriter(new OutputStreamWriter(
+                        name().endsWith(GZIP) ? new GZIPOutputStream(bytes) : bytes, StandardCharsets.UTF_8));
                 ProgressBar bar = new ProgressBar()) {
             Progress progress = file == null ? (_, _, _) -> {} : bar;
             return cluster.asOperator(operator -> {
@@ -95,8 +87,12 @@ final class ExportCommand implements Callable<Integer> {
                                         .anyMatch(known -> known.id().equals(gateway)),
                         "--gateway",
                         "is not a gateway that the cluster knows");
+                Wholeness whole = Wholeness.require(operator);
                 try {
-                    return new Export(chosenFormat(), out).run(new RemoteRegistry(operator), this::isWanted, progress);
+                    long count =
+                            new Export(chosenFormat(), out).run(new RemoteRegistry(operator), this::isWanted, progress);
+                    whole.requireStill();
+                    return count;
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
@@ -108,12 +104,15 @@ final class ExportCommand implements Callable<Integer> {
         return (kind == null || kind.equals(sensor.kind())) && (gateway == null || gateway.equals(sensor.gateway()));
     }
 
+    private String name() {
+        return String.valueOf(file).toUpperCase(Locale.ROOT);
+    }
+
     private Export.Format chosenFormat() {
-        String name = String.valueOf(file).toUpperCase(Locale.ROOT);
         return format != null
                 ? format
                 : Stream.of(Export.Format.values())
-                        .filter(known -> name.endsWith("." + known))
+                        .filter(known -> name().endsWith("." + known) || name().endsWith("." + known + GZIP))
                         .findFirst()
                         .orElse(Export.Format.JSONL);
     }

@@ -306,6 +306,8 @@ class ApiTest {
         ok("DELETE", "/v1/servers/s9", "");
         refusal(409, "DELETE", "/v1/servers/s1", "");
         ok("POST", "/v1/restores", "{'highest_seq':5}");
+        ok("GET", "/v1/restores/basis", "");
+        ok("POST", "/v1/restores/current/end", "{'own_backup':true}");
         ok("POST", "/v1/recoveries", "{'lost_servers':[]}");
         ok("POST", "/v1/splits", "{'count':1}");
         assertThat(fetch("GET", "/metrics", "", Map.of()).body())

@@ -5,14 +5,18 @@ import static org.harbinger.server.http.Route.Access.OPERATOR;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.map.Topology;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.Bodies;
 import org.harbinger.wire.Fields;
+import org.harbinger.wire.RestoreBasis;
 
 /** The steps of a restore: say that it is under way, prepare budgets and numbers, add the sensors, and end it. */
 final class RestoreRoutes {
@@ -26,7 +30,12 @@ final class RestoreRoutes {
         return List.of(
                 Route.of("PUT /v1/restores/current", OPERATOR, request -> mark(request, true)),
                 Route.of("DELETE /v1/restores/current", OPERATOR, request -> mark(request, false)),
+                Route.of(
+                        "GET /v1/restores/basis",
+                        OPERATOR,
+                        _ -> basis(admin.currentTopology().join())),
                 Route.of("POST /v1/restores", OPERATOR, this::prepare),
+                Route.of("POST /v1/restores/current/end", OPERATOR, this::end),
                 Route.of(
                                 "POST /v1/restores/current/sensors",
                                 OPERATOR,
@@ -37,6 +46,28 @@ final class RestoreRoutes {
 
     private Map<String, Boolean> mark(Request request, boolean underWay) {
         return Map.of("existed", request.write(() -> admin.markRestore(underWay)));
+    }
+
+    private Map<String, List<String>> end(Request request) {
+        boolean own = request.fields().allowOnly(List.of("own_backup")).flag("own_backup", false);
+        return Map.of("missing", request.write(() -> admin.endRestore(own)));
+    }
+
+    private static RestoreBasis basis(Topology map) {
+        long id = map.cluster().getId();
+        return new RestoreBasis(
+                id == 0 ? "" : Long.toHexString(id),
+                map.epoch(),
+                map.cluster().getRestoring() || map.isRecovering(),
+                map.since(0).getEntriesList().stream()
+                        .filter(entry -> entry.hasKey() && entry.getDeleted())
+                        .flatMap(entry -> Stream.of(
+                                entry.getKey().getName(), entry.getKey().getSecretHash()))
+                        .toList(),
+                map.kinds().stream()
+                        .filter(kind -> kind.maxAgeSeconds() != null)
+                        .map(Kind::name)
+                        .toList());
     }
 
     private Map<String, Integer> prepare(Request request) {

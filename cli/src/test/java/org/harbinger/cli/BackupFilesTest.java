@@ -1,0 +1,111 @@
+package org.harbinger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Sensor;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a backup carries into another cluster, and how its file and an export's are written. */
+@Timeout(120)
+class BackupFilesTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void anotherClusterTakesKeysAndSettingsButReadsNoSensorUntilTheOldOneHasStopped() throws IOException {
+        Path file = folder.resolve("backup.jsonl.gz");
+        try (OneServer old = withASensor("old", "g", "d1");
+                OneServer spare = withASensor("spare", "test", "t1")) {
+            int usualAge = old.operator.kinds().join().stream()
+                    .filter(kind -> kind.name().equals("bike-dock"))
+                    .findFirst()
+                    .orElseThrow()
+                    .maxAgeSeconds();
+            old.operator.putKind(Kind.BIKE_DOCK.withMaxAgeSeconds(usualAge)).join();
+            old.operator.changeSettings(Map.of("anonymous_queries_per_s", 0)).join();
+            old.operator.call("PUT", "/v1/keys/app", Map.of("queries_per_s", 9)).join();
+            BackupCommand.save(old.operator, file);
+
+            RestoreCommand.restore(spare.operator, file);
+
+            BackupFile.Catalog restored = BackupCommand.catalogOf(spare.operator);
+            assertThat(restored.keys()).extracting(BackupFile.Key::name).containsExactly("app");
+            assertThat(restored.settings().get("anonymous_queries_per_s").intValue())
+                    .isZero();
+            assertThat(Wholeness.basisOf(spare.operator).kindsWithMaxAge()).containsExactly("bike-dock");
+            assertThat(restored.gateways())
+                    .filteredOn(Gateway::paused)
+                    .extracting(Gateway::id)
+                    .containsExactly("g");
+
+            spare.operator.call("DELETE", "/v1/keys/app", null).join();
+            RestoreCommand.restore(spare.operator, file, true);
+
+            assertThat(spare.operator.gateways().join()).noneMatch(Gateway::paused);
+            assertThat(BackupCommand.catalogOf(spare.operator).keys()).isEmpty();
+        }
+    }
+
+    @Test
+    void anExportKeepsALinkAndAModeAndGzips() throws IOException {
+        Path target = Files.writeString(folder.resolve("private"), "old");
+        Files.setPosixFilePermissions(target, PosixFilePermissions.fromString("rw-------"));
+        Path link = Files.createSymbolicLink(folder.resolve("sensors.csv.gz"), target.getFileName());
+        try (OneServer server = withASensor("cluster", "g", "d1");
+                Launched export = new Launched(
+                        Map.of("HARBINGER_URL", server.url, "HARBINGER_TOKEN", server.token),
+                        "export",
+                        "--out",
+                        link.toString())) {
+            assertThat(export.awaitExit()).as(export::output).isZero();
+        }
+
+        assertThat(link).isSymbolicLink();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(target)))
+                .isEqualTo("rw-------");
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(target))) {
+            assertThat(new String(in.readAllBytes(), StandardCharsets.UTF_8))
+                    .contains("id,kind,")
+                    .contains("\nd1,");
+        }
+    }
+
+    @Test
+    void aFailedWriteLeavesOnlyTheOldFile() throws IOException {
+        Path file = Files.writeString(folder.resolve("sensors.csv"), "old");
+
+        assertThatThrownBy(() -> WholeFile.replace(file, out -> {
+                    out.close();
+                    throw new IOException("the disk is full");
+                }))
+                .hasMessage("the disk is full");
+
+        assertThat(folder.toFile().list()).containsExactly("sensors.csv");
+        assertThat(file).hasContent("old");
+    }
+
+    private OneServer withASensor(String name, String gateway, String id) throws IOException {
+        OneServer server = new OneServer(folder.resolve(name));
+        server.operator
+                .putGateways(List.of(new Gateway(gateway, OneServer.freeAddress(), 5, false)))
+                .join();
+        server.operator
+                .putSensor(Sensor.of(id, "bike-dock", gateway, 51.5, -0.12))
+                .join();
+        return server;
+    }
+}
