@@ -47,6 +47,8 @@ public final class Reconciler {
     }
 
     /**
+     * Goes through every id.
+     *
      * @param held the map of the recovery that every shard is held by, and fitted to
      * @param sensors about how many the shards have
      * @param shardsLost whether any may have lost entries
