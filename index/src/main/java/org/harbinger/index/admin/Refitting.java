@@ -254,12 +254,15 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
         boolean unnamed = repairs.getLoss().getUnnamed()
                 || (recovery.getEmptiedCount() > 0
                         && seen.directoryGroups().stream().anyMatch(group -> isForced(seen, group)));
-        if (unnamed || repairs.hasLoss() || !done.missing().isEmpty()) {
+        if (unnamed || !done.missing().isEmpty()) {
             Loss loss = repairs.hasLoss()
                     ? repairs.getLoss()
                     : Loss.newBuilder().setSinceEpoch(recovery.getEpoch()).build();
             repairs.setLoss(RecoveryReport.naming(loss, done.missing()).setUnnamed(unnamed));
             cluster.setRestoring(true);
+        } else if (repairs.hasLoss()) {
+            // All have been registered again, so only a restore that is under way still keeps answers incomplete.
+            cluster.setRestoring(repairs.clearLoss().getPausesNewGateways());
         }
         repairs.setRecovery(recovery.getGroupsCount() > 0 ? recovery : repairs.getEarlier())
                 .clearEarlier();
