@@ -7,6 +7,8 @@
 **Fix.** Every row of the directory is checked against the shards, so a sensor with no copy is named whatever the cause. A shard also counts as emptied if it had to be opened, or
 if no survivor had ever caught up. If the directory was forced too, and so cannot name them all, answers stay incomplete until a restore or `restore --abandon`.
 
+A server on a new disk also asks for the map again at once if its first call is dropped, since a recovery cannot start without one.
+
 **Test.** `EmptySurvivorTest` and `LoneEmptySurvivorTest`; all four cases fail without the fix.
 
 **Cost.** The operator must abandon a loss even where the emptied shard happened to have no sensors, if the directory was forced too.

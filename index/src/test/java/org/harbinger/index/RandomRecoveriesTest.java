@@ -165,6 +165,8 @@ class RandomRecoveriesTest {
             }
             cluster.start(server);
         }
+        // One that sets its folder aside is without a map for a moment, and refuses writes.
+        cluster.runSeconds(10);
         lost.forEach(server -> cluster.await(cluster.node(server).ready()));
         awaitStatus(status -> status.problems().isEmpty());
         sensors = sensors.stream()

@@ -132,7 +132,8 @@ class RandomRestoresTest {
     }
 
     private void look() {
-        Rows rows = cluster.search(cluster.running().getLast(), TestCluster.nearby().withThresholds(0.9, 0))
+        Rows rows = cluster.search(
+                        cluster.running().getLast(), TestCluster.nearby().withThresholds(0.9, 0))
                 .rows();
         for (int row = 0; row < rows.size(); row++) {
             if (rows.hasReading(row)) {

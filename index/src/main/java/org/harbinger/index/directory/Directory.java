@@ -301,6 +301,8 @@ public final class Directory implements Registry {
             BulkRows<ModelUpload> bulk = new BulkRows<>(uploads, ModelUpload::id, upload -> {
                 Names.requireId("id", upload.id());
                 requireSize(upload.model(), MAX_MODEL_BYTES);
+                Forecaster.validateModelDate(
+                        upload.model().toByteArray(), host.clock().wallMillis());
             });
             return Futures.inSlices(bulk.accepted(), sliceRows(), slice -> models.put(slice, patience))
                     .thenApply(done -> report.apply(bulk, done));

@@ -72,6 +72,23 @@ public final class MapWatch {
     public void start() {
         loop.execute(this::poll);
         absence.start();
+        if (map.topology().version() == 0) {
+            askUntilJoined(LEAST_GAP_NANOS);
+        }
+    }
+
+    /**
+     * A new disk's first poll goes unanswered while it takes its name over. It should not be without a map until that
+     * times out, since its replicas are filling, and are of no use to a recovery without one.
+     */
+    private void askUntilJoined(long pauseNanos) {
+        loop.schedule(pauseNanos, () -> {
+            if (map.topology().version() == 0 && pauseNanos < TIMEOUT.toNanos()) {
+                var _ = Futures.each(
+                        map.hints().stream().limit(Replicas.MAX_VOTERS).toList(), this::consult);
+                askUntilJoined(2 * pauseNanos);
+            }
+        });
     }
 
     /** This server as it was started, with its present claim to its name. */
