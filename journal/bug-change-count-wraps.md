@@ -11,3 +11,5 @@ had wrapped is now read as the large one that it stood for, and older cursors go
 **Test.** `OldShardTest`; both cases fail without the fix.
 
 **Cost.** None until a shard passes 2^32 changes, and then four bytes a sensor.
+
+**An independent check** read the change, and found nothing. It wrote no test.

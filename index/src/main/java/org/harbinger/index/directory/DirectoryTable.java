@@ -1,6 +1,8 @@
 package org.harbinger.index.directory;
 
 import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +13,7 @@ import java.util.stream.IntStream;
 import org.harbinger.core.table.IdColumn;
 import org.harbinger.core.table.IdIndex;
 import org.harbinger.core.table.NarrowColumn;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
@@ -21,21 +24,21 @@ import org.harbinger.index.shard.wire.Carried;
  * The rows of one directory partition, in columns. For one thread.
  *
  * <p>Rows are never deleted or reordered, so a row's number means the same on every replica and makes a cursor that
- * never expires. Intents and tombstones, which few rows have, are kept aside.
+ * never expires. Intents and tombstones are kept aside. Tombstones stay for ever, so they are kept as bytes.
  */
 final class DirectoryTable {
     private static final int NO_HOME = 0;
     private static final int SERVER_BITS = 18;
 
     private static final int ROW_BYTES = 40;
-    private static final int TOMBSTONE_BYTES = 200;
-    private static final int INTENT_BYTES = 2_500;
+    private static final int TOMBSTONE_BYTES = 60;
+    private static final int INTENT_BYTES = 500;
 
     private final IdColumn ids = new IdColumn();
     private IdIndex numbers = new IdIndex(ids, 0);
     private final List<String> kindNames = new ArrayList<>();
     private final Map<Integer, Intent> intents = new HashMap<>();
-    private final Map<Integer, Carried> tombstones = new HashMap<>();
+    private final Int2ObjectMap<byte[]> tombstones = new Int2ObjectOpenHashMap<>();
     private final NarrowColumn epochs = new NarrowColumn(0);
     private long[] cells = new long[0];
     /** A position in {@link #kindNames} plus one, or {@link #NO_HOME}. */
@@ -47,6 +50,7 @@ final class DirectoryTable {
     private final List<String> serverNames = new ArrayList<>(List.of(""));
     private final Map<String, Integer> serverCodes = new HashMap<>(Map.of("", 0));
     private long idBytes;
+    private long asideBytes;
 
     private String lastId = "";
     private int lastNumber = IdIndex.NONE;
@@ -57,7 +61,7 @@ final class DirectoryTable {
             IdColumn ids,
             List<String> kindNames,
             Map<Integer, Intent> intents,
-            Map<Integer, Carried> tombstones,
+            Int2ObjectMap<byte[]> tombstones,
             NarrowColumn epochs,
             long[] cells,
             NarrowColumn kinds,
@@ -82,8 +86,11 @@ final class DirectoryTable {
             if (intent != null) {
                 row.setIntent(intent);
             }
-            Carried tombstone = tombstones.get(number);
-            return (tombstone == null ? row : row.setTombstone(tombstone)).build();
+            byte[] tombstone = tombstones.get(number);
+            if (tombstone != null) {
+                row.setTombstone(Futures.parse(Carried.parser(), UnsafeByteOperations.unsafeWrap(tombstone)));
+            }
+            return row.build();
         }
     }
 
@@ -99,7 +106,7 @@ final class DirectoryTable {
                 ids,
                 List.copyOf(kindNames),
                 new HashMap<>(intents),
-                new HashMap<>(tombstones),
+                new Int2ObjectOpenHashMap<>(tombstones),
                 epochs.copy(),
                 cells.clone(),
                 kinds.copy(),
@@ -145,10 +152,7 @@ final class DirectoryTable {
 
     /** About how much of the heap the rows take. */
     long heapBytes() {
-        return (long) ids.size() * ROW_BYTES
-                + idBytes
-                + (long) tombstones.size() * TOMBSTONE_BYTES
-                + (long) intents.size() * INTENT_BYTES;
+        return (long) ids.size() * ROW_BYTES + idBytes + asideBytes;
     }
 
     void indexAll() {
@@ -167,6 +171,7 @@ final class DirectoryTable {
         kinds.set(number, row.hasHome() ? kindCode(row.getHome().getKind()) : NO_HOME);
         WriteStamp stamp = row.getLastWrite();
         lastWrites.set(number, stamp.getArrivedMs() << SERVER_BITS | serverCode(stamp.getServer()));
+        asideBytes -= asideBytes(number);
         if (row.hasIntent()) {
             intents.put(number, row.getIntent());
         } else {
@@ -175,8 +180,16 @@ final class DirectoryTable {
         if (!row.hasTombstone()) {
             tombstones.remove(number);
         } else {
-            tombstones.put(number, row.getTombstone());
+            tombstones.put(number, row.getTombstone().toByteArray());
         }
+        asideBytes += asideBytes(number);
+    }
+
+    private int asideBytes(int number) {
+        Intent intent = intents.get(number);
+        byte[] tombstone = tombstones.get(number);
+        return (intent == null ? 0 : INTENT_BYTES + intent.getSerializedSize())
+                + (tombstone == null ? 0 : TOMBSTONE_BYTES + tombstone.length);
     }
 
     /** Up to {@code limit} rows whose change has begun and not finished, the oldest ids first. */

@@ -1,5 +1,6 @@
 package org.harbinger.index.directory;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Refusal;
@@ -12,13 +13,15 @@ public enum HeapRoom {
     NONE,
     /** A slot that is freed again, once no listing needs it. */
     PASSING,
-    LASTING;
+    LASTING,
+    /** A shard for a new kind. */
+    GROUP;
 
     /** What saving {@code sensor} over {@code old} needs. */
     static HeapRoom of(@Nullable Sensor old, Sensor sensor) {
         if (old == null
                 || !old.kind().equals(sensor.kind())
-                || old.name().length() < sensor.name().length()
+                || nameBytes(old) < nameBytes(sensor)
                 || attributeBytes(old) < attributeBytes(sensor)) {
             return LASTING;
         }
@@ -27,6 +30,10 @@ public enum HeapRoom {
                         && old.attributes().equals(sensor.attributes())
                 ? NONE
                 : PASSING;
+    }
+
+    private static int nameBytes(Sensor sensor) {
+        return sensor.name().getBytes(StandardCharsets.UTF_8).length;
     }
 
     private static int attributeBytes(Sensor sensor) {
@@ -39,12 +46,18 @@ public enum HeapRoom {
             case NONE -> List.of();
             case PASSING -> topology.cluster().getOverfullServersList();
             case LASTING -> topology.cluster().getFullServersList();
+            case GROUP ->
+                topology.cluster().getFullServersCount() > 0
+                        ? topology.cluster().getFullServersList()
+                        : topology.cluster().getCrowdedServersList();
         };
         if (!lacking.isEmpty()) {
             throw new Refusal(
                     Refusal.Code.UNAVAILABLE,
-                    "no more sensors fit in the heap of " + String.join(", ", lacking)
-                            + ", so nothing that would grow it is taken; add servers, or restart with a larger heap");
+                    "no more " + (this == GROUP ? "kinds" : "sensors") + " fit in the heap of "
+                            + String.join(", ", lacking)
+                            + (this == GROUP ? "" : ", so nothing that would grow it is taken")
+                            + "; add servers, or restart with a larger heap");
         }
     }
 }

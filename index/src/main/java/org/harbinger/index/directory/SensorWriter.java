@@ -167,8 +167,9 @@ final class SensorWriter {
                 .thenCompose(all -> {
                     Found found = all.getFirst();
                     existed.compareAndSet(false, found.sensor() != null);
-                    Plan plan =
-                            Plan.of(found, found.row().hasHome() ? Intent.getDefaultInstance() : null, HeapRoom.NONE);
+                    // Even an id that was never registered gets a row, to keep an earlier write out.
+                    HeapRoom room = found.row().getEpoch() == 0 ? HeapRoom.PASSING : HeapRoom.NONE;
+                    Plan plan = Plan.of(found, found.row().hasHome() ? Intent.getDefaultInstance() : null, room);
                     return tryAll(all, List.of(plan), patience).thenApply(done -> {
                         if (done.getFirst().isEmpty()) {
                             throw Patience.notYet(CONTENDED);

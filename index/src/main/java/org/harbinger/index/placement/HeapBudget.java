@@ -2,6 +2,7 @@ package org.harbinger.index.placement;
 
 import java.util.Collection;
 import org.harbinger.cluster.Group;
+import org.harbinger.index.directory.DirectoryMachine;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.shard.ShardMachine;
@@ -15,9 +16,13 @@ public final class HeapBudget {
     /** Departure records are cut short from here, so that moves alone never bring the warning. */
     private static final double SHORT_SHARE = 0.33;
 
+    /** For what replicas take when they are empty. */
+    private static final double CROWDED_SHARE = 0.25;
+
     private static final double WARN_SHARE = 0.45;
     private static final double FULL_SHARE = 0.6;
-    private static final double OVERFULL_SHARE = 0.66;
+    /** Leaves room for the batch that was under way when the server filled. */
+    private static final double OVERFULL_SHARE = 0.72;
 
     /** The code, the connections, the map, and this many empty replicas. */
     private static final long PROCESS_BYTES = 64 << 20;
@@ -35,18 +40,22 @@ public final class HeapBudget {
 
     /** The part of the heap that a server's replicas take. Any thread. */
     public static float share(Collection<? extends Group> groups, long heapBytes) {
-        long bytes = Math.max(0, groups.size() - REPLICAS_IN_PROCESS) * REPLICA_BYTES;
+        long bytes = emptyBytes(groups.size());
         long largestShard = 0;
         for (Group group : groups) {
             bytes += group.status().tailBytes();
             if (group.machine() instanceof ShardMachine shard) {
                 bytes += shard.heapBytes();
                 largestShard = Math.max(largestShard, shard.heapBytes());
-            } else {
-                bytes += group.status().snapshotBytes();
+            } else if (group.machine() instanceof DirectoryMachine directory) {
+                bytes += directory.heapBytes();
             }
         }
         return (float) (bytes + SPARE_COPIES * largestShard) / usable(heapBytes);
+    }
+
+    private static long emptyBytes(int replicas) {
+        return Math.max(0, replicas - REPLICAS_IN_PROCESS) * REPLICA_BYTES;
     }
 
     private static long usable(long heapBytes) {
@@ -58,14 +67,25 @@ public final class HeapBudget {
         return (FULL_SHARE - share) * usable(heapBytes) < NEAR_BYTES;
     }
 
-    /** Whether two shares call for different refusals. */
-    static boolean differ(float share, float other) {
-        return (share >= FULL_SHARE) != (other >= FULL_SHARE) || (share >= OVERFULL_SHARE) != (other >= OVERFULL_SHARE);
+    /** What a heartbeat says of the heap. */
+    static Heartbeat.Builder measure(Collection<? extends Group> groups, long heapBytes) {
+        return Heartbeat.newBuilder()
+                .setHeapShare(share(groups, heapBytes))
+                .setCrowded(emptyBytes(groups.size()) >= CROWDED_SHARE * usable(heapBytes));
+    }
+
+    /** Whether two heartbeats call for different refusals. */
+    static boolean differ(Heartbeat one, Heartbeat other) {
+        return isFull(one) != isFull(other)
+                || isOverfull(one) != isOverfull(other)
+                || one.getCrowded() != other.getCrowded();
     }
 
     /** Whether the map has yet to say what a server's heartbeat does. */
     static boolean isNews(Heartbeat server, Topology map) {
-        return isFull(server) != map.cluster().getFullServersList().contains(server.getServer());
+        return isFull(server) != map.cluster().getFullServersList().contains(server.getServer())
+                || isOverfull(server) != map.cluster().getOverfullServersList().contains(server.getServer())
+                || server.getCrowded() != map.cluster().getCrowdedServersList().contains(server.getServer());
     }
 
     public static boolean isShort(float share) {

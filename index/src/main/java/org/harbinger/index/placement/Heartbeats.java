@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.Server;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.ClusterEntry;
 import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.runtime.Clock;
@@ -56,15 +58,22 @@ final class Heartbeats {
 
     /** The entry that lists the servers whose heap is full, if that has changed. */
     List<Entry> fullServers(Topology topology) {
-        List<String> full = heard.values().stream()
+        ClusterEntry.Builder cluster = topology.cluster().toBuilder()
+                .clearFullServers()
+                .addAllFullServers(running(topology, HeapBudget::isFull))
+                .clearOverfullServers()
+                .addAllOverfullServers(running(topology, HeapBudget::isOverfull))
+                .clearCrowdedServers()
+                .addAllCrowdedServers(running(topology, Heartbeat::getCrowded));
+        return cluster.build().equals(topology.cluster()) ? List.of() : List.of(Entries.of(cluster));
+    }
+
+    private List<String> running(Topology topology, Predicate<Heartbeat> test) {
+        return heard.values().stream()
                 .map(Heard::heartbeat)
-                .filter(heartbeat -> !topology.isDown(heartbeat.getServer()) && HeapBudget.isFull(heartbeat))
+                .filter(heartbeat -> !topology.isDown(heartbeat.getServer()) && test.test(heartbeat))
                 .map(Heartbeat::getServer)
                 .toList();
-        return full.equals(topology.cluster().getFullServersList())
-                ? List.of()
-                : List.of(Entries.of(
-                        topology.cluster().toBuilder().clearFullServers().addAllFullServers(full)));
     }
 
     /** The entries of the servers that have fallen silent for too long, or have come back. */

@@ -109,27 +109,30 @@ public final class Reporter {
         if (Balancer.wantsSplit(heartbeat, map.topology().settings())) {
             loop.schedule(URGENT_PERIOD_NANOS, this::beat);
         } else if (HeapBudget.isNearlyFull(heartbeat.getHeapShare(), heapBytes)) {
-            watchHeap(heartbeat.getHeapShare(), PERIOD_NANOS);
+            watchHeap(heartbeat, PERIOD_NANOS);
         } else {
             loop.schedule(PERIOD_NANOS, this::beat);
         }
     }
 
     /** Waits out the period, unless the heap fills or empties first. */
-    private void watchHeap(float reportedShare, long leftNanos) {
+    private void watchHeap(Heartbeat reported, long leftNanos) {
         loop.schedule(HEAP_WATCH_NANOS, () -> {
             if (leftNanos <= HEAP_WATCH_NANOS
-                    || HeapBudget.differ(reportedShare, HeapBudget.share(replicas.groups(), heapBytes))) {
+                    || HeapBudget.differ(
+                            reported,
+                            HeapBudget.measure(replicas.groups(), heapBytes).build())) {
                 beat();
             } else {
-                watchHeap(reportedShare, leftNanos - HEAP_WATCH_NANOS);
+                watchHeap(reported, leftNanos - HEAP_WATCH_NANOS);
             }
         });
     }
 
     private Heartbeat report() {
-        Heartbeat.Builder heartbeat =
-                Heartbeat.newBuilder().setServer(rpc.self()).setDiskFull(replicas.isDiskFull());
+        Heartbeat.Builder heartbeat = HeapBudget.measure(replicas.groups(), heapBytes)
+                .setServer(rpc.self())
+                .setDiskFull(replicas.isDiskFull());
         Map<Long, Rates> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();
         heartbeat.setWarmingUp(nowNanos - startedNanos < WARM_UP_NANOS);
@@ -154,7 +157,6 @@ public final class Reporter {
             }
             heartbeat.addReplicas(report);
         }
-        heartbeat.setHeapShare(HeapBudget.share(replicas.groups(), heapBytes));
         rates = newRates;
         return heartbeat.build();
     }

@@ -50,6 +50,9 @@ public final class Split {
 
     private static final Logger LOG = LoggerFactory.getLogger(Split.class);
 
+    /** Below this, a new replica takes about as much heap as a split saves in spare room. */
+    private static final int SMALL_SHARD_SENSORS = 2_000;
+
     private static final long POLL_NANOS = 25_000_000;
     private static final int MOST_POLLS = 80;
     private static final String BUSY = "its servers are busy with other splits";
@@ -88,11 +91,11 @@ public final class Split {
         return group != null && group.getShard().getParent() != 0;
     }
 
-    /** Does the first step once it has a turn, or abandons the child and gives false if the parent cannot be cut. */
+    /** Does the first step once it has a turn, or abandons the child. Gives false if the parent cannot be cut. */
     CompletableFuture<Boolean> prepare(Topology seen, GroupEntry child) {
         GroupEntry parent = seen.group(child.getShard().getParent());
-        if (parent == null || lacksHeap(seen, parent, child)) {
-            return abandon(seen, child);
+        if (parent == null || !Collections.disjoint(seen.cluster().getFullServersList(), child.getWantedList())) {
+            return abandon(seen, child).thenApply(_ -> true);
         }
         List<String> servers = serversOf(seen, child);
         if (!turns.isFree(seen, child.getId(), servers, 0)) {
@@ -106,6 +109,9 @@ public final class Split {
                     ready.getShardBuilder().setFromCell(cut).setToCell(toCell);
                     if (!isUpperPart(ready.getShard(), parent.getShard())) {
                         return abandon(seen, child);
+                    }
+                    if (lacksHeap(seen, parent, reply.getInfo().getSensors(), child.getWantedCount())) {
+                        return abandon(seen, child).thenApply(_ -> true);
                     }
                     if (!turns.tryTake(
                             map.topology(),
@@ -183,12 +189,13 @@ public final class Split {
                 .toList();
     }
 
-    /** Whether the child would be on a server whose heap is full, or have fewer copies than its parent to avoid one. */
-    private static boolean lacksHeap(Topology seen, GroupEntry parent, GroupEntry child) {
-        List<String> full = seen.cluster().getFullServersList();
-        return !full.isEmpty()
-                && (child.getWantedCount() < parent.getWantedCount()
-                        || !Collections.disjoint(full, child.getWantedList()));
+    /**
+     * Whether a shard had better stay whole for now: its child would have too few copies for lack of servers with room, or
+     * it is small and the servers have replicas enough.
+     */
+    static boolean lacksHeap(Topology seen, GroupEntry shard, int sensors, int serversWithRoom) {
+        return (seen.cluster().getFullServersCount() > 0 && serversWithRoom < shard.getWantedCount())
+                || (seen.cluster().getCrowdedServersCount() > 0 && sensors < SMALL_SHARD_SENSORS);
     }
 
     private static boolean isUpperPart(ShardEntry part, ShardEntry whole) {

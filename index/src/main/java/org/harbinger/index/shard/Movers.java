@@ -18,16 +18,25 @@ public final class Movers {
     /** How long an arrival or departure is reported. A query's round of shards must take less. */
     public static final long LIFE_NANOS = 10_000_000_000L;
 
-    private record Noted(Mover mover, long atNanos) {}
+    private record Noted(Mover mover, long atNanos) {
+        Mover at(long nowNanos) {
+            return mover.toBuilder().setAgeNs(nowNanos - atNanos).build();
+        }
+    }
 
     private final Map<String, Noted> byId = new ConcurrentHashMap<>();
 
+    /** The writer's latest look at the clock. */
+    private long latestNanos;
+
     /** Replaces what was known of this id. Call it before the table publishes the mover's change. */
     void note(Mover mover, long nowNanos) {
-        byId.put(mover.getId(), new Noted(mover, nowNanos));
+        latestNanos = nowNanos;
+        byId.put(mover.getId(), new Noted(mover, nowNanos - mover.getAgeNs()));
     }
 
     void forgetOld(long nowNanos) {
+        latestNanos = nowNanos;
         byId.values()
                 .removeIf(noted -> noted.mover.getStep() != Step.STEP_FROZEN && nowNanos - noted.atNanos > LIFE_NANOS);
     }
@@ -36,8 +45,9 @@ public final class Movers {
         return byId.size();
     }
 
+    /** Each has its age, so that a shard which is rebuilt every few seconds still forgets it. */
     List<Mover> all() {
-        return byId.values().stream().map(Noted::mover).toList();
+        return byId.values().stream().map(noted -> noted.at(latestNanos)).toList();
     }
 
     /** Those whose place here is in an area. Call it after reading the table. */
@@ -49,9 +59,7 @@ public final class Movers {
         return byId.values().stream()
                 .filter(noted -> shape.contains(
                         noted.mover.getPlace().getLat(), noted.mover.getPlace().getLon()))
-                .map(noted -> noted.mover.toBuilder()
-                        .setAgeNs(nowNanos - noted.atNanos)
-                        .build())
+                .map(noted -> noted.at(nowNanos))
                 .toList();
     }
 }
