@@ -45,7 +45,7 @@ class HeapGuardTest {
                 batch -> putAll(batch, n -> wordy(TestCluster.sensor("d" + n, random)))
                         .thenCompose(_ -> seconds(20)));
 
-        assertThat(batches * BATCH * 1_000L).isBetween(ROOM_BYTES / 10, ROOM_BYTES / COPIES);
+        assertThat(1_000L * batches * BATCH).isBetween(ROOM_BYTES / 10, ROOM_BYTES / COPIES);
     }
 
     @Test
@@ -80,7 +80,7 @@ class HeapGuardTest {
                     .thenCompose(_ -> seconds(2));
         });
 
-        assertThat(batches * BATCH * 128L)
+        assertThat(128L * batches * BATCH)
                 .as("the ids of the fences and tombstones")
                 .isLessThan(ROOM_BYTES / (COPIES + 1));
         assertThat(cluster.listAll()).isEmpty();
