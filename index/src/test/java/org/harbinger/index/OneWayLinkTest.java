@@ -3,6 +3,7 @@ package org.harbinger.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import org.harbinger.index.admin.ClusterStatus.GroupStatus;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,12 +22,10 @@ class OneWayLinkTest {
         String mapLeader = groups.getFirst().leader();
         GroupStatus victim = groups.stream()
                 .filter(group -> !group.members().contains(mapLeader))
+                .filter(group -> mayDie(group, groups).isPresent())
                 .findFirst()
                 .orElseThrow();
-        String dead = victim.members().stream()
-                .filter(name -> !name.equals(victim.leader()))
-                .findFirst()
-                .orElseThrow();
+        String dead = mayDie(victim, groups).orElseThrow();
         Machine one = cluster.machine(mapLeader);
         Machine other = cluster.machine(victim.leader());
         cluster.sim.network().cut(fromTheMapsLeader ? one : other, fromTheMapsLeader ? other : one);
@@ -39,5 +38,15 @@ class OneWayLinkTest {
         cluster.sim.network().heal();
         cluster.runSeconds(10);
         assertThat(cluster.node(mapLeader).topology().isDown(victim.leader())).isFalse();
+    }
+
+    /** A follower whose death leaves every group a majority, which one of just it and the link's ends would lack. */
+    private static Optional<String> mayDie(GroupStatus victim, List<GroupStatus> groups) {
+        String mapLeader = groups.getFirst().leader();
+        return victim.members().stream()
+                .filter(name -> !name.equals(victim.leader()))
+                .filter(name -> groups.stream()
+                        .noneMatch(group -> group.members().containsAll(List.of(mapLeader, victim.leader(), name))))
+                .findFirst();
     }
 }

@@ -24,6 +24,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SensorEstimate.Doubt;
+import org.harbinger.core.forecast.History;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.Change;
@@ -136,8 +137,10 @@ class RegistryTest {
 
     @Test
     void shouldReportEachRowOfACallThatGoesInSeveralSlices() {
+        ByteString model =
+                ByteString.copyFrom(KindModels.fitter(1).fitSensor(new History(new long[0], new double[0], 1, 0)));
         List<Registry.ModelUpload> uploads = IntStream.range(0, 6_000)
-                .mapToObj(n -> new Registry.ModelUpload("absent" + n, ByteString.EMPTY))
+                .mapToObj(n -> new Registry.ModelUpload("absent" + n, model))
                 .toList();
 
         assertThat(cluster.await(registry.putModels(uploads)).refused())

@@ -198,6 +198,9 @@ public final class ShardState {
             if (carried.hasReading()) {
                 LastReading reading = carried.getReading();
                 table.setReading(slot, reading.getValue(), reading.getSeq(), reading.getTakenAtMs(), sentTickMillis);
+            } else {
+                // The date of an "out of service" from a sensor that has no reading.
+                table.setReading(slot, Double.NaN, 0, 0, sentTickMillis);
             }
         }
         ArmRows.write(carried.getReporting(), table, arms, slot);

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,7 +48,7 @@ class SearchTest {
         TestCluster cluster = new TestCluster(seed, 5);
         Random random = new Random(seed);
         List<String> all = cluster.register(300).stream().map(Sensor::id).toList();
-        List<CompletableFuture<?>> moves = new ArrayList<>();
+        Map<String, List<CompletableFuture<?>>> moves = new TreeMap<>();
         for (int listing = 0; listing < 12; listing++) {
             Query query = everything()
                     .withArea(random.nextBoolean() ? CITY : Area.EVERYWHERE)
@@ -55,7 +56,9 @@ class SearchTest {
             List<String> listed = new ArrayList<>();
             do {
                 for (int i = 0; i < 8; i++) {
-                    moves.add(cluster.registry().put(TestCluster.sensor("d" + random.nextInt(300), random)));
+                    Sensor moved = TestCluster.sensor("d" + random.nextInt(300), random);
+                    moves.computeIfAbsent(moved.id(), _ -> new ArrayList<>())
+                            .add(cluster.registry().put(moved));
                     cluster.sim.runFor(Duration.ofNanos(random.nextInt(3_000_000)));
                 }
                 Query count = Query.of(KIND, query.area(), query.range(), Mode.COUNT);
@@ -73,8 +76,18 @@ class SearchTest {
             assertThat(listed).containsExactlyInAnyOrderElementsOf(all);
             cluster.runSeconds(1);
         }
-        moves.forEach(cluster::await);
+        moves.values().forEach(ofOneSensor -> awaitSavedOrOvertaken(cluster, ofOneSensor));
         assertThat(cluster.node().topology().shardsOf(KIND)).hasSizeGreaterThan(3);
+    }
+
+    /** The last write must succeed. An earlier one may fail only because a later one was saved before it. */
+    private static void awaitSavedOrOvertaken(TestCluster cluster, List<CompletableFuture<?>> writes) {
+        cluster.await(writes.getLast());
+        for (CompletableFuture<?> write : writes) {
+            String outcome =
+                    cluster.await(write.handle((_, failure) -> failure == null ? "saved" : failure.getMessage()));
+            assertThat(outcome).containsPattern("^saved$|that arrived later was saved first");
+        }
     }
 
     @Test

@@ -1,0 +1,11 @@
+# Tests that failed when the fixes first met
+
+Each passed beside its own fix, and failed on the merged code. One showed [a bug](bug-out-of-service-date-lost.md). In these three the test was wrong.
+
+| Test | Why it failed | Replacement |
+|---|---|---|
+| `OneWayLinkTest` | Groups were placed differently, and the server that it killed formed the map's group with the two ends of the cut link. No majority was left. | It picks a server whose death leaves every group a majority. The faults, times and assertions are the same. |
+| `SearchTest.listsEachSensorOnce…` | It starts several writes to one sensor without waiting, and required all to succeed. One that is overtaken must now [fail](write-order.md). | The last write to each sensor must succeed, and an earlier one may fail only for that reason. The assertions on listings are the same. |
+| `RegistryTest.shouldReportEachRow…` | It uploaded empty models for absent sensors, which are now refused as malformed first. | It uploads a real model. |
+
+**Checked.** Not yet by an independent check.
