@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Quality;
 import org.harbinger.api.WireNames;
-import org.harbinger.core.advice.Advice;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.QualitySurvey;
@@ -54,7 +53,7 @@ final class Metrics implements HttpFront.Observer {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
-        FunctionCounter.builder("harbinger.advice.resets", this, _ -> (double) Advice.resets())
+        FunctionCounter.builder("harbinger.advice.resets", this, _ -> (double) IndexNode.adviceResets())
                 .description("Times that a planner's sums or a calibration failed, and were learnt again")
                 .register(registry);
     }
