@@ -193,6 +193,10 @@
             <!-- One test JVM for each eight cores, and at least one. -->
             <forkCount>0.125C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <systemPropertyVariables>
+              <!-- So that a test that waits for ever fails, and the build ends. -->
+              <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
+            </systemPropertyVariables>
           </configuration>
         </plugin>
         <plugin>

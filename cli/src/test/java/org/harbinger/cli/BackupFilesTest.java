@@ -15,6 +15,7 @@ import java.util.zip.GZIPInputStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
+import org.harbinger.lab.ports.Ports;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,7 +102,7 @@ class BackupFilesTest {
     private OneServer withASensor(String name, String gateway, String id) throws IOException {
         OneServer server = new OneServer(folder.resolve(name));
         server.operator
-                .putGateways(List.of(new Gateway(gateway, OneServer.freeAddress(), 5, false)))
+                .putGateways(List.of(new Gateway(gateway, Ports.freeAddress(), 5, false)))
                 .join();
         server.operator
                 .putSensor(Sensor.of(id, "bike-dock", gateway, 51.5, -0.12))

@@ -15,6 +15,7 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
+import org.harbinger.lab.ports.Ports;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.SensorState;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,7 @@ class BackupTest {
                     .putKind(new Kind("noise", "dB", Family.CONTINUOUS, 0, 140))
                     .join();
             old.operator
-                    .putGateways(List.of(new Gateway("g", OneServer.freeAddress(), 5, true)))
+                    .putGateways(List.of(new Gateway("g", Ports.freeAddress(), 5, true)))
                     .join();
             old.operator.putSensors(SENSORS, false).join();
             old.operator.changeSettings(Map.of("dead_after_s", 77)).join();

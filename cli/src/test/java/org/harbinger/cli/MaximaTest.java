@@ -20,6 +20,7 @@ import org.harbinger.api.Attributes;
 import org.harbinger.api.Names;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
+import org.harbinger.lab.ports.Ports;
 import org.harbinger.server.ClusterFolder;
 import org.harbinger.wire.Json;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,7 @@ class MaximaTest {
     @Test
     void aSmallServerRefusesBeforeItRunsOut() throws Exception {
         ClusterFolder.create(folder);
-        String address = OneServer.freeAddress();
+        String address = Ports.freeAddress();
         long sensors;
         try (Launched server = start(address, "--create", "--shard-sensors", "50000")) {
             succeed("PUT", "/v1/gateways/g", "{\"address\": \"127.0.0.1:9\", \"reads_per_s\": 1, \"paused\": true}");

@@ -1,8 +1,6 @@
 package org.harbinger.cli;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.Map;
 import org.harbinger.client.HarbingerClient;
@@ -11,6 +9,7 @@ import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
 import org.harbinger.index.map.Settings;
+import org.harbinger.lab.ports.Ports;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
@@ -40,19 +39,13 @@ final class OneServer implements AutoCloseable {
         ClusterFolder.create(folder);
         token = knownToken == null ? ClusterFolder.token(folder) : knownToken;
         host = RealHost.start(1, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
-        IndexNode node = IndexNode.start(host, new NodeConfig("s1", freeAddress(), "", "", Map.of()));
+        IndexNode node = IndexNode.start(host, new NodeConfig("s1", Ports.freeAddress(), "", "", Map.of()));
         api = new ApiServer(host, node, StandInToken.load(folder), Origins.NONE);
         url = "http://127.0.0.1:" + api.listen(HostPort.parse("127.0.0.1:0"), null);
         client = HarbingerClient.to(url).build();
         operator = client.operator(token);
         (knownToken == null ? node.createCluster(new Founding(Secrets.hash(token), Settings.DEFAULT, 2)) : node.ready())
                 .join();
-    }
-
-    static String freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
     }
 
     @Override

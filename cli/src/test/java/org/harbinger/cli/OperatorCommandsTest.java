@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +16,7 @@ import java.util.Map;
 import org.harbinger.api.Range;
 import org.harbinger.api.SensorEstimate;
 import org.harbinger.client.HarbingerClient;
+import org.harbinger.lab.ports.Ports;
 import org.harbinger.server.ClusterFolder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,7 +37,7 @@ class OperatorCommandsTest {
     void fromAnEmptyFolderToASearchWithAKey() throws Exception {
         ClusterFolder.create(folder.resolve("credentials"));
         String token = ClusterFolder.token(folder.resolve("credentials"));
-        Process server = start("index --name s1 --data data --address " + freeAddress()
+        Process server = start("index --name s1 --data data --address " + Ports.freeAddress()
                         + " --http 127.0.0.1:0 --threads 1 --create --directory-partitions 1")
                 .redirectError(folder.resolve("log").toFile())
                 .start();
@@ -48,7 +47,7 @@ class OperatorCommandsTest {
             environment.put("HARBINGER_TOKEN", token);
 
             run(0, "kinds put noise --unit dB --family continuous --min 0 --max 140");
-            run(0, "gateways put north --reads-per-s 5 --address " + freeAddress());
+            run(0, "gateways put north --reads-per-s 5 --address " + Ports.freeAddress());
             run(0, "sensors put n1 --kind noise --gateway north --lat 48.8566 --lon 2.3522");
             run(0, "sensors pause n1");
             run(0, "sensors attributes n1 zone=A");
@@ -98,7 +97,7 @@ class OperatorCommandsTest {
 
     @Test
     void saysAtOnceThatNoServerCanBeReached() throws Exception {
-        Process status = start("status --url http://" + freeAddress()).start();
+        Process status = start("status --url http://" + Ports.freeAddress()).start();
         try (BufferedReader errors = status.errorReader(StandardCharsets.UTF_8)) {
             assertThat(errors.readLine()).contains("Cannot reach http://127.0.0.1", "--url");
         } finally {
@@ -167,11 +166,5 @@ class OperatorCommandsTest {
                 .removeIf(name -> name.startsWith("HARBINGER_") || name.equals("JAVA_TOOL_OPTIONS"));
         builder.environment().putAll(environment);
         return builder;
-    }
-
-    private static String freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
     }
 }

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -34,6 +32,7 @@ import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
 import org.harbinger.index.map.Settings;
+import org.harbinger.lab.ports.Ports;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
@@ -73,7 +72,7 @@ class ApiTest {
         ClusterFolder.create(folder);
         token = ClusterFolder.token(folder);
         host = RealHost.start(2, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
-        node = IndexNode.start(host, new NodeConfig("s1", freeAddress(), "", "", Map.of()));
+        node = IndexNode.start(host, new NodeConfig("s1", Ports.freeAddress(), "", "", Map.of()));
         standIn = StandInToken.load(folder);
         server = new ApiServer(host, node, standIn, Origins.NONE);
         url = "http://127.0.0.1:" + server.listen(HostPort.parse("127.0.0.1:0"), null);
@@ -83,13 +82,7 @@ class ApiTest {
         call(503, "GET", SEARCH, "", Map.of());
         node.createCluster(new Founding(Secrets.hash(token), Settings.DEFAULT, 2))
                 .join();
-        ok("PUT", "/v1/gateways/g", "{'address':'" + freeAddress() + "','reads_per_s':50}");
-    }
-
-    private static String freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
+        ok("PUT", "/v1/gateways/g", "{'address':'" + Ports.freeAddress() + "','reads_per_s':50}");
     }
 
     @AfterAll
@@ -272,7 +265,7 @@ class ApiTest {
                 .isEqualTo("model");
         assertThat(refusal(400, "GET", "/v1/search?kind=nois&gte=1", "")).isEqualTo("kind");
 
-        String line = "{'id':'h','address':'" + freeAddress() + "','reads_per_s':5}";
+        String line = "{'id':'h','address':'" + Ports.freeAddress() + "','reads_per_s':5}";
         assertThat(refusal(400, "POST", "/v1/gateways", line + "\n{'id':'i'}")).isEqualTo("address");
         refusal(404, "GET", "/v1/gateways/h", "");
         ok("POST", "/v1/gateways", line);

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -29,6 +28,7 @@ import org.harbinger.index.admin.Admin;
 import org.harbinger.index.map.ApiKey;
 import org.harbinger.index.map.Settings;
 import org.harbinger.index.map.Topology;
+import org.harbinger.lab.ports.Ports;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;
@@ -62,11 +62,11 @@ class RevocationTest {
         ClusterFolder.create(folder);
         token = ClusterFolder.token(folder);
         host = RealHost.start(2, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
-        node = IndexNode.start(host, new NodeConfig("s1", freeAddress(), "", "", Map.of()));
+        node = IndexNode.start(host, new NodeConfig("s1", Ports.freeAddress(), "", "", Map.of()));
         node.createCluster(new Founding(Secrets.hash(token), Settings.DEFAULT, 2))
                 .join();
         node.admin()
-                .putGateways(List.of(new Gateway("g", freeAddress(), 1, true)))
+                .putGateways(List.of(new Gateway("g", Ports.freeAddress(), 1, true)))
                 .join();
         standIn = StandInToken.load(folder);
         server = new ApiServer(host, node, standIn, Origins.NONE);
@@ -255,11 +255,5 @@ class RevocationTest {
 
     private static int listen(ApiServer api) throws IOException {
         return api.listen(HostPort.parse("127.0.0.1:0"), null);
-    }
-
-    private static String freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
     }
 }

@@ -2,8 +2,6 @@ package org.harbinger.server.http;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -11,6 +9,7 @@ import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
 import org.harbinger.index.map.Settings;
+import org.harbinger.lab.ports.Ports;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
@@ -66,10 +65,7 @@ final class SmallServer implements AutoCloseable {
     public static void main(String[] arguments) throws IOException {
         Path folder = Path.of(arguments[0]);
         RealHost host = RealHost.start(4, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
-        String address;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + socket.getLocalPort();
-        }
+        String address = Ports.freeAddress();
         IndexNode node = IndexNode.start(host, new NodeConfig("s1", address, "", "", Map.of()));
         ApiServer server = new ApiServer(host, node, StandInToken.load(folder), Origins.NONE);
         node.createCluster(new Founding(Secrets.hash(ClusterFolder.token(folder)), Settings.DEFAULT, 2))

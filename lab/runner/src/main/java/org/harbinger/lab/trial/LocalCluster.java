@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
+import org.harbinger.lab.ports.Ports;
 import org.harbinger.lab.report.ReportFiles;
 import org.harbinger.runtime.PrivateFiles;
 

@@ -1,4 +1,4 @@
-package org.harbinger.lab.trial;
+package org.harbinger.lab.ports;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -8,8 +8,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds ports on the loopback address. */
-final class Ports {
-    static final String HOST = "127.0.0.1";
+public final class Ports {
+    public static final String HOST = "127.0.0.1";
 
     // Below the range that systems hand to outgoing connections, one of which could take a killed server's port.
     private static final int FIRST = 10_000;
@@ -18,8 +18,13 @@ final class Ports {
 
     private Ports() {}
 
+    /** A host and port that nothing listens on, and that no outgoing connection will take. */
+    public static String freeAddress() throws IOException {
+        return HOST + ":" + freeRun(1);
+    }
+
     /** The first of {@code count} free ports in a row. */
-    static int freeRun(int count) throws IOException {
+    public static int freeRun(int count) throws IOException {
         for (int tries = 0; tries < TRIES && count < END - FIRST; tries++) {
             int first = ThreadLocalRandom.current().nextInt(FIRST, END - count);
             if (IntStream.range(first, first + count).allMatch(Ports::isFree)) {
@@ -29,7 +34,7 @@ final class Ports {
         throw new IOException("found no " + count + " free ports in a row from " + FIRST + " to " + END);
     }
 
-    static void requireFree(int first, int count) throws IOException {
+    public static void requireFree(int first, int count) throws IOException {
         if (first < 1 || first + count > 65_536) {
             throw new IllegalArgumentException("--port must leave room for " + count + " ports from 1 to 65535");
         }
