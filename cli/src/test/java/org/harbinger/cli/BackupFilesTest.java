@@ -15,7 +15,7 @@ import java.util.zip.GZIPInputStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
-import org.harbinger.lab.ports.Ports;
+import org.harbinger.ports.Ports;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

@@ -15,7 +15,7 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
-import org.harbinger.lab.ports.Ports;
+import org.harbinger.ports.Ports;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.SensorState;
 import org.junit.jupiter.api.Test;

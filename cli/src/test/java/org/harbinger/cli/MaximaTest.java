@@ -20,7 +20,7 @@ import org.harbinger.api.Attributes;
 import org.harbinger.api.Names;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
-import org.harbinger.lab.ports.Ports;
+import org.harbinger.ports.Ports;
 import org.harbinger.server.ClusterFolder;
 import org.harbinger.wire.Json;
 import org.junit.jupiter.api.Test;

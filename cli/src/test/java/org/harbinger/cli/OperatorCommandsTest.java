@@ -16,7 +16,7 @@ import java.util.Map;
 import org.harbinger.api.Range;
 import org.harbinger.api.SensorEstimate;
 import org.harbinger.client.HarbingerClient;
-import org.harbinger.lab.ports.Ports;
+import org.harbinger.ports.Ports;
 import org.harbinger.server.ClusterFolder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

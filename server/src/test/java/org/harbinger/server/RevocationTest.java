@@ -28,7 +28,7 @@ import org.harbinger.index.admin.Admin;
 import org.harbinger.index.map.ApiKey;
 import org.harbinger.index.map.Settings;
 import org.harbinger.index.map.Topology;
-import org.harbinger.lab.ports.Ports;
+import org.harbinger.ports.Ports;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;

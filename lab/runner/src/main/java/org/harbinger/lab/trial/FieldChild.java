@@ -3,7 +3,7 @@ package org.harbinger.lab.trial;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
-import org.harbinger.lab.ports.Ports;
+import org.harbinger.ports.Ports;
 
 /** The field's process, with all of a city's gateways, and the commands that steer it. Thread-safe. */
 final class FieldChild {

@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
-import org.harbinger.lab.ports.Ports;
 import org.harbinger.lab.report.ReportFiles;
+import org.harbinger.ports.Ports;
 import org.harbinger.runtime.PrivateFiles;
 
 /** Index servers and a field, each a process on this machine. They end when this closes, or when the JVM does. */

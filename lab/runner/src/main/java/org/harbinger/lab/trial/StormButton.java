@@ -7,7 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
-import org.harbinger.lab.ports.Ports;
+import org.harbinger.ports.Ports;
 
 /** Lets the demo's map page start a storm in the field, which the index servers know nothing about. */
 final class StormButton {

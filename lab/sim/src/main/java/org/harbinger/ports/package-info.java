@@ -1,2 +1,2 @@
 /** Loopback ports for the lab's and the tests' real processes. */
-package org.harbinger.lab.ports;
+package org.harbinger.ports;

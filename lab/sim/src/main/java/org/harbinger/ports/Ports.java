@@ -1,4 +1,4 @@
-package org.harbinger.lab.ports;
+package org.harbinger.ports;
 
 import java.io.IOException;
 import java.net.InetAddress;
