@@ -9,7 +9,7 @@ import org.harbinger.index.shard.OldReplicas;
 import org.harbinger.index.shard.ShardMachine;
 import org.junit.jupiter.api.Test;
 
-/** Replicas that an earlier release left with different readings of a dock whose capacity was changed. */
+/** Replicas that an earlier release left with different readings of a dock. */
 class DifferingReplicasTest {
     private final TestCluster cluster = new TestCluster(1, 3);
     private final Sensor dock = Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12);
@@ -40,6 +40,25 @@ class DifferingReplicasTest {
         cluster.runSeconds(10);
 
         assertThat(cluster.running().stream().map(this::look)).containsOnly(List.of(2L, 8.0));
+    }
+
+    /** 47b4fe5 took 40 of 10 bikes as the second reading. Its snapshot now opens with none, and its log gives the first. */
+    @Test
+    void shouldAgreeOnADockThatWasNeverChangedAndLastSentNonsense() {
+        cluster.await(cluster.registry().put(new Sensor("d", dock.kind(), "north", 51.5, -0.12, "", 10, 30, true)));
+        cluster.settle();
+        for (String server : cluster.running()) {
+            SensorTable table =
+                    ShardReplicas.docks(cluster, server).getFirst().contents().table();
+            table.setLastSeq(table.slotOf("d"), 2);
+        }
+        inherit("s0", 2, 40);
+        inherit("s1", 1, 8);
+        inherit("s2", 2, 40);
+
+        cluster.runSeconds(10);
+
+        assertThat(cluster.running().stream().map(this::look)).containsOnly(List.of(1L, 8.0));
     }
 
     private void inherit(String server, long seq, double value) {

@@ -15,10 +15,12 @@ import org.harbinger.index.shard.wire.Registration;
 
 /**
  * Brings the replicas of an earlier release to the same readings. Those dropped a reading that a lowered capacity ruled out
- * only when they were next rebuilt, and from then on could disagree on which readings were new.
+ * only when they were next rebuilt, and from then on could disagree on which readings were new. And the first release took
+ * values that are now impossible: its snapshot opens without such a reading, while its log leaves the one before.
  *
- * <p>Once, each replica logs what it holds for every sensor that has been changed. All take the reading with the highest
- * number, so no number goes back, and one that holds a higher still logs that. For the group's loop.
+ * <p>Once, each replica logs what it holds for every sensor that has been changed, or whose last contact left no reading. All
+ * take the reading with the highest number, so no number goes back, and one that holds a higher still logs that. For the
+ * group's loop.
  */
 final class Comparison {
     /** An entry a second of about 20 kB. */
@@ -92,7 +94,8 @@ final class Comparison {
         }
         if (stage == Stage.CAUGHT_UP && !state.compared) {
             IntStream.range(0, table.slots())
-                    .filter(slot -> table.isLive(slot) && table.version(slot) > 1)
+                    .filter(table::isLive)
+                    .filter(slot -> table.version(slot) > 1 || table.seq(slot) < table.lastSeq(slot))
                     .forEach(slot -> unlogged.add(table.id(slot)));
             stage = Stage.LISTED;
         }
