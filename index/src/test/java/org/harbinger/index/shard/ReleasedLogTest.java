@@ -1,0 +1,101 @@
+package org.harbinger.index.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Open;
+import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.StoredSensor;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * At an upgrade one replica replays a release's entries, while another starts from the snapshot that the release made of
+ * them. Each sample has random commands for a new shard of twelve sensors, and the release's snapshot after them:
+ * contacts, arms, reports, changes, moves, removals and lost ledgers. Never change these samples.
+ */
+class ReleasedLogTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"count", "continuous", "two-state"})
+    void shouldReachTheVeryStateThatTheLastReleaseDid(String family) throws IOException {
+        replay("aa481e6", family, (replayed, released) -> {
+            assertThat(liveRows(replayed)).containsExactlyInAnyOrderElementsOf(liveRows(released));
+            assertThat(replayed.header().getForecaster())
+                    .isEqualTo(released.header().getForecaster());
+            assertThat(replayed.header().getGatewaysList())
+                    .isEqualTo(released.header().getGatewaysList());
+        });
+    }
+
+    /** That release learnt by another model, and let a reading follow a move. {@link Comparison} brings readings together. */
+    @ParameterizedTest
+    @ValueSource(strings = {"count", "continuous", "two-state"})
+    void shouldReachTheRegistryLedgersAndNumbersOfTheFirstRelease(String family) throws IOException {
+        replay(
+                "47b4fe5",
+                family,
+                (replayed, released) -> assertThat(withoutEvidence(replayed))
+                        .containsExactlyInAnyOrderElementsOf(withoutEvidence(released)));
+    }
+
+    private static void replay(String release, String family, BiConsumer<ShardImage, ShardImage> check)
+            throws IOException {
+        try (FileSystem zip =
+                FileSystems.newFileSystem(Path.of("src/test/resources/released", release + "-logs.zip"))) {
+            ShardImage released =
+                    ShardImage.capture(open(zip.getPath(family + ".snapshot"))).get();
+            Open.Builder open =
+                    Open.newBuilder().setKind(released.header().getKind()).setToCell(Long.MAX_VALUE);
+            ShardState state = ShardImage.empty(open.build()).toState(new SplittableRandom(1), 0);
+            try (InputStream log = new ByteArrayInputStream(Files.readAllBytes(zip.getPath(family + ".log")))) {
+                while (log.available() > 0) {
+                    apply(state, Command.parseDelimitedFrom(log));
+                }
+            }
+            ShardImage replayed = ShardImage.capture(state).get();
+            assertThat(liveRows(released)).isNotEmpty();
+            assertThat(replayed.header().getTime()).isEqualTo(released.header().getTime());
+            assertThat(replayed.fences()).containsExactlyInAnyOrderElementsOf(released.fences());
+            check.accept(replayed, released);
+        }
+    }
+
+    private static ShardState open(Path snapshot) throws IOException {
+        try (InputStream in = Files.newInputStream(snapshot)) {
+            return ShardImage.read(in).toState(new SplittableRandom(1), 0);
+        }
+    }
+
+    private static void apply(ShardState state, Command command) {
+        switch (command.getCommandCase()) {
+            case CONTACTS -> Accounts.apply(state, command.getContacts(), (_, _) -> {});
+            case DISTRUST -> LostLedgers.distrust(state, command.getDistrust());
+            default -> new Registrar(state, 0).apply(command);
+        }
+    }
+
+    private static List<StoredSensor> liveRows(ShardImage image) {
+        return image.rows().stream().filter(row -> row.getRemovedChange() == 0).toList();
+    }
+
+    private static List<Registration> withoutEvidence(ShardImage image) {
+        return liveRows(image).stream()
+                .map(row -> {
+                    Registration.Builder rest = row.getRegistration().toBuilder();
+                    rest.getCarriedBuilder().clearModel().clearReading().clearMisses();
+                    rest.getCarriedBuilder().getOpenChargeBuilder().clearMoved().clearSuperseded();
+                    return rest.build();
+                })
+                .toList();
+    }
+}
