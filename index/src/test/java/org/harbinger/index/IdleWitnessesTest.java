@@ -10,6 +10,8 @@ import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.map.Topology;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the map goes on after a restart without servers that are absent, and when it must not. */
@@ -67,6 +69,7 @@ class IdleWitnessesTest {
             cluster.start(server);
             cluster.await(cluster.admin().drain(server, false));
         }
+        cluster.runSeconds(50);
         retire(cluster, FIRST);
         assertThat(cluster.node().topology().membersOf(Topology.MAP_GROUP)).hasSameElementsAs(later);
         cluster.runSeconds(20);
@@ -76,6 +79,35 @@ class IdleWitnessesTest {
         powerCut(cluster, FIRST, 0);
 
         assertMapWaitsFor(cluster, "s3,s4,s5");
+    }
+
+    /** Such copies pass for folders that were only restarted, so the map must not have moved meanwhile. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 25, 60})
+    void shouldNeverGoOnFromRecentCopiesBesideAMapThatHasMoved(int seconds) {
+        TestCluster cluster = new TestCluster(1, 6);
+        List<String> later = List.of("s3", "s4", "s5");
+        retire(cluster, later);
+        Map<String, SimDisk.Image> old = new HashMap<>();
+        FIRST.forEach(server -> old.put(server, cluster.machine(server).disk().copy()));
+        for (String server : later) {
+            cluster.start(server);
+            cluster.await(cluster.admin().drain(server, false));
+        }
+        FIRST.forEach(server -> cluster.await(cluster.admin().drain(server, true)));
+        cluster.runSeconds(seconds);
+        List<String> holders = cluster.node().topology().membersOf(Topology.MAP_GROUP);
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+
+        old.forEach((server, image) -> cluster.machine(server).disk().restore(image));
+        powerCut(cluster, FIRST, 0);
+
+        if (seconds < 35) {
+            assertThat(holders).hasSameElementsAs(FIRST);
+        } else {
+            assertThat(holders).hasSameElementsAs(later);
+            assertMapWaitsFor(cluster, "s3,s4,s5");
+        }
     }
 
     @Test
