@@ -2,6 +2,7 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -9,6 +10,7 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.wire.Arm;
+import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
 
 /** One dock that holds 7 bikes, while something is wrong between it and the servers. */
@@ -97,6 +99,18 @@ class GatewayFaultsTest {
     void shouldNotDateAReportByWhenAPausedServerReadIt() {
         arm(docks);
         cluster.machine("s0").pause();
+
+        assertThatACrossingIsNoYoungerAfterHalfAMinute(cluster.machine("s0")::resume);
+    }
+
+    /** The report reaches it once it is sure of the time again, as when TCP has backed off. */
+    @Test
+    void shouldNotDateAReportByWhenASuspendedServerReadIt() {
+        arm(docks);
+        cluster.machine("s0").suspend();
+        NetworkConditions slow =
+                new NetworkConditions(Duration.ofMillis(30_400), Duration.ZERO, 0, 0, 0, Duration.ZERO);
+        cluster.sim.network().setConditions(cluster.gateway("north"), slow);
 
         assertThatACrossingIsNoYoungerAfterHalfAMinute(cluster.machine("s0")::resume);
     }

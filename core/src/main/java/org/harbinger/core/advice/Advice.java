@@ -1,6 +1,7 @@
 package org.harbinger.core.advice;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,6 +13,7 @@ import org.slf4j.LoggerFactory;
 public final class Advice {
     private static final Logger LOG = LoggerFactory.getLogger(Advice.class);
     private static final AtomicLong RESETS = new AtomicLong();
+    private static final ThreadLocal<@Nullable RuntimeException> LAST = new ThreadLocal<>();
 
     private Advice() {}
 
@@ -20,8 +22,14 @@ public final class Advice {
         return RESETS.get();
     }
 
+    /** The fault behind it; null if there has been none. A simulation has a thread to itself, and tells by this. */
+    public static @Nullable RuntimeException lastResetOnThisThread() {
+        return LAST.get();
+    }
+
     /** A fault may come back at every step, so only the first, second, fourth and so on are logged. */
     public static void noteReset(String what, RuntimeException fault) {
+        LAST.set(fault);
         long resets = RESETS.incrementAndGet();
         if (Long.bitCount(resets) == 1) {
             LOG.warn("{} failed, and is learnt again. That is reset {} on this server.", what, resets, fault);

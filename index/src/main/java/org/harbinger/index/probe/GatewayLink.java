@@ -13,6 +13,7 @@ import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
 import org.harbinger.protocol.wire.SensorSeq;
 import org.harbinger.protocol.wire.Watch;
+import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,12 +56,13 @@ final class GatewayLink {
     private final long sender;
     private final GatewayPort port;
     private final AtomicLong nonces;
+    private final Clock clock;
     private final GatewayMeter meter;
     private final RushWatch rushes = new RushWatch();
     private @Nullable Gateway gateway;
     private long unregisteredSinceMillis;
     private long sentNonce;
-    private long sentMillis;
+    private long sentWallMillis;
     private long askedMillis = NEVER;
     private long unansweredSinceMillis = NEVER;
     private long heardMillis = NEVER;
@@ -74,7 +76,8 @@ final class GatewayLink {
     private Request.Builder nextWatch = Request.newBuilder();
     private Report status = Report.getDefaultInstance();
 
-    GatewayLink(String id, long sender, GatewayPort port, AtomicLong nonces, long nowMillis) {
+    GatewayLink(String id, long sender, GatewayPort port, AtomicLong nonces, Clock clock, long nowMillis) {
+        this.clock = clock;
         this.id = id;
         this.sender = sender;
         this.port = port;
@@ -168,8 +171,10 @@ final class GatewayLink {
     }
 
     /** How much longer than usual a report that has been heard was on its way. */
-    long delayMillis(Report report, long arrivedMillis) {
-        return report.getBootId() == status.getBootId() ? transit.delayMillis(report.getClockMs(), arrivedMillis) : 0;
+    long delayMillis(Report report, long arrivedWallMillis) {
+        return report.getBootId() == status.getBootId()
+                ? transit.delayMillis(report.getClockMs(), arrivedWallMillis)
+                : 0;
     }
 
     /** Learns of an idle gateway's restart or death before a sensor's budget is spent on finding it out. */
@@ -262,7 +267,7 @@ final class GatewayLink {
             unansweredSinceMillis = nowMillis;
         }
         sentNonce = nonces.incrementAndGet();
-        sentMillis = nowMillis;
+        sentWallMillis = clock.wallMillis();
         port.send(
                 gateway.address(),
                 request.setSender(sender).setNonce(sentNonce).setGateway(id).build());
@@ -280,9 +285,9 @@ final class GatewayLink {
             earlierBootHeardWallMillis = heardWallMillis;
             transit = new Transit();
         }
-        transit.note(report.getClockMs(), nowMillis);
+        transit.note(report.getClockMs(), wallMillis);
         if (report.getNonce() == sentNonce) {
-            transit.answers(report.getClockMs(), sentMillis);
+            transit.answers(report.getClockMs(), sentWallMillis);
         }
         if (sameBoot) {
             rushes.note(report.getReportsHeard() - status.getReportsHeard(), report.getClockMs() - status.getClockMs());
@@ -294,7 +299,7 @@ final class GatewayLink {
                 .setNonce(Math.max(report.getNonce(), status.getNonce()))
                 .build();
         heardMillis = nowMillis;
-        heardWallMillis = wallMillis - delayMillis(report, nowMillis);
+        heardWallMillis = wallMillis - delayMillis(report, wallMillis);
         unansweredSinceMillis = NEVER;
     }
 

@@ -12,6 +12,7 @@ import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
 import org.harbinger.protocol.wire.Watch;
+import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /** One leader's links to gateways, made on first use and kept in step with the map. Only the group's loop may use it. */
@@ -20,6 +21,7 @@ final class GatewayLinks {
     private final GatewayPort port;
     private final Supplier<Topology> topology;
     private final ReportInbox inbox;
+    private final Clock clock;
     private final AtomicLong nonces = new AtomicLong();
     private final Map<String, GatewayLink> byId = new LinkedHashMap<>();
     /** By the table's number for each gateway, since the planner asks about thousands of sensors at a time. */
@@ -27,7 +29,8 @@ final class GatewayLinks {
 
     private long mapVersion = -1;
 
-    GatewayLinks(long sender, GatewayPort port, ReportInbox inbox, Supplier<Topology> topology) {
+    GatewayLinks(long sender, GatewayPort port, ReportInbox inbox, Supplier<Topology> topology, Clock clock) {
+        this.clock = clock;
         this.sender = sender;
         this.port = port;
         this.inbox = inbox;
@@ -79,7 +82,7 @@ final class GatewayLinks {
     GatewayLink to(String gateway, long nowMillis) {
         return byId.computeIfAbsent(gateway, id -> {
             inbox.expect(id);
-            GatewayLink link = new GatewayLink(id, sender, port, nonces, nowMillis);
+            GatewayLink link = new GatewayLink(id, sender, port, nonces, clock, nowMillis);
             link.configure(topology.get().gateway(id), nowMillis);
             return link;
         });

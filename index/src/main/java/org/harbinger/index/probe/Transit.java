@@ -2,15 +2,16 @@ package org.harbinger.index.probe;
 
 /**
  * How long one boot's reports take to be read here, beyond the quickest of them. A report waits in a socket while this server
- * is paused or cut off, and only the gateway's clock in it shows that.
+ * is paused, suspended or cut off, and only the gateway's clock in it shows that. This server's times are civil, since its
+ * monotonic clock misses a suspend.
  */
 final class Transit {
-    /** Two clocks that are each true to 0.1%. */
-    private static final double DRIFT = 0.002;
+    /** Two clocks that are each true to 0.1%, and civil time's slewing. */
+    private static final double DRIFT = 0.003;
 
     private static final long LONGEST_MILLIS = 86_400_000;
 
-    /** This server's monotonic clock less the gateway's. */
+    /** This server's time less the gateway's. */
     private double leadMillis = Double.POSITIVE_INFINITY;
 
     private long notedMillis;

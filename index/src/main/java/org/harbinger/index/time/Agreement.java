@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.harbinger.cluster.Rpc;
@@ -65,10 +67,12 @@ final class Agreement {
         return Math.floorDiv(system.monotonicNanos(), 1_000_000);
     }
 
-    /** The monotonic clock has stood still, so no lead holds any more. */
-    void forget() {
+    /** The monotonic clock may have stood still, so only these new leads hold. */
+    void reconsider(Map<String, Long> fresh, long ownMillis) {
         leads.clear();
-        leadMillis = null;
+        leads.putAll(fresh);
+        agreedLeadMillis = null;
+        compare(ownMillis);
     }
 
     /** Call it several times a second. */
@@ -85,7 +89,8 @@ final class Agreement {
                 all.stream().filter(lead -> Math.abs(lead - own) < APART_MILLIS).count();
         if (!others.isEmpty() && 2 * agreeing > others.size() + 1) {
             agreedLeadMillis = own;
-            forget();
+            leads.clear();
+            leadMillis = null;
             return;
         }
         long middle = all.get(all.size() / 2);
@@ -99,24 +104,33 @@ final class Agreement {
         leadMillis = wrong ? middle : null;
         if (leads.isEmpty() || monotonicMillis() - askedMillis >= ASK_PERIOD_MILLIS) {
             askedMillis = monotonicMillis();
-            others.forEach(this::ask);
+            others.forEach(server -> leadsOf(List.of(server)).thenAcceptAsync(this::note, loop));
         }
     }
 
-    private void ask(String server) {
+    private void note(Map<String, Long> heard) {
+        if (agreedLeadMillis == null) {
+            heard.forEach(leads::putLast);
+            if (leads.size() > MOST_ASKED) {
+                leads.pollFirstEntry();
+            }
+        }
+    }
+
+    /** Of those that answer. A reply that has lain here through a pause is of another moment, and is left out. */
+    CompletableFuture<Map<String, Long>> leadsOf(List<String> servers) {
         long sentMillis = monotonicMillis();
-        var _ = timeOf(server)
-                .thenAcceptAsync(
-                        theirs -> {
-                            // A reply that has lain here through a pause is of another moment.
-                            if (agreedLeadMillis == null && monotonicMillis() - sentMillis <= ASK_TIMEOUT.toMillis()) {
-                                leads.putLast(server, theirs - monotonicMillis());
-                                if (leads.size() > MOST_ASKED) {
-                                    leads.pollFirstEntry();
-                                }
+        Map<String, Long> heard = new ConcurrentSkipListMap<>();
+        return Futures.each(
+                        servers,
+                        server -> timeOf(server).handle((theirs, failure) -> {
+                            long nowMillis = monotonicMillis();
+                            if (failure == null && nowMillis - sentMillis <= ASK_TIMEOUT.toMillis()) {
+                                heard.put(server, theirs - nowMillis);
                             }
-                        },
-                        loop);
+                            return true;
+                        }))
+                .thenApply(_ -> heard);
     }
 
     List<String> someOthers() {
@@ -126,7 +140,7 @@ final class Agreement {
         return others.subList(0, Math.min(MOST_ASKED, others.size()));
     }
 
-    CompletableFuture<Long> timeOf(String server) {
+    private CompletableFuture<Long> timeOf(String server) {
         return rpc.call(server, Service.CIVIL_TIME.number(), ByteString.EMPTY, ASK_TIMEOUT)
                 .thenApply(reply -> Futures.parse(Int64Value.parser(), reply).getValue());
     }

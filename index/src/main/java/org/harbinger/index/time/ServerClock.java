@@ -2,10 +2,10 @@ package org.harbinger.index.time;
 
 import com.google.protobuf.Int64Value;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.cluster.Rpc;
-import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Host;
@@ -17,7 +17,7 @@ import org.harbinger.runtime.SteadyClock;
  *
  * <p>One machine cannot tell the two apart. So when its wall clock leaps ahead, civil time is <em>in doubt</em> until
  * other servers have said which time they keep. Meanwhile it is the later time, by which all evidence is older, and
- * nothing may be dated with it.
+ * nothing may be dated with it. If it was both, neither of its clocks is right, and it takes the time that they gave.
  *
  * <p>A wall clock that is wrong from the start never leaps. So its time also gives way to an {@link Agreement} of the others.
  */
@@ -75,7 +75,14 @@ public final class ServerClock implements Clock {
     }
 
     private long ownMillis() {
-        return steady.wallMillis() + (isInDoubt() ? Math.max(0, system.wallMillis() - steady.wallMillis()) : 0);
+        long steadyMillis = steady.wallMillis();
+        if (!isInDoubt()) {
+            return steadyMillis;
+        }
+        long aheadMillis = system.wallMillis() - steadyMillis;
+        // A wall clock that was behind shows a suspend only by what it has gained.
+        return steadyMillis
+                + (aheadMillis > -LEAST_LEAP_MILLIS ? Math.max(0, aheadMillis) : suspends.sleptMillis() - judgedMillis);
     }
 
     /** See {@link SuspendWatch#expiredThroughNanos}. Judge every verification by it. */
@@ -97,32 +104,37 @@ public final class ServerClock implements Clock {
         if (asking || sleptMillis == judgedMillis) {
             return;
         }
-        if (system.wallMillis() - steady.wallMillis() < LEAST_LEAP_MILLIS) {
+        long aheadMillis = system.wallMillis() - steady.wallMillis();
+        if (aheadMillis < LEAST_LEAP_MILLIS && (aheadMillis > -LEAST_LEAP_MILLIS || !isInDoubt())) {
             judgedMillis = sleptMillis;
             return;
         }
         asking = true;
-        Futures.each(agreement.someOthers(), this::vote).thenAcceptAsync(votes -> count(votes, sleptMillis), loop);
+        List<String> others = agreement.someOthers();
+        agreement
+                .leadsOf(others)
+                .thenAcceptAsync(
+                        leads -> {
+                            asking = false;
+                            if (others.isEmpty() || !leads.isEmpty()) {
+                                judge(leads, sleptMillis);
+                            }
+                        },
+                        loop);
     }
 
-    /** 1 if the server's time is nearer to our wall clock than to our civil time, -1 if not, and 0 for no reply. */
-    private CompletableFuture<Integer> vote(String server) {
-        return agreement
-                .timeOf(server)
-                .thenApply(theirs ->
-                        Math.abs(theirs - system.wallMillis()) < Math.abs(theirs - steady.wallMillis()) ? 1 : -1)
-                .exceptionally(_ -> 0);
-    }
-
-    /** This server's own vote, for its wall clock, breaks a tie. */
-    private void count(List<Integer> votes, long sleptMillis) {
-        asking = false;
-        if (votes.isEmpty() || votes.stream().anyMatch(vote -> vote != 0)) {
-            if (votes.stream().mapToInt(Integer::intValue).sum() >= 0) {
-                steady.step();
-                agreement.forget();
-            }
-            judgedMillis = sleptMillis;
+    /** Follows a wall clock that is ahead if as many servers are nearer to it as to our civil time. */
+    private void judge(Map<String, Long> leads, long sleptMillis) {
+        long wallMillis = system.wallMillis();
+        long steadyMillis = steady.wallMillis();
+        int votes = leads.values().stream()
+                .map(lead -> lead + agreement.monotonicMillis())
+                .mapToInt(theirs -> Math.abs(theirs - wallMillis) < Math.abs(theirs - steadyMillis) ? 1 : -1)
+                .sum();
+        if (votes >= 0 && wallMillis > steadyMillis) {
+            steady.step();
         }
+        agreement.reconsider(leads, steady.wallMillis());
+        judgedMillis = sleptMillis;
     }
 }

@@ -1,0 +1,39 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One server of three is suspended for two minutes, and its wall clock is wrong as well. */
+class SuspendWithWrongClockTest {
+    @ParameterizedTest
+    @CsvSource({"300, false", "86400, false", "-86400, false", "86400, true", "-86400, true", "-60, true"})
+    void shouldNeverBeSureOfATimeThatLacksTheSuspend(long jumpSeconds, boolean whileSuspended) {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        var machine = cluster.machine("s1");
+        if (whileSuspended) {
+            machine.suspend();
+        }
+        machine.clock().jump(Duration.ofSeconds(jumpSeconds));
+        cluster.runSeconds(10);
+        if (!whileSuspended) {
+            machine.suspend();
+        }
+        cluster.runSeconds(120);
+        machine.resume();
+
+        var clock = cluster.node("s1").clock();
+        for (int step = 0; step < 200; step++) {
+            if (!clock.isInDoubt()) {
+                assertThat(clock.wallMillis() - cluster.sim.nowMillis())
+                        .as("its error %d ms after waking", 50 * step)
+                        .isBetween(-2_000L, 2_000L);
+            }
+            cluster.sim.runFor(Duration.ofMillis(50));
+        }
+        assertThat(clock.isInDoubt()).isFalse();
+    }
+}

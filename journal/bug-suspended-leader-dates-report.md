@@ -1,0 +1,14 @@
+# A report that waited through a leader's suspend was dated too young
+
+**How it showed.** The checker's new rule on `age_s`, in burn seeds 4 and 12. Just after every server had been suspended, a dock was a `predicted-match` with `age_s` 10, and its last word was a report of 65 s before.
+
+**Cause.** A leader finds how long a gateway's message has waited by comparing the gateway's clock in it with its own monotonic clock, which stands still in a suspend. Messages that came while the
+leader's time was in doubt were dropped, which hid most cases, but not one that arrived a moment later. The fix of `late-report-too-young` had covered only a pause.
+
+**Fix.** `Transit` goes by civil time, which follows a suspend and ignores a jump of the wall clock.
+
+**Test.** `GatewayFaultsTest.shouldNotDateAReportByWhenASuspendedServerReadIt`, which gave 12 s for 33 before the fix.
+
+**Checked.** Nobody else has tried to break it yet.
+
+**Cost.** None measured. If civil time steps ahead to agree with the other servers', reports count as older until the gateway next answers a request, about 2 s later.
