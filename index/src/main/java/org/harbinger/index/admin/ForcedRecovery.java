@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.index.calls.Futures;
@@ -15,6 +16,7 @@ import org.harbinger.index.directory.Directory;
 import org.harbinger.index.directory.DirectoryMachine;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
+import org.harbinger.index.map.Absence;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
@@ -100,10 +102,12 @@ final class ForcedRecovery {
     CompletableFuture<List<String>> run() {
         map.topology().requireJoined();
         lost.forEach(map.topology()::requireServer);
+        long startNanos = host.clock().monotonicNanos();
         return Futures.each(
                         map.topology().serverNames(),
                         server -> watch.consult(server).handle((_, _) -> server))
                 .thenCompose(_ -> examine())
+                .thenCompose(found -> outlastRestart(found, startNanos))
                 .thenCompose(this::begin)
                 .thenCompose(found -> recoverStuck(found, MOST_ROUNDS))
                 .thenCompose(_ -> refitting.finish(epoch));
@@ -117,28 +121,43 @@ final class ForcedRecovery {
                         : Futures.after(map.loop(), ELECTION_NANOS)
                                 .thenCompose(_ -> Diagnosis.firstHand(map.topology(), surveys))
                                 .thenApply(last -> new Findings(first, last)))
-                .thenApply(found -> {
-                    // Once it is written off, a lost server comes back empty.
-                    List<String> running =
-                            lost.stream().filter(found.last()::answers).toList();
-                    if (epoch == 0 && !running.isEmpty()) {
-                        throw new Refusal(Refusal.Code.CONFLICT, "lost", "these servers still answer: " + running);
-                    }
-                    List<String> full = found.last().fullDisksOf(found.stuck());
-                    if (!full.isEmpty()) {
-                        throw new Refusal(
-                                Refusal.Code.CONFLICT,
-                                "free some space on these servers first, which may be all that is needed: " + full);
-                    }
-                    List<String> silent = found.last().silentServersOf(found.stuck());
-                    if (!lost.containsAll(silent)) {
-                        throw new Refusal(
-                                Refusal.Code.CONFLICT,
-                                "lost",
-                                "these servers do not answer; start each, or stop it and name it as lost: " + silent);
-                    }
-                    return found;
-                });
+                .thenApply(this::checked);
+    }
+
+    /**
+     * Two servers that have only been restarted go on without a third that they had dropped. So the map is not forced
+     * until the lost ones have been stopped for too long for that: see {@link Absence}.
+     */
+    private CompletableFuture<Findings> outlastRestart(Findings found, long startNanos) {
+        if (lost.size() < 2 || found.last().leaderless().stream().noneMatch(ForcedRecovery::isMap)) {
+            return CompletableFuture.completedFuture(found);
+        }
+        long dueNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(Absence.LONG_MILLIS);
+        return Futures.after(map.loop(), Math.max(0, dueNanos - host.clock().monotonicNanos()))
+                .thenCompose(_ -> Diagnosis.firstHand(map.topology(), surveys))
+                .thenApply(last -> checked(new Findings(found.last(), last)));
+    }
+
+    private Findings checked(Findings found) {
+        // Once it is written off, a lost server comes back empty.
+        List<String> running = lost.stream().filter(found.last()::answers).toList();
+        if (epoch == 0 && !running.isEmpty()) {
+            throw new Refusal(Refusal.Code.CONFLICT, "lost", "these servers still answer: " + running);
+        }
+        List<String> full = found.last().fullDisksOf(found.stuck());
+        if (!full.isEmpty()) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "free some space on these servers first, which may be all that is needed: " + full);
+        }
+        List<String> silent = found.last().silentServersOf(found.stuck());
+        if (!lost.containsAll(silent)) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "lost",
+                    "these servers do not answer; start each, or stop it and name it as lost: " + silent);
+        }
+        return found;
     }
 
     /** A stuck map goes first, since other groups may be waiting only for it. */
@@ -148,7 +167,7 @@ final class ForcedRecovery {
                 .setWallMs(host.clock().wallMillis())
                 .build();
         GroupEntry group = found.stuck().isEmpty() ? null : found.stuck().getFirst();
-        if (group == null || group.getId() != Topology.MAP_GROUP) {
+        if (group == null || !isMap(group)) {
             return enter(outset).thenApply(_ -> found);
         }
         if (found.isGone(group)) {
@@ -254,7 +273,7 @@ final class ForcedRecovery {
 
     /** What shuts out earlier changes before the group serves anything. */
     private static ByteString firstCommand(GroupEntry group, Topology marked) {
-        if (group.getId() == Topology.MAP_GROUP) {
+        if (isMap(group)) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "the map has lost its leader; run this again");
         }
         return group.hasShard()
@@ -275,6 +294,10 @@ final class ForcedRecovery {
                                                 + Futures.cause(failure).getMessage() + "); run this again");
                             }
                         }));
+    }
+
+    private static boolean isMap(GroupEntry group) {
+        return group.getId() == Topology.MAP_GROUP;
     }
 
     private static String title(GroupEntry group) {

@@ -26,13 +26,13 @@ public final class Absence {
         UNKNOWN
     }
 
+    /** Half a minute, and the most by which the file lags. No recovery forces the map sooner after losing two servers. */
+    public static final long LONG_MILLIS = Duration.ofSeconds(35).toMillis();
+
     private static final Logger LOG = LoggerFactory.getLogger(Absence.class);
     private static final String FILE = "map.held";
     private static final String DRAFT = "map.held.draft";
     private static final long PERIOD_NANOS = Duration.ofSeconds(5).toNanos();
-
-    /** Half a minute, and the most by which the file lags. */
-    private static final long LONG_MILLIS = Duration.ofSeconds(35).toMillis();
 
     private final Host host;
     private final Replicas replicas;

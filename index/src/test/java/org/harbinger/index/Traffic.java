@@ -1,0 +1,251 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+
+/**
+ * Random writes, moves, splits and searches on any running server, some of them for docks that can be armed. It keeps what
+ * each id may be registered as, and judges every answer by that.
+ */
+final class Traffic {
+    static final int SENSORS = 100;
+
+    private static final int DOCKS = 8;
+
+    /** The docks before this one are written only to bring them back, so they keep their arms. */
+    private static final int FIRST_WRITTEN = DOCKS / 2;
+
+    private static final int WRITTEN = 50;
+
+    /** After this, a write that has not been answered is saved or never will be. */
+    static final int WRITE_MILLIS = 45_000;
+
+    /** What is known of one id. */
+    static final class Known {
+        final String id;
+        final Set<Optional<Sensor>> allowed = new HashSet<>();
+        /** What a restore that is under way would add. */
+        Optional<Sensor> restorable = Optional.empty();
+
+        private long busyUntilNanos;
+        private int widenings;
+        private long version;
+        private long seq;
+
+        Known(String id) {
+            this.id = id;
+        }
+
+        void allow(Optional<Sensor> state) {
+            allowed.add(state);
+            widenings++;
+        }
+    }
+
+    final List<Known> known =
+            IntStream.range(0, SENSORS).mapToObj(n -> new Known("d" + n)).toList();
+    final List<String> faults = new ArrayList<>();
+
+    /** Whether a write that is acknowledged now may be held only by servers that will be lost. */
+    boolean atRisk;
+
+    private final TestCluster cluster;
+    private final Random random;
+    private final ArmedDocks radio;
+    private final Map<String, Sensor> docks = new HashMap<>();
+
+    Traffic(TestCluster cluster, Random random) {
+        this.cluster = cluster;
+        this.random = random;
+        this.radio = new ArmedDocks(cluster.sim);
+        cluster.radios = _ -> radio;
+        cluster.gateway("north").crash();
+        cluster.startGateway("north");
+        cluster.sim.onHalt(halt -> faults.add(halt.getMessage() + " " + halt.getCause()));
+        List<Sensor> sensors = known.stream().map(this::somewhere).toList();
+        assertThat(cluster.await(cluster.registry().putAll(sensors)).refused()).isEmpty();
+        IntStream.range(0, SENSORS).forEach(n -> known.get(n).allow(Optional.of(sensors.get(n))));
+    }
+
+    void run(int millis) {
+        runUntil(() -> false, millis);
+    }
+
+    boolean runUntil(BooleanSupplier done, int mostMillis) {
+        for (int left = mostMillis; left > 0 && !done.getAsBoolean(); ) {
+            // Long stretches are thinned out, so that the time goes to the moments around each fault.
+            int step = Math.min(left, Math.min(left, mostMillis - left) < 3_000 ? 25 : 100);
+            if (!cluster.running().isEmpty()) {
+                act();
+            }
+            cluster.sim.runUntil(done, Duration.ofMillis(step));
+            left -= step;
+            assertThat(faults).isEmpty();
+        }
+        return done.getAsBoolean();
+    }
+
+    /** Asks only for the docks, which arms them once their budgets allow. */
+    void demandDocks(int seconds) {
+        for (int second = 0; second < seconds; second += 10) {
+            radio.dock("d" + random.nextInt(DOCKS)).set(random.nextBoolean() ? 0 : 9);
+            IntStream.range(0, DOCKS).forEach(this::demand);
+            cluster.runSeconds(10);
+        }
+    }
+
+    /** Registers a sensor again, and checks that this is acknowledged. */
+    void bringBack(Known one) {
+        Sensor sensor = somewhere(one);
+        one.allow(Optional.of(sensor));
+        noteVersion(one, cluster.await(cluster.registry().put(sensor)).version());
+        one.allowed.retainAll(Set.of(Optional.of(sensor)));
+    }
+
+    /** The contacts of any stretch fit the buckets of reads and of reports, which is what keeps them to 30 an hour. */
+    void assertWithinBudgets() {
+        for (int n = 0; n < DOCKS; n++) {
+            List<Long> times = radio.dock("d" + n).contactMillis;
+            for (int first = 0; first < times.size(); first++) {
+                for (int last = first + 6; last < times.size(); last++) {
+                    assertThat(times.get(last) - times.get(first))
+                            .as("contacts %d to %d of d%d, at %s", first, last, n, times)
+                            .isGreaterThanOrEqualTo((last - first - 5) * 120_000L);
+                }
+            }
+        }
+        cluster.transmissions.forEach((id, all) -> assertThat(all)
+                .as("the numbers of %s", id)
+                .extracting(TestCluster.Transmission::seq)
+                .isSorted()
+                .doesNotHaveDuplicates());
+    }
+
+    boolean isWritten(Known one) {
+        return known.subList(FIRST_WRITTEN, FIRST_WRITTEN + WRITTEN).contains(one);
+    }
+
+    String anyServer() {
+        return cluster.running().get(random.nextInt(cluster.running().size()));
+    }
+
+    private void act() {
+        switch (random.nextInt(60)) {
+            case 0 -> {
+                if (cluster.node().topology().shardsOf(TestCluster.KIND).size() < (atRisk ? 12 : 8)) {
+                    cluster.node(anyServer()).admin().splitBusiest(1);
+                }
+            }
+            case 1 -> radio.dock("d" + random.nextInt(DOCKS)).set(random.nextBoolean() ? 0 : 9);
+            case 2, 3, 4 -> demand(random.nextInt(DOCKS));
+            case 5, 6, 7, 8, 9, 10 -> search(TestCluster.everything().withThresholds(0.9, 0), true);
+            case 11, 12, 13, 14, 15, 16, 17, 18, 19, 20 -> write(known.get(FIRST_WRITTEN + random.nextInt(WRITTEN)));
+            default -> {}
+        }
+    }
+
+    private void demand(int dock) {
+        search(TestCluster.verifying(docks.get("d" + dock)), false);
+    }
+
+    private void search(Query query, boolean ofAll) {
+        List<Long> seqs = known.stream().map(one -> one.seq).toList();
+        List<Integer> widenings = known.stream().map(one -> one.widenings).toList();
+        List<Set<Optional<Sensor>>> states =
+                known.stream().map(one -> Set.copyOf(one.allowed)).toList();
+        String server = anyServer();
+        cluster.startSearch(server, query).thenAccept(answer -> {
+            checkNumbers(answer.rows(), seqs);
+            for (int n = 0; n < SENSORS && ofAll && answer.complete(); n++) {
+                if (known.get(n).widenings == widenings.get(n)) {
+                    checkListing(server, answer, known.get(n).id, states.get(n));
+                }
+            }
+        });
+    }
+
+    private void checkNumbers(Rows rows, List<Long> before) {
+        for (int row = 0; row < rows.size(); row++) {
+            int n = Integer.parseInt(rows.id(row).substring(1));
+            if (rows.hasReading(row) && rows.seq(row) < before.get(n)) {
+                fault("d" + n + " has seq " + rows.seq(row) + " after " + before.get(n));
+            } else if (rows.hasReading(row)) {
+                known.get(n).seq = Math.max(known.get(n).seq, rows.seq(row));
+            }
+        }
+    }
+
+    private void checkListing(String server, Answer answer, String id, Set<Optional<Sensor>> states) {
+        Rows rows = answer.rows();
+        long times = IntStream.range(0, rows.size())
+                .filter(row -> rows.id(row).equals(id))
+                .count();
+        if (times > 1 || states.stream().noneMatch(state -> state.isPresent() == (times == 1))) {
+            fault("a complete answer from " + server + " has " + id + " " + times + " times");
+        }
+    }
+
+    /** One at a time for each id. */
+    private void write(Known one) {
+        if (cluster.sim.nowNanos() < one.busyUntilNanos) {
+            return;
+        }
+        one.busyUntilNanos =
+                cluster.sim.nowNanos() + Duration.ofMillis(WRITE_MILLIS).toNanos();
+        Optional<Sensor> next = Optional.of(somewhere(one)).filter(_ -> random.nextInt(4) > 0);
+        boolean beganAtRisk = atRisk;
+        one.allow(next);
+        if (next.isEmpty()) {
+            one.allow(one.restorable);
+        }
+        var registry = cluster.node(anyServer()).registry();
+        CompletableFuture<?> saved = next.isEmpty()
+                ? registry.delete(one.id)
+                : registry.put(next.get()).thenAccept(done -> noteVersion(one, done.version()));
+        Optional<Sensor> restorable = one.restorable;
+        saved.thenRun(() -> {
+            one.busyUntilNanos = 0;
+            if (!beganAtRisk && !atRisk) {
+                one.allowed.removeIf(state -> !state.equals(next)
+                        && !(next.isEmpty() && (state.equals(restorable) || state.equals(one.restorable))));
+            }
+        });
+    }
+
+    private void noteVersion(Known one, long version) {
+        if (version <= one.version) {
+            fault(one.id + " has version " + version + " after " + one.version);
+        }
+        one.version = version;
+    }
+
+    private Sensor somewhere(Known one) {
+        Sensor place = TestCluster.sensor(one.id, random);
+        if (known.indexOf(one) >= DOCKS) {
+            return place;
+        }
+        Sensor dock = Sensor.of(one.id, TestCluster.KIND, "north", place.lat(), place.lon());
+        docks.put(one.id, dock);
+        return dock.withReports(random.nextInt(4) > 0);
+    }
+
+    private void fault(String what) {
+        faults.add(what + " at " + cluster.sim);
+    }
+}
