@@ -960,6 +960,7 @@ components:
       type: object
       properties:
         own_backup: {type: boolean, description: "The backup is of this cluster, and so makes up for lost sensors that nothing names"}
+        epoch: {type: integer, default: 0, description: "That of the basis when the restore began. After a recovery since then, the answer is a 409."}
     RestoreEnd:
       type: object
       required: [missing]

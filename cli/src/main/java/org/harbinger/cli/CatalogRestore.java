@@ -47,6 +47,11 @@ final class CatalogRestore {
                 && basis.cluster().equals(head.origin().cluster());
     }
 
+    /** The cluster's, before anything was restored. */
+    long epoch() {
+        return basis.epoch();
+    }
+
     /**
      * Gives lines for the operator.
      *

@@ -106,7 +106,8 @@ final class RestoreCommand implements Runnable {
                 .join();
         arrivals.announce(new RemoteRegistry(operator));
         long added = restoreSensors(operator, file);
-        JsonNode missing = operator.call("POST", CURRENT + "/end", Map.of("own_backup", catalog.isOwn()))
+        JsonNode missing = operator.call(
+                        "POST", CURRENT + "/end", Map.of("own_backup", catalog.isOwn(), "epoch", catalog.epoch()))
                 .join()
                 .path("missing");
         System.out.println("Restored " + added + " sensors that the cluster lacked.");

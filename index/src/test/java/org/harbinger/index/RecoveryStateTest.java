@@ -14,6 +14,7 @@ import org.harbinger.core.geo.Cells;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.GroupEntry;
 import org.junit.jupiter.api.Test;
 
 /** What the map keeps of a forced recovery: that it is unfinished, what it did, and what is missing since. */
@@ -40,6 +41,9 @@ class RecoveryStateTest {
         assertThat(cluster.status().problems().getFirst().what()).contains("recovery has not finished");
         assertThat(cluster.search("s2", TestCluster.everything()).complete()).isFalse();
         assertThat(cluster.refusal(cluster.registry().delete("d0")).code()).isEqualTo(Code.UNAVAILABLE);
+        assertThat(cluster.refusal(cluster.registry().putKindModel(KIND, KindModels.of(1)))
+                        .code())
+                .isEqualTo(Code.UNAVAILABLE);
         assertThat(cluster.refusal(cluster.registry().list(null, 10, false)).code())
                 .isEqualTo(Code.UNAVAILABLE);
         assertThat(cluster.refusal(cluster.admin().markRestore(false)).code()).isEqualTo(Code.CONFLICT);
@@ -114,6 +118,69 @@ class RecoveryStateTest {
 
         assertThat(restore(cluster, gone)).isEmpty();
         cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldStillOwnUpToMissingSensorsOnceTheRowsThatNamedThemAreLost() {
+        TestCluster cluster = new TestCluster(6, 10);
+        List<Sensor> sensors = cluster.register(150);
+        cluster.settle();
+        Topology map = cluster.node().topology();
+        List<String> ofShard = sensors.stream()
+                .map(one -> holders(map, one))
+                .filter(servers -> !servers.containsAll(map.membersOf(Topology.MAP_GROUP)))
+                .filter(servers -> map.directoryGroups().stream()
+                        .allMatch(partition -> partition.getMembersList().stream()
+                                        .filter(servers::contains)
+                                        .count()
+                                < 2))
+                .findFirst()
+                .orElseThrow();
+        recoverWithout(cluster, ofShard);
+        Topology later = cluster.node().topology();
+        assertThat(later.cluster().getRepairs().getLoss().getUnnamed()).isFalse();
+
+        recoverWithout(
+                cluster,
+                later.directoryGroups().stream()
+                        .map(GroupEntry::getMembersList)
+                        .filter(servers -> later.groups().stream()
+                                .noneMatch(group ->
+                                        !group.hasDirectoryPartition() && servers.containsAll(group.getMembersList())))
+                        .findFirst()
+                        .orElseThrow());
+
+        assertThat(cluster.status().problems().getFirst().what()).contains("the directory may not know of");
+        assertThat(restore(cluster, sensors)).isEmpty();
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldNotEndARestoreWhoseSensorsARecoveryHasLostSince() {
+        TestCluster cluster = new TestCluster(3, 3);
+        long epoch = cluster.node().topology().epoch();
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.runSeconds(5);
+        cluster.machine("s2").crash();
+        BackedUp saved = new BackedUp(TestCluster.sensor("d0", new Random(1)), null, 0, false, ByteString.EMPTY);
+        cluster.await(cluster.admin().restoreSensors(List.of(saved)));
+        LOST.forEach(server -> cluster.machine(server).crash());
+        cluster.start("s2");
+        cluster.runSeconds(5);
+        cluster.await(cluster.admin().forceRecovery(LOST));
+        assertThat(cluster.listAll()).isEmpty();
+
+        assertThat(cluster.refusal(cluster.admin().endRestore(true, epoch)).code())
+                .isEqualTo(Code.CONFLICT);
+        assertThat(cluster.search("s2", TestCluster.everything()).complete()).isFalse();
+    }
+
+    private static void recoverWithout(TestCluster cluster, List<String> lost) {
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.await(cluster.admin().forceRecovery(lost));
+        lost.forEach(cluster::start);
+        cluster.runSeconds(120);
     }
 
     private static List<String> restore(TestCluster cluster, List<Sensor> sensors) {

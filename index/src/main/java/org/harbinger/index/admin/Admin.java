@@ -99,8 +99,14 @@ public interface Admin {
      * missing; if there are any, answers stay incomplete.
      *
      * @param ownBackup whether it is of this cluster, and so makes up for lost sensors that nothing names
+     * @param epoch the map's when the restore began. A recovery since may have lost what was loaded, so the call is refused.
      */
-    CompletableFuture<List<String>> endRestore(boolean ownBackup);
+    CompletableFuture<List<String>> endRestore(boolean ownBackup, long epoch);
+
+    /** The same, for a restore that no recovery can have overlapped. */
+    default CompletableFuture<List<String>> endRestore(boolean ownBackup) {
+        return currentTopology().thenCompose(now -> endRestore(ownBackup, now.epoch()));
+    }
 
     /** Adds those of a backup's sensors that are not registered, between {@link #beginRestore} and the restore's end. */
     CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors);

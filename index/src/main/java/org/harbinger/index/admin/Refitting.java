@@ -251,8 +251,9 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
         Recovery recovery = repairs.getRecovery().toBuilder()
                 .setTurnedBack(done.turnedBack().size())
                 .build();
+        // Only the directory names the sensors of an emptied shard, and those that an earlier recovery found missing.
         boolean unnamed = repairs.getLoss().getUnnamed()
-                || (recovery.getEmptiedCount() > 0
+                || ((recovery.getEmptiedCount() > 0 || repairs.hasLoss())
                         && seen.directoryGroups().stream().anyMatch(group -> isForced(seen, group)));
         if (unnamed || !done.missing().isEmpty()) {
             Loss loss = repairs.hasLoss()

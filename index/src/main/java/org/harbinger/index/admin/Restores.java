@@ -51,7 +51,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                         .thenCompose(_ -> announcer.announce(raised)));
     }
 
-    CompletableFuture<List<String>> end(boolean ownBackup) {
+    CompletableFuture<List<String>> end(boolean ownBackup, long epoch) {
         return announcer
                 .outliveCounts()
                 .thenCompose(_ -> patience().retry(map::refresh))
@@ -60,17 +60,15 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                     return (loss.getSensors() == 0
                                     ? CompletableFuture.completedFuture(List.<String>of())
                                     : directory.reconciler().missing(loss.getSinceEpoch()))
-                            .thenCompose(missing -> end(before, missing, loss.getUnnamed() && !ownBackup));
+                            .thenCompose(missing -> end(epoch, loss, missing, loss.getUnnamed() && !ownBackup));
                 });
     }
 
-    private CompletableFuture<List<String>> end(Topology before, List<String> missing, boolean unnamed) {
-        Loss left = RecoveryReport.naming(before.cluster().getRepairs().getLoss(), missing)
-                .setUnnamed(unnamed)
-                .build();
+    private CompletableFuture<List<String>> end(long epoch, Loss loss, List<String> missing, boolean unnamed) {
+        Loss left = RecoveryReport.naming(loss, missing).setUnnamed(unnamed).build();
         boolean whole = missing.isEmpty() && !unnamed;
         return map.serve(patience -> edit(patience, cluster -> {
-                    if (cluster.getEpoch() != before.epoch()) {
+                    if (cluster.getEpoch() != epoch) {
                         throw new Refusal(Refusal.Code.CONFLICT, "a recovery has come between; run the restore again");
                     }
                     boolean abandoned = !cluster.getRepairs().hasLoss();
@@ -85,7 +83,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                         ? List.of()
                         : List.of(
                                 missing.isEmpty()
-                                        ? "This backup is not of this cluster, so sensors may be still missing."
+                                        ? "This backup is not known to be of this cluster, so sensors may still be missing."
                                         : RecoveryReport.named("These sensors are still missing", missing),
                                 RecoveryReport.describe(left) + " " + RecoveryReport.WAY_ON));
     }

@@ -76,6 +76,7 @@ final class ModelWriter {
     CompletableFuture<Void> putShared(String kind, ByteString model, Patience patience) {
         AtomicReference<Topology> basis = new AtomicReference<>();
         return writer.edit(patience, MapWriter.kind(kind), seen -> {
+                    Handover.requireNoRecovery(seen);
                     Kind known = seen.requireKind(kind);
                     if (seen.cluster().containsClosedKinds(kind)) {
                         throw SensorWriter.beingDeleted("kind", kind);

@@ -49,8 +49,10 @@ final class RestoreRoutes {
     }
 
     private Map<String, List<String>> end(Request request) {
-        boolean own = request.fields().allowOnly(List.of("own_backup")).flag("own_backup", false);
-        return Map.of("missing", request.write(() -> admin.endRestore(own)));
+        Fields fields = request.fields().allowOnly(List.of("own_backup", "epoch"));
+        boolean own = fields.flag("own_backup", false);
+        long epoch = fields.has("epoch") ? fields.wholeNumber("epoch") : 0;
+        return Map.of("missing", request.write(() -> admin.endRestore(own, epoch)));
     }
 
     private static RestoreBasis basis(Topology map) {
