@@ -69,10 +69,11 @@ final class MountedDisk implements Disk {
 
     private CompletableFuture<Void> finishLater(Runnable sync) {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        host.inBackgroundAt(host.machine().simulation().nowNanos() + disk.drawSyncNanos(), () -> {
-            sync.run();
-            done.complete(null);
-        });
+        disk.onceNotHung(
+                () -> host.inBackgroundAt(host.machine().simulation().nowNanos() + disk.drawSyncNanos(), () -> {
+                    sync.run();
+                    done.complete(null);
+                }));
         return done;
     }
 

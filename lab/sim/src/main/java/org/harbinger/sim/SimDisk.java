@@ -36,6 +36,8 @@ public final class SimDisk {
     private long maxSyncNanos = USUAL_SYNC.toNanos();
     private Predicate<String> full = _ -> false;
     private boolean failingSyncs;
+    private boolean hung;
+    private final ArrayDeque<Runnable> heldSyncs = new ArrayDeque<>();
 
     SimDisk(RandomGenerator random) {
         this.random = random;
@@ -59,6 +61,14 @@ public final class SimDisk {
     /** While syncs fail, the bytes that they should have saved stay readable until the power goes, and no longer. */
     public void setFailingSyncs(boolean failing) {
         failingSyncs = failing;
+    }
+
+    /** While the disk hangs, no sync that begins ends. They all go on when it does. */
+    public void setHung(boolean hangs) {
+        hung = hangs;
+        while (!hung && !heldSyncs.isEmpty()) {
+            heldSyncs.remove().run();
+        }
     }
 
     /** Flips one bit of one file, and names the file unless all are empty. */
@@ -122,6 +132,14 @@ public final class SimDisk {
     Runnable beginNameSync() {
         long changesThen = nameChanges;
         return () -> syncNamesUpTo(changesThen);
+    }
+
+    void onceNotHung(Runnable sync) {
+        if (hung) {
+            heldSyncs.add(sync);
+        } else {
+            sync.run();
+        }
     }
 
     boolean isFailingSyncs() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The wires between machines, and their faults. Any text serves as an address. */
 public final class SimNetwork {
     private static final long RETRANSMIT_NANOS = 250_000_000;
+    private static final long THIN_QUEUE_NANOS = 10_000_000_000L;
     private static final String ANY_PORT = ":0";
 
     /** The faults that touch one machine's frames. */
@@ -22,6 +23,7 @@ public final class SimNetwork {
         final BitSet cutTo = new BitSet();
         boolean isolated;
         long busyUntilNanos;
+        long thinBytesPerSecond;
 
         @Nullable
         NetworkConditions conditions;
@@ -49,6 +51,11 @@ public final class SimNetwork {
     /** Makes all the frames of each machine share a link of this rate; 0 for none. */
     public void limitUplinks(long bytesPerSecond) {
         uplinkBytesPerSecond = bytesPerSecond;
+    }
+
+    /** Gives one machine a link of this rate, which loses the frames that would queue for over ten seconds; 0 ends that. */
+    public void thin(Machine machine, long bytesPerSecond) {
+        uplink(machine).thinBytesPerSecond = bytesPerSecond;
     }
 
     /** Sets the conditions for every machine that has none of its own. */
@@ -128,7 +135,7 @@ public final class SimNetwork {
         fingerprint = (fingerprint * 31 + simulation.nowNanos()) * 31 + Arrays.hashCode(frame);
         bytesSent += frame.length;
         NetworkConditions conditions = conditionsOf(link.sender());
-        if (!carries(link.sender(), link.recipient()) || happens(conditions.loss())) {
+        if (!carries(link.sender(), link.recipient()) || happens(conditions.loss()) || overflows(link)) {
             return;
         }
         long arrivalNanos = drawArrivalNanos(link.sender()) + sendingNanos(link, frame.length);
@@ -145,14 +152,22 @@ public final class SimNetwork {
         }
     }
 
+    private boolean overflows(SimLink link) {
+        Uplink out = uplink(link.sender());
+        return out.thinBytesPerSecond > 0
+                && link.sender() != link.recipient()
+                && out.busyUntilNanos - simulation.nowNanos() > THIN_QUEUE_NANOS;
+    }
+
     /** A byte takes a nanosecond, unless frames must queue for a slow link. */
     private long sendingNanos(SimLink link, int bytes) {
-        if (uplinkBytesPerSecond == 0 || link.sender() == link.recipient()) {
+        Uplink out = uplink(link.sender());
+        long bytesPerSecond = out.thinBytesPerSecond > 0 ? out.thinBytesPerSecond : uplinkBytesPerSecond;
+        if (bytesPerSecond == 0 || link.sender() == link.recipient()) {
             return bytes;
         }
-        Uplink out = uplink(link.sender());
         out.busyUntilNanos =
-                Math.max(out.busyUntilNanos, simulation.nowNanos()) + bytes * 1_000_000_000L / uplinkBytesPerSecond;
+                Math.max(out.busyUntilNanos, simulation.nowNanos()) + bytes * 1_000_000_000L / bytesPerSecond;
         return out.busyUntilNanos - simulation.nowNanos();
     }
 

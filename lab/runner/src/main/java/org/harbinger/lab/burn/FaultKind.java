@@ -32,5 +32,39 @@ enum FaultKind {
     /** A server is lost for good, and a new one joins. */
     REPLACE,
     /** The operator drains a server, then calls it off. */
-    DRAIN
+    DRAIN,
+
+    // Only wide seeds draw those that follow.
+
+    /** SIGTERM. */
+    STOP,
+    FAILING_SYNCS,
+    HUNG_DISK,
+    NO_ROOM_FOR_SNAPSHOTS,
+    /** Reads fail from some point of one file. */
+    UNREADABLE_DISK,
+    /** One disk is full, failing or hung through the next few episodes, and the cluster must do without it. */
+    LASTING_DISK,
+    /** One machine, or each, sends at a low rate. */
+    THIN_LINK,
+    /** Apps hang up on their queries. In a seed with this kind, the operator also hangs up on many writes. */
+    HANG_UPS,
+    /** A server starts on its folder at another address, which may be one that another has left. */
+    NEW_ADDRESS,
+    /** A new machine takes a server's name, and half of the time the old one boots again for a while. */
+    NAMESAKE,
+    /** A server that was lost starts on its folder. In a seed with this kind, some do so just after a recovery. */
+    LOST_RETURNS,
+    /** All lose power. The founder, whose {@code --create} was left on, has a new disk and starts first. */
+    WIPED_FOUNDER,
+    WRONG_CLOCK_AT_START,
+    /** A backup as it begins, and a restore into the same cluster as it ends. */
+    RESTORE,
+    /** Several servers are lost at once, or all. It takes a recovery, or a new cluster, and a restore. */
+    DISASTER;
+
+    /** Whether only {@link Plan#isWide wide} seeds draw it. */
+    boolean isWide() {
+        return compareTo(STOP) >= 0;
+    }
 }

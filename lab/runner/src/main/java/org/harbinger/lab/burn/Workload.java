@@ -38,9 +38,14 @@ final class Workload {
             // So soon before the fault that it lands in the write, or just after its acknowledgement.
             long atMillis = strike.fromMillis() - Plan.logUniform(random, 1, 1_000);
             int choice = random.nextInt(10);
-            if (choice == 0 && splits++ < MOST_SPLITS) {
+            boolean quiet = strike.writes() == Plan.Writes.NONE;
+            if (choice < (quiet ? 5 : 1) && splits++ < MOST_SPLITS) {
                 events.add(new Event.Split(atMillis, 1));
-            } else if (choice < 3 || (rewrites += SENSORS_A_WRITE) > MOST_REWRITES) {
+            } else if (quiet) {
+                continue;
+            } else if (choice < 3
+                    || strike.writes() == Plan.Writes.NEW_SENSORS
+                    || (rewrites += SENSORS_A_WRITE) > MOST_REWRITES) {
                 events.add(new Event.Register(atMillis, SENSORS_A_WRITE, 1));
             } else if (choice < 7) {
                 events.add(new Event.Move(atMillis, SENSORS_A_WRITE, 1));

@@ -82,16 +82,27 @@ public final class Rig {
     /** Adds a machine with an empty disk, whose server joins the cluster once started. */
     public SimServer addServer() {
         String name = "index-" + serversEver++;
-        SimServer server = new SimServer(
-                simulation, simulation.addMachine(name, Role.SERVER, LOOPS), () -> configOf(name), storage);
+        SimServer server = unlistedServer(name);
         servers.add(server);
         return server;
     }
 
-    /** Takes a server's machine away for good. */
+    /** A further machine with an empty disk, which is not among the {@link #servers} and which no app asks. */
+    public SimServer unlistedServer(String name) {
+        return new SimServer(
+                simulation, simulation.addMachine(name, Role.SERVER, LOOPS), () -> configOf(name), storage);
+    }
+
+    /** Takes a server's machine away, until it is {@link #bringBack brought back}. */
     public void retire(SimServer server) {
         servers.remove(server);
         server.retire();
+    }
+
+    /** Lets a retired server start again, on the disk that it had. */
+    public void bringBack(SimServer server) {
+        server.bringBack();
+        servers.add(server);
     }
 
     SensorField field() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
@@ -23,9 +24,9 @@ import org.harbinger.runtime.Loop;
 
 /** The apps and the operator of a simulated cluster. Each call of the operator goes to a server picked at random. */
 public final class SimClient implements ClusterUnderTest {
-    private static final Duration OPERATOR_TIMEOUT =
+    public static final Duration OPERATOR_TIMEOUT =
             Duration.ofNanos(Registry.PATIENCE_NANOS).plusSeconds(5);
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+    public static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration PATIENCE = Duration.ofMinutes(30);
     private static final Duration LONGEST_RUN = Duration.ofDays(60);
 
@@ -41,6 +42,9 @@ public final class SimClient implements ClusterUnderTest {
     private final SimApps apps;
     private final RandomGenerator random;
     private Consumer<String> troubles = _ -> {};
+    private UnaryOperator<Duration> writeTimeouts = UnaryOperator.identity();
+    private int writesUnderWay;
+    private long lastWriteEndedNanos;
 
     SimClient(Rig rig) {
         this.rig = rig;
@@ -51,6 +55,16 @@ public final class SimClient implements ClusterUnderTest {
     /** Has {@code listener} told, in words, of each page that fails or is incomplete. */
     public void onTrouble(Consumer<String> listener) {
         troubles = listener;
+    }
+
+    /** Has each write of sensors or models hang up after what {@code change} makes of the usual timeout. */
+    public void setWriteTimeouts(UnaryOperator<Duration> change) {
+        writeTimeouts = change;
+    }
+
+    /** For how long no write of sensors or models has been under way. */
+    public Duration sinceLastWrite() {
+        return Duration.ofNanos(writesUnderWay > 0 ? 0 : rig.simulation().nowNanos() - lastWriteEndedNanos);
     }
 
     @Override
@@ -100,7 +114,7 @@ public final class SimClient implements ClusterUnderTest {
 
     @Override
     public CompletableFuture<?> putSensors(List<Sensor> sensors) {
-        return call(node -> node.registry().putAll(sensors))
+        return write(node -> node.registry().putAll(sensors))
                 .thenAccept(SimClient::requireAllSaved)
                 .thenCompose(_ -> sensors.size() < BULK_ROWS
                         ? Futures.done()
@@ -112,12 +126,12 @@ public final class SimClient implements ClusterUnderTest {
         List<Registry.ModelUpload> uploads = models.stream()
                 .map(model -> new Registry.ModelUpload(model.id(), ByteString.copyFrom(model.bytes())))
                 .toList();
-        return call(node -> node.registry().putModels(uploads)).thenAccept(SimClient::requireAllSaved);
+        return write(node -> node.registry().putModels(uploads)).thenAccept(SimClient::requireAllSaved);
     }
 
     @Override
     public CompletableFuture<?> remove(String id) {
-        return call(node -> node.registry().delete(id));
+        return write(node -> node.registry().delete(id));
     }
 
     @Override
@@ -143,11 +157,21 @@ public final class SimClient implements ClusterUnderTest {
         return anyServer().call(OPERATOR_TIMEOUT, (life, _) -> request.apply(life.node()));
     }
 
-    private SimServer anyServer() {
+    private <T> CompletableFuture<T> write(Function<IndexNode, CompletableFuture<T>> request) {
+        writesUnderWay++;
+        return anyServer()
+                .call(writeTimeouts.apply(OPERATOR_TIMEOUT), (life, _) -> request.apply(life.node()))
+                .whenComplete((_, _) -> {
+                    writesUnderWay--;
+                    lastWriteEndedNanos = rig.simulation().nowNanos();
+                });
+    }
+
+    public SimServer anyServer() {
         return rig.servers().get(random.nextInt(rig.servers().size()));
     }
 
-    private static void requireAllSaved(Registry.BulkResult result) {
+    public static void requireAllSaved(Registry.BulkResult result) {
         if (!result.refused().isEmpty()) {
             throw result.refused().getFirst().refusal();
         }

@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.ClusterConfig;
+import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
 import org.harbinger.runtime.Cancellable;
@@ -32,15 +33,20 @@ public final class SimServer implements Station {
     /** What the sockets of a paused server hold. Further calls are refused. */
     private static final int MOST_UNREAD_CALLS = 1_024;
 
+    private static final Duration LONGEST_STOP = Duration.ofSeconds(8);
+
     /** One life of the server. */
     public record Life(Host host, IndexNode node) {}
 
     private final Simulation simulation;
     private final Machine machine;
-    private final Supplier<NodeConfig> config;
     private final UnaryOperator<ClusterConfig> storage;
     private final Map<Long, CompletableFuture<?>> openCalls = new LinkedHashMap<>();
+    private Supplier<NodeConfig> config;
+    private @Nullable Founding founding;
     private @Nullable Life life;
+    private boolean published = true;
+    private boolean stopping;
     private boolean retired;
     private long calls;
     private int unreadCalls;
@@ -67,13 +73,65 @@ public final class SimServer implements Station {
         return machine.name();
     }
 
+    /** Null while it is down. */
+    public @Nullable Life life() {
+        return life;
+    }
+
+    /** Its command line. */
+    public NodeConfig config() {
+        return config.get();
+    }
+
+    /** Changes its command line, from the next start on. */
+    public void setConfig(NodeConfig changed) {
+        config = () -> changed;
+    }
+
+    /** Has it try to create a cluster at each start, as {@code --create} with seeds does. */
+    public void leaveCreateOn(Founding created) {
+        founding = created;
+    }
+
+    /** Until it is published, nobody has its URL but the operator who {@link #callDirectly calls it directly}. */
+    public void setPublished(boolean known) {
+        published = known;
+    }
+
     @Override
     public void start() {
         if (!machine.isUp() && !retired) {
             forgetLife();
             Host host = machine.boot();
-            host.loops().getFirst().execute(() -> life = new Life(host, IndexNode.start(host, config.get(), storage)));
+            host.loops().getFirst().execute(() -> {
+                IndexNode node = IndexNode.start(host, config.get(), storage);
+                life = new Life(host, node);
+                if (founding != null) {
+                    var _ = node.createCluster(founding);
+                }
+            });
         }
+    }
+
+    /** Does what SIGTERM does. The result completes on the observer's loop, once this life has ended. */
+    public CompletableFuture<Void> stop() {
+        Life leaving = life;
+        if (leaving == null) {
+            crash();
+            return CompletableFuture.allOf();
+        }
+        stopping = true;
+        CompletableFuture<Boolean> left = new CompletableFuture<>();
+        leaving.host()
+                .loops()
+                .getFirst()
+                .execute(() -> leaving.node().leave().whenComplete((_, _) -> atClient(() -> left.complete(true))));
+        simulation.after(LONGEST_STOP, () -> left.complete(false));
+        return left.thenRun(() -> {
+            if (leaving.equals(life)) {
+                crash();
+            }
+        });
     }
 
     @Override
@@ -94,12 +152,17 @@ public final class SimServer implements Station {
 
     /** Makes a call on one of the server's loops. The result completes on the observer's, within {@code timeout}. Cancelling it hangs up. */
     public <T> CompletableFuture<T> call(Duration timeout, BiFunction<Life, Loop, CompletableFuture<T>> request) {
-        CompletableFuture<T> result = new CompletableFuture<>();
+        return published ? callDirectly(timeout, request) : refuseConnection();
+    }
+
+    /** As {@link #call}, published or not. */
+    public <T> CompletableFuture<T> callDirectly(
+            Duration timeout, BiFunction<Life, Loop, CompletableFuture<T>> request) {
         Life called = life;
-        if (called == null || (machine.isPaused() && unreadCalls >= MOST_UNREAD_CALLS)) {
-            atClient(() -> result.completeExceptionally(unavailable("refused the connection")));
-            return result;
+        if (called == null || stopping || (machine.isPaused() && unreadCalls >= MOST_UNREAD_CALLS)) {
+            return refuseConnection();
         }
+        CompletableFuture<T> result = new CompletableFuture<>();
         long number = calls++;
         List<Loop> loops = called.host().loops();
         Loop loop = loops.get(Math.floorMod(number, loops.size()));
@@ -125,6 +188,12 @@ public final class SimServer implements Station {
         return result;
     }
 
+    private <T> CompletableFuture<T> refuseConnection() {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        atClient(() -> result.completeExceptionally(unavailable("refused the connection")));
+        return result;
+    }
+
     private static <T> CompletableFuture<T> begin(Supplier<CompletableFuture<T>> request) {
         try {
             return request.get();
@@ -143,8 +212,13 @@ public final class SimServer implements Station {
         forgetLife();
     }
 
+    void bringBack() {
+        retired = false;
+    }
+
     private void forgetLife() {
         life = null;
+        stopping = false;
         unreadCalls = 0;
         for (CompletableFuture<?> call : openCalls.values()) {
             atClient(() -> call.completeExceptionally(unavailable("broke the connection")));
