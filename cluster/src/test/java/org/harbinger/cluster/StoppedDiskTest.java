@@ -67,6 +67,20 @@ class StoppedDiskTest {
         assertThat(cluster.read("b", GROUP)).isEqualTo(13_000);
     }
 
+    @Test
+    void aLeaderThatCannotWriteTheSnapshotForANewcomerHandsOver() {
+        cluster.create(GROUP, "a", "b");
+        String leader = cluster.leader(GROUP).orElseThrow();
+        cluster.machine(leader).disk().setFullFor("snapshot-");
+        for (int value = 1; value <= 1_000; value++) {
+            cluster.write("b", GROUP, value);
+        }
+
+        cluster.place("b", GROUP, "a", "b", "c");
+
+        assertThat(cluster.read("c", GROUP)).isEqualTo(1_000);
+    }
+
     private static void stop(SimDisk disk, String how) {
         disk.setFull(how.equals("full"));
         disk.setFailingSyncs(how.equals("failing"));

@@ -31,6 +31,7 @@ final class Compaction {
     private long lastTick;
     private long releasedIndex;
     private boolean wanted;
+    private boolean failing;
     private volatile int fullTicks;
 
     Compaction(Replica replica) {
@@ -48,6 +49,11 @@ final class Compaction {
     /** Whether the tail has long been full, for want of a snapshot that the disk does not take. Thread-safe. */
     boolean isStuck() {
         return fullTicks == STUCK_TICKS;
+    }
+
+    /** Whether the disk refused the last snapshot. */
+    boolean isFailing() {
+        return failing && unwritten != null;
     }
 
     /** Asks for a snapshot whatever the size of the tail. */
@@ -126,6 +132,7 @@ final class Compaction {
         writing--;
         replica.lane.countSnapshot(-1);
         lastTick = replica.lane.tick();
+        failing = snapshot == null;
         if (snapshot == null) {
             return;
         }

@@ -93,10 +93,15 @@ final class Heartbeats {
         return changes;
     }
 
-    /** A leader that is slow delays the reads of all three replicas, so none is handed to a process that just began. */
+    /**
+     * A leader that is slow delays the reads of all three replicas, so none is handed to a process that just began. One
+     * whose disk is full would have to hand it on.
+     */
     boolean canTakeLead(String server) {
         Heard last = heard.get(server);
-        return last != null && !last.heartbeat().getWarmingUp();
+        return last != null
+                && !last.heartbeat().getWarmingUp()
+                && !last.heartbeat().getDiskFull();
     }
 
     private boolean canTakeReplicas(String server) {
