@@ -7,10 +7,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
@@ -44,6 +47,7 @@ public final class MapCache {
     private final MapFile file;
     private final GroupReads<Delta> reads;
     private final List<Consumer<Delta>> listeners = new CopyOnWriteArrayList<>();
+    private final AtomicInteger timesForgotten = new AtomicInteger();
     private volatile Topology topology;
     /** Whether a save is planned or under way; owned by the loop. */
     private boolean saving;
@@ -94,11 +98,23 @@ public final class MapCache {
         return new MapMachine(applied -> adopt(applied.since(topology.version())));
     }
 
-    /** Runs a user's request, as {@link Patience#run} does, unless this server has yet to join a cluster. */
+    /**
+     * Runs a user's request, as {@link Patience#run} does, unless this server has yet to join a cluster. If this copy is
+     * forgotten meanwhile, the request may have seen an empty map, and what it made of that is not passed on.
+     */
     public <T> CompletableFuture<T> serve(Function<Patience, CompletableFuture<T>> request) {
         return Patience.run(host, Patience.USUAL_NANOS, patience -> {
+            int forgottenBefore = timesForgotten.get();
             topology.requireJoined();
-            return request.apply(patience);
+            return Futures.attempt(() -> request.apply(patience)).handle((value, failure) -> {
+                if (timesForgotten.get() != forgottenBefore) {
+                    throw new Refusal(Refusal.Code.UNAVAILABLE, "a forced recovery has written this server off");
+                }
+                if (failure != null) {
+                    throw new CompletionException(Futures.cause(failure));
+                }
+                return value;
+            });
         });
     }
 
@@ -154,6 +170,7 @@ public final class MapCache {
 
     /** Empties this copy, which is of a history that a recovery gave up. Completes once the disk has none either. */
     public synchronized CompletableFuture<Void> forget() {
+        timesForgotten.incrementAndGet();
         topology = Topology.EMPTY;
         return Futures.discard(save());
     }
