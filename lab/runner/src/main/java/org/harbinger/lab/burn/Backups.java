@@ -46,22 +46,19 @@ final class Backups {
     }
 
     private final Replay replay;
+    private final Readiness readiness;
     private final Consumer<String> log;
     private @Nullable Backup latest;
     private boolean restoring;
-    private int restores;
 
-    Backups(Replay replay, Consumer<String> log) {
+    Backups(Replay replay, Readiness readiness, Consumer<String> log) {
         this.replay = replay;
+        this.readiness = readiness;
         this.log = log;
     }
 
     boolean isRestoring() {
         return restoring;
-    }
-
-    int restores() {
-        return restores;
     }
 
     /** Tries once, and says whether the backup was saved. */
@@ -91,7 +88,6 @@ final class Backups {
     void restore() {
         if (!restoring && latest != null) {
             restoring = true;
-            restores++;
             restore(latest);
         }
     }
@@ -101,7 +97,8 @@ final class Backups {
         step(node -> node.admin().markRestore(true))
                 .thenCompose(_ -> step(node -> node.admin().currentTopology()))
                 .thenCompose(present -> restoreCatalog(backup, present)
-                        .thenCompose(_ -> step(node -> node.admin().beginRestore(backup.highestSeq())))
+                        .thenCompose(_ -> step(node -> node.admin().beginRestore(backup.highestSeq()))
+                                .whenComplete((_, _) -> readiness.budgetsSpent()))
                         .thenRun(() -> replay.rig().servers().forEach(server -> server.setPublished(true)))
                         .thenCompose(_ -> step(node -> node.admin().restoreSensors(backup.lines())))
                         .thenAccept(SimClient::requireAllSaved)

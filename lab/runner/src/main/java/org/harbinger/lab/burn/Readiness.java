@@ -1,0 +1,87 @@
+package org.harbinger.lab.burn;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.harbinger.lab.evidence.LoggedContact;
+
+/**
+ * Checks that sensors are read when their budgets allow, both on average and one by one. The apps want every sensor all
+ * the time.
+ */
+final class Readiness {
+    /**
+     * Half the legal limit. Ledgers stand still while a shard has no leader, so a seed with long outages gets no
+     * closer.
+     */
+    private static final double LEAST_CONTACTS_A_SENSOR_HOUR = 15;
+
+    /** How long a forced recovery or a restore rests sensors, by counting their budgets as spent. */
+    private static final double REST_MILLIS = 260_000;
+
+    private static final long LONGEST_WAIT_MILLIS = Workload.DURATION_MILLIS;
+
+    private static final int MOST_EXAMPLES = 2;
+
+    private final LongSupplier nowMillis;
+    /** By sensor that answered its last contact: since when it has waited, in {@link #calmMillis}. */
+    private final Map<Integer, Long> waiting = new TreeMap<>();
+
+    private final List<String> starved = new ArrayList<>();
+    private long endedCalmsMillis;
+    private boolean calm;
+    private long calmSinceMillis;
+    private int rests;
+
+    Readiness(LongSupplier nowMillis) {
+        this.nowMillis = nowMillis;
+    }
+
+    void setCalm(boolean isCalm) {
+        endedCalmsMillis = calmMillis();
+        calmSinceMillis = nowMillis.getAsLong();
+        calm = isCalm;
+    }
+
+    /** A recovery or a restore may have made every budget count as spent. */
+    void budgetsSpent() {
+        rests++;
+        waiting.forEach(this::endWait);
+        waiting.replaceAll((_, _) -> calmMillis());
+    }
+
+    void check(LoggedContact contact) {
+        Long sinceMillis = waiting.remove(contact.sensor());
+        if (sinceMillis != null) {
+            endWait(contact.sensor(), sinceMillis);
+        }
+        if (contact.answered()) {
+            waiting.put(contact.sensor(), calmMillis());
+        }
+    }
+
+    /** Call it once, at the end. */
+    List<String> shortfalls(double contactsASensorHour) {
+        waiting.forEach(this::endWait);
+        List<String> shortfalls = new ArrayList<>(starved);
+        if (contactsASensorHour < LEAST_CONTACTS_A_SENSOR_HOUR * (1 - rests * REST_MILLIS / Workload.DURATION_MILLIS)) {
+            shortfalls.add("sensors were not driven hard: " + contactsASensorHour + " contacts a sensor-hour");
+        }
+        return shortfalls;
+    }
+
+    private void endWait(int sensor, long sinceMillis) {
+        long waitedMillis = calmMillis() - sinceMillis;
+        if (waitedMillis > LONGEST_WAIT_MILLIS && starved.size() < MOST_EXAMPLES) {
+            starved.add("sensor " + sensor + " went unread for " + waitedMillis / 1000 + " s of health, until "
+                    + nowMillis.getAsLong());
+        }
+    }
+
+    /** How long the cluster has been healthy in all. */
+    private long calmMillis() {
+        return endedCalmsMillis + (calm ? nowMillis.getAsLong() - calmSinceMillis : 0);
+    }
+}
