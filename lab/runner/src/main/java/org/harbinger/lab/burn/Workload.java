@@ -41,9 +41,12 @@ final class Workload {
             boolean quiet = strike.writes() == Plan.Writes.NONE;
             if (choice < (quiet ? 5 : 1) && splits++ < MOST_SPLITS) {
                 events.add(new Event.Split(atMillis, 1));
-            } else if (quiet) {
                 continue;
-            } else if (choice < 3
+            }
+            if (quiet) {
+                continue;
+            }
+            if (choice < 3
                     || strike.writes() == Plan.Writes.NEW_SENSORS
                     || (rewrites += SENSORS_A_WRITE) > MOST_REWRITES) {
                 events.add(new Event.Register(atMillis, SENSORS_A_WRITE, 1));
