@@ -25,12 +25,21 @@ final class Ranking {
     private final Query query;
     private final Topology topology;
     private final Gathering gathering;
+    private final MoveWatch moves;
+    /** How many looks may have missed a sensor that was changing shards. */
+    private int doubted;
+
+    // Of the last look.
+    private long startedNanos;
+    private Area deciding;
 
     Ranking(Coordinator coordinator, Query query, Topology topology, Gathering gathering) {
         this.coordinator = coordinator;
         this.query = query;
         this.topology = topology;
         this.gathering = gathering;
+        this.moves = new MoveWatch(gathering);
+        this.deciding = query.area();
     }
 
     void start() {
@@ -39,34 +48,42 @@ final class Ranking {
 
     private void finish(List<ShardPart> all) {
         Parts parts = new Parts(all);
+        boolean inDoubt = moves.doubts(parts, deciding, moves.nanosSince(startedNanos));
+        if (inDoubt && ++doubted < MoveWatch.MOST_LOOKS) {
+            start();
+            return;
+        }
         Rows rows = best(all);
         gathering.finish(coordinator.answer(
                 rows.counts(),
                 PartMaker.expectedMatches(rows),
                 rows,
-                parts.complete(),
-                parts.missing(query.area()),
+                parts.complete() && !inDoubt,
+                inDoubt ? Coordinator.allOf(query.area()) : parts.missing(query.area()),
                 null));
     }
 
     private void look(Consumer<List<ShardPart>> then) {
+        startedNanos = gathering.nowWithSuspendsNanos();
+        float weight = doubted == 0 ? 1 : 0;
         if (!(query.area() instanceof Area.Circle circle)) {
-            gathering.fetchAll(round(then), query, Coordinator.rangesOf(query, topology), query.limit(), 1);
+            gathering.fetchAll(round(then), query, Coordinator.rangesOf(query, topology), query.limit(), weight);
             return;
         }
         ShardRange home = topology.shardAt(query.kind(), Cells.of(circle.lat(), circle.lon()));
         Round atHome = new Round(gathering, first -> {
             Query nearer = narrowed(circle, best(first));
+            deciding = nearer.area();
             Round around = round(then);
             first.forEach(around::add);
             for (ShardRange range : Coordinator.rangesOf(nearer, topology)) {
                 if (range.group() != home.group()) {
-                    gathering.fetch(around, nearer, range, query.limit(), PartRequest.NOW, null, 1);
+                    gathering.fetch(around, nearer, range, query.limit(), PartRequest.NOW, null, weight);
                 }
             }
             around.done();
         });
-        gathering.fetch(atHome, query, home, query.limit(), PartRequest.NOW, null, 1);
+        gathering.fetch(atHome, query, home, query.limit(), PartRequest.NOW, null, weight);
         atHome.done();
     }
 

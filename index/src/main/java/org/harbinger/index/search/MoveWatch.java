@@ -1,0 +1,30 @@
+package org.harbinger.index.search;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.harbinger.api.Area;
+import org.harbinger.index.shard.Movers;
+
+/** Tells one query whether a sensor that changed shards may have fallen between the parts of a look. Confined to its loop. */
+final class MoveWatch {
+    /** A query that is still in doubt after so many looks says that it is incomplete. */
+    static final int MOST_LOOKS = 5;
+
+    private final Gathering gathering;
+    private final Set<String> seen = new HashSet<>();
+
+    MoveWatch(Gathering gathering) {
+        this.gathering = gathering;
+    }
+
+    /** The time since {@link Gathering#nowWithSuspendsNanos}, with slack for clocks that run at different rates. */
+    long nanosSince(long startedNanos) {
+        return (gathering.nowWithSuspendsNanos() - startedNanos) * 101 / 100;
+    }
+
+    /** Call it once for each look. Moves that end outside the area do not matter. */
+    boolean doubts(Parts parts, Area area, long lookNanos) {
+        return parts.all().size() > 1
+                && (seen.addAll(parts.movesInDoubt(area, lookNanos)) || lookNanos > Movers.LIFE_NANOS);
+    }
+}
