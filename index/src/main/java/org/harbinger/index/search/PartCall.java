@@ -7,22 +7,23 @@ import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.search.wire.PartReply;
-import org.harbinger.runtime.FairQueue;
 
 /** Gets one part from another server. If none has it, that is a missing part: only overload fails the call. */
 final class PartCall extends ReplicaCall<ShardPart> {
-    private static final long REPLY_MILLIS = 4_000;
+    static final long REPLY_MILLIS = 4_000;
 
     private final PartRequest request;
+    private final Gathering gathering;
 
-    PartCall(PeerLinks peers, PartRequest request, List<String> members, FairQueue.Job job) {
+    PartCall(PeerLinks peers, PartRequest request, List<String> members, Gathering gathering) {
         super(
                 peers,
                 members,
-                job,
+                gathering.job(),
                 Service.PART,
                 terms(request.query(), 0, LocalParts.patienceMillis(request) + REPLY_MILLIS));
         this.request = request;
+        this.gathering = gathering;
     }
 
     CompletableFuture<ShardPart> send() {
@@ -59,6 +60,13 @@ final class PartCall extends ReplicaCall<ShardPart> {
     @Override
     protected boolean isWhole(ShardPart part) {
         return part.standing() != ShardPart.Standing.UNCONFIRMED;
+    }
+
+    @Override
+    protected void stranded() {
+        if (gathering.isOverdue()) {
+            giveUp();
+        }
     }
 
     @Override

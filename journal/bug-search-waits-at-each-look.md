@@ -1,0 +1,14 @@
+# A search waited for silent shards at each look
+
+**How it showed.** A check from outside saw a count with `wait_ms=0` take 12 s on aa481e6, and did not trace it. In the simulation, a server that could not hear a shard's three
+holders answered 8.2 to 8.5 s after `wait_ms`, in every mode. By the code, each further look, as for a moving sensor, added 4.2 s.
+
+**Cause.** Each request for a part had 4 s of its own, and a search asks again after a wait, for `top`'s other shards, and when in doubt of a move.
+
+**Fix.** Once a search is 4 s past its wait, a part whose holders all fail their pings is missing at once. Holders that are slow and answer pings keep their time.
+
+**Test.** `SilentShardsTest`; both cases fail without the fix.
+
+**Attempts to break it.** None yet.
+
+**Cost.** None: those answers were incomplete anyway, unless a holder came back during a later look.
