@@ -5,10 +5,12 @@
 **Cause.** The held piece's expiry was compared with the monotonic clock, which stands still in a suspend. HTTP/1.1 had a timer on the same clock.
 
 **Fix.** The content is asked again before each flush, and every 20 ms over HTTP/1.1. It answers by the server's clock, for which a suspend ends every
-verification.
+verification. And `ExpiryGuard` asks it before each system call that writes what a full socket left over.
 
-**Test.** `HeldTailTest`; all three cases fail without the fix. The script passes.
+**Test.** `HeldTailTest`; all five cases fail without their part of the fix. The script passes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check held the loop while a slow reader emptied its socket, and then let the reply run out. The first fix failed over both versions of HTTP:
+Netty wrote the rest as the loop woke, ahead of any timer. A plain pause would have done the same. The guard came of that, and has had no attempt of its own.
 
-**Cost.** None. Over HTTP/1.1, bytes that wait on a full socket can still leave in the 20 ms after waking, as can those that the kernel holds.
+**Cost.** A flush that carries a verified match is copied once more; that was not timed. Bytes that the kernel took while they were fresh count as sent. Over HTTP/2 the start of a piece may
+leave before its stream is reset, but never the end of the answer.

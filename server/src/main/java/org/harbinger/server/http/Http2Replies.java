@@ -200,7 +200,13 @@ final class Http2Replies {
             unsent.add(this);
             unsentBytes += pieceBytes;
             codec.encoder()
-                    .writeData(context, stream.id(), piece, 0, last, context.newPromise())
+                    .writeData(
+                            context,
+                            stream.id(),
+                            piece,
+                            0,
+                            last,
+                            ExpiryGuard.of(context.channel()).promiseFor(content))
                     .addListener(done -> {
                         if (!uncount()) {
                             lane.unblocked(this);

@@ -162,6 +162,7 @@ public final class HttpFront implements AutoCloseable {
     }
 
     private void accept(Channel channel, @Nullable SslContext tls) {
+        channel.pipeline().addLast(new ExpiryGuard(channel));
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
         }

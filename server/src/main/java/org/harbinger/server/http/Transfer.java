@@ -74,7 +74,8 @@ final class Transfer implements HttpLane.Blocked {
     }
 
     private void write(HttpContent message) {
-        ChannelFuture written = context.writeAndFlush(message);
+        ChannelFuture written =
+                context.writeAndFlush(message, ExpiryGuard.of(context.channel()).promiseFor(content));
         boolean taken = written.isDone();
         if (content.isDone() && (!taken || isSlow())) {
             content.expiresNanos().ifPresent(this::watchExpiry);

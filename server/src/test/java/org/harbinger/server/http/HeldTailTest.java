@@ -7,13 +7,17 @@ import static org.harbinger.server.http.RawHttp2.DATA;
 import static org.harbinger.server.http.RawHttp2.HEADERS;
 import static org.harbinger.server.http.RawHttp2.RESET;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
@@ -39,6 +43,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HeldTailTest implements Clock {
     private static final long HOUR_NANOS = 3_600_000_000_000L;
     private static final String SEARCH = "/v1/search?kind=k&gte=5";
+    /** The counts come after the rows. */
+    private static final String END = "in_scope";
 
     private volatile long leapNanos;
     private RealHost host;
@@ -102,6 +108,73 @@ class HeldTailTest implements Clock {
             }
 
             assertThatIOException().isThrownBy(() -> socket.getInputStream().readAllBytes());
+        }
+    }
+
+    /**
+     * A loop that wakes finds room in the socket before it runs any timer. How much a socket takes differs between systems, so
+     * the replies have many sizes, and each has a connection of its own.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSocketThatWasEmptiedMeanwhileNeverGetsTheEnd(boolean http2) throws IOException {
+        List<Socket> sockets = new ArrayList<>();
+        for (int limit = 1_200; limit <= 3_600; limit += 400) {
+            Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+            sockets.add(socket);
+            ask(socket, http2, SEARCH + "&limit=" + limit);
+        }
+        CompletableFuture<Void> asleep = new CompletableFuture<>();
+        CompletableFuture<Void> wake = new CompletableFuture<>();
+        host.queryLoops().getFirst().execute(() -> {
+            asleep.complete(null);
+            wake.join();
+        });
+        asleep.join();
+        List<String> before = readAll(sockets);
+
+        leapNanos = HOUR_NANOS;
+        wake.complete(null);
+
+        assertThat(before.getLast().contains(END)).isFalse();
+        assertThat(readAll(sockets).stream().filter(text -> text.contains(END)).count())
+                .isZero();
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    /** Returns once the reply has begun. */
+    private static void ask(Socket socket, boolean http2, String target) throws IOException {
+        if (http2) {
+            RawHttp2 client = new RawHttp2(socket, 1 << 30);
+            client.widen(0, 1 << 30);
+            client.get(1, target);
+            client.next(HEADERS);
+        } else {
+            socket.getOutputStream().write(("GET " + target + " HTTP/1.1\r\n\r\n").getBytes(US_ASCII));
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+        }
+    }
+
+    /** What each gives until it falls silent or is reset. */
+    private static List<String> readAll(List<Socket> sockets) {
+        try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<String>> texts = sockets.stream()
+                    .map(socket -> CompletableFuture.supplyAsync(() -> read(socket), readers))
+                    .toList();
+            return texts.stream().map(CompletableFuture::join).toList();
+        }
+    }
+
+    private static String read(Socket socket) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try {
+            socket.setSoTimeout(1_000);
+            socket.getInputStream().transferTo(bytes);
+            return bytes.toString(US_ASCII);
+        } catch (IOException silentOrReset) {
+            return bytes.toString(US_ASCII);
         }
     }
 

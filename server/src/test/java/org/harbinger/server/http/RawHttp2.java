@@ -38,7 +38,11 @@ final class RawHttp2 implements AutoCloseable {
 
     /** Each stream has a window of so many bytes. */
     RawHttp2(int port, int windowBytes) throws IOException {
-        socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        this(new Socket(InetAddress.getLoopbackAddress(), port), windowBytes);
+    }
+
+    RawHttp2(Socket socket, int windowBytes) throws IOException {
+        this.socket = socket;
         socket.getOutputStream().write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(ISO_8859_1));
         short initialWindow = 4;
         write(
