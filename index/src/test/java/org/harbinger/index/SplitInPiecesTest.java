@@ -9,7 +9,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.harbinger.api.Area;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
 import org.harbinger.index.directory.Registry.Registered;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +73,32 @@ class SplitInPiecesTest {
         assertThat(isSplit()).isTrue();
         assertThat(cluster.listAll().stream().map(Registered::sensor).collect(Collectors.toSet()))
                 .isEqualTo(Set.copyOf(sensors));
+    }
+
+    /** What the parent will keep is built from its state at the seal, when the app had all its 240 saved reads. */
+    @Test
+    void shouldNotRefundWhatAnAppHasSpentMeanwhile() {
+        Query verifying = Query.of(TestCluster.KIND, Area.EVERYWHERE, Range.atLeast(5), Mode.COUNT)
+                .withThresholds(1, 0)
+                .withWaitMillis(2_000);
+        beginSplit();
+        cluster.runSeconds(4);
+        cluster.search("s0", verifying);
+        assertThat(isSplit()).isFalse();
+        assertThat(cluster.transmissions).hasSizeGreaterThan(230);
+
+        cluster.sim.network().limitUplinks(0);
+        cluster.settle();
+        assertThat(isSplit()).isTrue();
+        cluster.transmissions.clear();
+        cluster.search("s0", verifying);
+
+        long endCell = cluster.node().topology().shardAt(TestCluster.KIND, 0).toCell();
+        assertThat(sensors.stream()
+                        .filter(sensor -> Cells.of(sensor.lat(), sensor.lon()) < endCell)
+                        .filter(sensor -> cluster.transmissions.containsKey(sensor.id()))
+                        .count())
+                .isLessThan(120);
     }
 
     private void beginSplit() {
