@@ -1,6 +1,7 @@
 package org.harbinger.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.harbinger.server.http.RawHttp2.DATA;
@@ -9,16 +10,21 @@ import static org.harbinger.server.http.RawHttp2.RESET;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
@@ -47,6 +53,7 @@ class HeldTailTest implements Clock {
     private static final String END = "in_scope";
 
     private volatile long leapNanos;
+    private volatile Attributes attributes = Attributes.of(Map.of());
     private RealHost host;
     private HttpFront front;
     private int port;
@@ -74,6 +81,7 @@ class HeldTailTest implements Clock {
         while (query.mode() != Mode.COUNT && rows.size() < query.limit()) {
             int row = rows.add(("d".repeat(100) + rows.size()).getBytes(US_ASCII), Label.VERIFIED_MATCH, 0.99f);
             rows.setReading(row, 7, 1, 1);
+            rows.setTexts(row, new byte[0], attributes);
             rows.setVerifiedUntilNanos(row, untilNanos);
         }
         return new Answer(new Counts(query.limit(), 0, 0, 0), 1, rows, true, List.of(), null, 0)
@@ -142,6 +150,26 @@ class HeldTailTest implements Clock {
         for (Socket socket : sockets) {
             socket.close();
         }
+    }
+
+    /** Verified rows are encoded in one piece. These take about 20 MB, and no budget counts what a loop keeps. */
+    @Test
+    void aLoopDoesNotKeepTheRoomThatAHugeTailTook() throws IOException {
+        attributes = Attributes.of(IntStream.range(0, 4).boxed().collect(toMap(n -> "a" + n, _ -> "\"".repeat(240))));
+        long before = liveBytes();
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream()
+                    .write(("GET " + SEARCH + "&fields=attributes HTTP/1.0\r\n\r\n").getBytes(US_ASCII));
+            assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                    .isGreaterThan(16 << 20);
+        }
+
+        assertThat(liveBytes() - before).isLessThan(16 << 20);
+    }
+
+    private static long liveBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
     /** Returns once the reply has begun. */
