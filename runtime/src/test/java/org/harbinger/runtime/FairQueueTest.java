@@ -215,6 +215,17 @@ class FairQueueTest implements Loop, Clock {
     }
 
     @Test
+    void oneLineHasOnlySoManyJobsUnderWay() {
+        for (int job = 0; job < 16_384; job++) {
+            assertThat(queue.admit("patient", false)).isNotNull();
+        }
+
+        assertThat(queue.admit("patient", false)).isNull();
+        assertThat(queue.admit("patient", true)).isNotNull();
+        assertThat(queue.admit("other", false)).isNotNull();
+    }
+
+    @Test
     void oneLineCannotHoldAllTheMemory() {
         FairQueue.Job greedy = queue.admit("greedy", true);
         assertThat(greedy.hold(450_000)).isTrue();

@@ -21,11 +21,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.harbinger.index.map.ApiKey;
 import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;
@@ -36,6 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever clients leave unsent or unread, a front holds no more than its budget, and serves the others. */
 @Timeout(120)
@@ -49,6 +54,8 @@ class HeldBytesTest {
     private final Queue<WeakReference<Object>> given = new ConcurrentLinkedQueue<>();
 
     private final List<AutoCloseable> clients = new ArrayList<>();
+    private final AtomicInteger heldUp = new AtomicInteger();
+    private final CompletableFuture<String> release = new CompletableFuture<>();
     private RealHost host;
     private HttpFront front;
     private int port;
@@ -60,7 +67,10 @@ class HeldBytesTest {
         List<Route> routes = List.of(
                 Route.onLoop("GET /healthz", ANYONE, _ -> completedFuture(Reply.json(HttpResponseStatus.OK, "ok"))),
                 Route.of("GET /small", APP, _ -> "ok").taking("where.KEY"),
-                Route.onLoop("GET /page", APP, _ -> completedFuture(page())),
+                Route.onLoop("GET /page", APP, _ -> completedFuture(page(PAGE_BYTES))),
+                Route.of("GET /slow", APP, this::holdUp),
+                Route.of("GET /slow-for-the-operator", OPERATOR, this::holdUp),
+                Route.onLoop("GET /light", APP, _ -> completedFuture(page(0))),
                 Route.of("PUT /bulk", OPERATOR, request -> request.body().length)
                         .withBodyUpTo(64 << 20));
         HttpFront.Guard guard = (_, headers) -> {
@@ -77,6 +87,7 @@ class HeldBytesTest {
     /** However its clients leave, they leave nothing charged. */
     @AfterEach
     void stop() throws Exception {
+        release.complete("ok");
         for (AutoCloseable client : clients) {
             client.close();
         }
@@ -85,7 +96,12 @@ class HeldBytesTest {
         host.close();
     }
 
-    private Reply page() {
+    private String holdUp(Request request) {
+        heldUp.incrementAndGet();
+        return release.join();
+    }
+
+    private Reply page(long heapBytes) {
         Content endless = new Content() {
             @Override
             public ByteBuf nextPiece(ByteBufAllocator allocator) {
@@ -99,7 +115,7 @@ class HeldBytesTest {
 
             @Override
             public long heapBytes() {
-                return PAGE_BYTES;
+                return heapBytes;
             }
         };
         given.add(new WeakReference<>(endless));
@@ -233,6 +249,53 @@ class HeldBytesTest {
         assertThat(statusOf(send(head.formatted(3_000_000)))).isEqualTo("413");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestsUnderWayLeaveRoomForKeysAndTheOperator(boolean http2) throws IOException {
+        fillSlots(http2, "/slow", ApiKey.ANONYMOUS, 256);
+        fillSlots(http2, "/slow", "app", 512);
+        fillSlots(http2, "/slow-for-the-operator", "operator", 1_024);
+
+        assertThat(statusOf(send("GET /healthz HTTP/1.1\r\n\r\n"))).isEqualTo("200");
+    }
+
+    /** Brings the requests under way up to a number, and has the next one refused. */
+    private void fillSlots(boolean http2, String path, String caller, int most) throws IOException {
+        RawHttp2 client = new RawHttp2(port, 65_535);
+        clients.add(client);
+        for (int stream = 1; ; stream += 2) {
+            int before = heldUp.get();
+            Socket socket = http2 ? null : send("GET " + path + " HTTP/1.1\r\nX-Api-Key: " + caller + "\r\n\r\n");
+            if (http2) {
+                client.head(stream, "GET", path, Map.of("x-api-key", caller), true);
+            }
+            if (before == most) {
+                assertThat(http2 ? client.rest() : statusOf(socket)).contains("429");
+                return;
+            }
+            await(() -> heldUp.get() > before);
+        }
+    }
+
+    /** These replies are charged next to nothing, so only their number can end them, or else their minute. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(50)
+    void onlySoManyReadersOfALoopMayBeFull(boolean http2) throws IOException {
+        if (http2) {
+            RawHttp2 client = http2();
+            for (int reader = 0; reader < 132; reader++) {
+                client.get(2 * reader + 1, "/light");
+            }
+            assertThat(client.next(RawHttp2.RESET).stream()).isLessThan(8);
+            return;
+        }
+        for (int reader = 0; reader < 132; reader++) {
+            assertThat(statusOf(send("GET /light HTTP/1.1\r\n\r\n"))).isEqualTo("200");
+        }
+        await(() -> front.connections() <= 128);
+    }
+
     private void assertOthersAreServed() throws IOException {
         assertThat(statusOf(send("GET /healthz HTTP/1.1\r\n\r\n"))).isEqualTo("200");
         assertThat(statusOf(send("GET /page HTTP/1.1\r\nX-Api-Key: app\r\nCookie: " + "c".repeat(7_000) + "\r\n\r\n")))
@@ -255,6 +318,7 @@ class HeldBytesTest {
     private Socket send(String request) throws IOException {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
         clients.add(socket);
+        socket.setSoTimeout(100_000);
         socket.getOutputStream().write(request.getBytes(ISO_8859_1));
         return socket;
     }

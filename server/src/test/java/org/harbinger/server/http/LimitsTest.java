@@ -2,10 +2,12 @@ package org.harbinger.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.harbinger.server.http.RawHttp2.DATA;
 import static org.harbinger.server.http.RawHttp2.END_STREAM;
 import static org.harbinger.server.http.RawHttp2.RESET;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -19,25 +21,39 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.harbinger.protocol.Radio;
+import org.harbinger.protocol.Relay;
+import org.harbinger.runtime.Credentials;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.runtime.Role;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The tables of docs/security.md, on a real server with a small heap, over both versions of HTTP. */
+/**
+ * The tables of docs/security.md, on a real server with a small heap, over both versions of HTTP. Three counts
+ * that such a server cannot be made to reach are in {@link HeldBytesTest} and {@code FairQueueTest}.
+ */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LimitsTest {
     private static final String PAGE = "/v1/search?kind=bike-dock&gte=5&wait_ms=0";
     private static final String NEARBY = PAGE + "&lat=0&lon=0&radius=1";
@@ -45,7 +61,17 @@ class LimitsTest {
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+    private static final String LONG_PAGE = "/webjars/swagger-ui/5.35.1/swagger-ui-bundle.js";
+    private static final long BUDGET_BYTES = (512 << 20) / 4;
+    private static final String VERIFYING_READS = "contacts_total{purpose=\"verify\"}";
+
     private static SmallServer server;
+    /** Nothing disturbs it, so only their time can end its clients' connections. That passes during the other tests. */
+    private static SmallServer quiet;
+
+    private static List<Socket> dawdlers;
+    private static List<RawHttp2> dawdlingStreams;
+    private static RealHost gateway;
     private static Map<String, String> operator;
     private static Map<String, String> app;
     private final List<AutoCloseable> clients = new ArrayList<>();
@@ -53,12 +79,52 @@ class LimitsTest {
     @BeforeAll
     @Timeout(300)
     static void start(@TempDir Path folder) throws IOException {
-        server = new SmallServer(folder);
+        quiet = new SmallServer(folder.resolve("quiet"));
+        dawdle();
+        server = new SmallServer(folder.resolve("busy"));
         operator = Map.of("authorization", "Bearer " + server.token);
         write("PUT", "/v1/gateways/g", "{\"address\":\"127.0.0.1:1\",\"reads_per_s\":50,\"paused\":true}");
         write("POST", "/v1/sensors", rows(10_000, _ -> ""));
         String key = write("PUT", "/v1/keys/app", "{\"queries_per_s\":1000}");
-        app = Map.of("x-api-key", key.replaceFirst("(?s).*\"(hbk_[^\"]+)\".*", "$1"));
+        app = Map.of("x-api-key", secretIn(key));
+        startGateway(folder.resolve("busy"));
+    }
+
+    private static void dawdle() throws IOException {
+        String unfinished = "PUT /v1/sensors/d HTTP/1.1\r\nAuthorization: Bearer " + quiet.token + "\r\n";
+        dawdlers = new ArrayList<>();
+        for (String sent : List.of(
+                "",
+                "GET /healthz HTTP/1.1\r\n\r\n",
+                unfinished,
+                unfinished + "Content-Length: 2\r\n\r\n{",
+                "GET " + LONG_PAGE + " HTTP/1.1\r\n\r\n")) {
+            dawdlers.add(send(quiet.port, sent));
+        }
+        dawdlingStreams =
+                List.of(new RawHttp2(quiet.port, 0), new RawHttp2(quiet.port, 0), new RawHttp2(quiet.port, 0));
+        dawdlingStreams.get(1).head(1, "GET", "/healthz", Map.of(), false);
+        dawdlingStreams.get(2).get(1, LONG_PAGE);
+    }
+
+    /** All of its sensors read 7, at once. */
+    private static void startGateway(Path credentials) throws IOException {
+        gateway = RealHost.startWithoutDisk(1, Credentials.load(credentials, Role.GATEWAY));
+        Radio radio = new Radio() {
+            @Override
+            public boolean reaches(String sensor) {
+                return true;
+            }
+
+            @Override
+            public void transmit(String sensor, long seq, Consumer<Reply> done) {
+                done.accept(Reply.fresh(7));
+            }
+        };
+        Relay relay =
+                new Relay("live", 1_000, radio, gateway.clock(), gateway.loops().getFirst(), gateway.newRandom());
+        String address = gateway.network().listen("127.0.0.1:0", relay).address();
+        write("PUT", "/v1/gateways/live", "{\"address\":\"" + address + "\",\"reads_per_s\":1000}");
     }
 
     @AfterEach
@@ -71,32 +137,115 @@ class LimitsTest {
         for (AutoCloseable client : clients) {
             client.close();
         }
-        while (!write("GET", "/metrics", "").matches("(?s).*harbinger_http_held_bytes \\d{1,6}\\.0\n.*")) {
+        while (heldBytes() >= 1_000_000) {
             Thread.sleep(10);
         }
         assertThat(server.log()).doesNotContain("ERROR");
     }
 
     @AfterAll
-    static void stop() {
+    static void stop() throws IOException {
         server.close();
+        quiet.close();
+        gateway.close();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void eachCallerMayDoOnlyItsOwnPart(boolean http2) throws IOException {
         Map<String, String> wrongKey = Map.of("x-api-key", "hbk_guess");
-        for (String path : List.of("/", "/readyz", "/metrics")) {
+        for (String path : List.of("/", "/healthz", "/readyz", "/metrics", "/v1/operator-token/challenge")) {
             assertThat(statusOf(http2, "GET", path, wrongKey, "")).isEqualTo(200);
         }
-        for (String path : List.of(NEARBY, "/v1/sensors/d1", "/v1/kinds")) {
+        for (String path : List.of(NEARBY, "/v1/sensors/d1", "/v1/kinds", "/v1/overview")) {
             assertThat(statusOf(http2, "GET", path, Map.of(), "")).isEqualTo(200);
             assertThat(statusOf(http2, "GET", path, wrongKey, "")).isEqualTo(401);
             assertThat(statusOf(http2, "GET", path, Map.of("accept", "image/png"), ""))
                     .isEqualTo(401);
         }
-        assertThat(statusOf(http2, "GET", "/v1/keys", app, "")).isEqualTo(401);
+        assertThat(statusOf(http2, "GET", "/v1/sensors/d1/model", app, "")).isIn(200, 404);
+        for (String path : List.of("/v1/keys", "/v1/status", "/v1/sensors", "/v1/gateways", "/v1/settings")) {
+            assertThat(statusOf(http2, "GET", path, app, "")).isEqualTo(401);
+            assertThat(statusOf(http2, "GET", path, operator, "")).isEqualTo(200);
+        }
         assertThat(statusOf(http2, "DELETE", "/v1/sensors/d1", app, "")).isEqualTo(401);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withNoAnonymousQuotaOnlyKeysAndTheOperatorAreServed(boolean http2) throws IOException {
+        write("PATCH", "/v1/settings", "{\"anonymous_queries_per_s\":0}");
+        try {
+            while (statusOf(http2, "GET", NEARBY, Map.of(), "") != 401) {
+                Thread.onSpinWait();
+            }
+            assertThat(statusOf(http2, "GET", NEARBY, app, "")).isEqualTo(200);
+            assertThat(statusOf(http2, "GET", NEARBY, operator, "")).isEqualTo(200);
+            assertThat(statusOf(http2, "GET", "/", Map.of(), "")).isEqualTo(200);
+        } finally {
+            write("PATCH", "/v1/settings", "{\"anonymous_queries_per_s\":1000}");
+        }
+        while (statusOf(http2, "GET", NEARBY, Map.of(), "") != 200) {
+            Thread.onSpinWait();
+        }
+    }
+
+    /** Its allowance is two a second, and two minutes' savings. Loading the sensors again rebuilds their shard. */
+    @Test
+    void anAppVerifiesOnlyItsRationAlsoAfterABulkLoad() throws Exception {
+        String key = write("PUT", "/v1/keys/eager", "{\"queries_per_s\":1000}");
+        Map<String, String> eager = Map.of("x-api-key", secretIn(key));
+        long before = gauge(server, VERIFYING_READS);
+        long startedNanos = System.nanoTime();
+        for (int load = 0; load < 4; load++) {
+            write("POST", "/v1/sensors", liveRows(load));
+            Thread.sleep(load * 1_500L); // A shard is rebuilt once writes have paused for three seconds.
+            String search = "/v1/search?kind=air-monitor&gte=5&confidence=1&wait_ms=2000&mode=count";
+            do {
+                assertThat(statusOf(load % 2 == 1, "GET", search, eager, "")).isEqualTo(200);
+            } while (gauge(server, VERIFYING_READS) - before < 240);
+        }
+        long reads = gauge(server, VERIFYING_READS) - before;
+
+        assertThat(reads).isLessThanOrEqualTo(241 + (System.nanoTime() - startedNanos) / 500_000_000);
+    }
+
+    /** The answer is far more than a socket takes, and all of it comes after its first row, which is verified. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowReaderIsResetWhenAVerifiedEntryRunsOut(boolean http2) throws Exception {
+        for (int attempt = 0; ; attempt++) {
+            int lat = 10 + 2 * attempt + (http2 ? 1 : 0);
+            write(
+                    "PUT",
+                    "/v1/sensors/near" + lat,
+                    "{\"kind\":\"bike-dock\",\"gateway\":\"live\",\"lat\":" + lat + ",\"lon\":0}");
+            String circle = "/v1/search?kind=bike-dock&gte=5&lon=0&lat=" + lat + "&radius=";
+            write("GET", circle + "1&confidence=1&wait_ms=4000", "");
+            String top = circle + "9000000&mode=top&limit=10000&wait_ms=0";
+            Socket socket = http2 ? connect(server.port) : send(server.port, "GET " + top + " HTTP/1.0\r\n\r\n");
+            clients.add(socket);
+            RawHttp2 client = http2 ? new RawHttp2(socket, 1_000) : null;
+            if (client != null) {
+                client.get(1, top);
+            }
+            String start = client != null
+                    ? client.next(DATA).payload()
+                    : new String(socket.getInputStream().readNBytes(1_000), ISO_8859_1);
+            if (start.contains("verified-match")) {
+                Thread.sleep(5_000);
+                assertThatIOException().isThrownBy(() -> {
+                    if (client == null) {
+                        socket.getInputStream().readAllBytes();
+                    } else {
+                        client.widen(0, 1 << 30);
+                        client.widen(1, 1 << 30);
+                        client.rest();
+                    }
+                });
+                return;
+            }
+        }
     }
 
     @ParameterizedTest
@@ -133,6 +282,62 @@ class LimitsTest {
                 .isEqualTo(413);
         String deep = "{\"attributes\":" + "[".repeat(17) + "]".repeat(17) + "}";
         assertThat(statusOf(http2, "PATCH", "/v1/sensors/d1", operator, deep)).isEqualTo(400);
+        assertThat(operatorsReply(http2, "PATCH", "/v1/sensors/d1", deep)).containsIgnoringCase("nesting");
+        assertThat(operatorsReply(http2, "PATCH", "/v1/sensors/d1", deep.replace("[[]]", "")))
+                .doesNotContainIgnoringCase("nesting");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBodyOfUndeclaredLengthHasItsLimitToo(boolean http2) throws IOException {
+        Map<String, String> headers = http2 ? operator : with(operator, "transfer-encoding", "chunked");
+        for (int bytes : List.of(64 << 10, (64 << 10) + 1)) {
+            String json = "{" + " ".repeat(bytes - 2) + "}";
+            String body = http2 ? json : Integer.toHexString(bytes) + "\r\n" + json + "\r\n0\r\n\r\n";
+            assertThat(statusOf(http2, "PATCH", "/v1/sensors/d1", headers, body))
+                    .isEqualTo(bytes == 64 << 10 ? 200 : 413);
+        }
+    }
+
+    @Test
+    void aConnectionTakesOnlySoManyPipelinedRequests() throws IOException {
+        String request = "GET /v1/kinds HTTP/1.1\r\n\r\n";
+        String last = "GET /v1/kinds HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+        assertThat(repliesTo(request.repeat(127) + last)).isEqualTo(128);
+        assertThat(repliesTo(request.repeat(400) + last)).isLessThan(400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLongestIdleConnectionMakesRoomForANewOne(boolean http2) throws IOException {
+        String greeting = http2 ? "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0" : "";
+        Socket first = send(server.port, greeting);
+        clients.add(first);
+        for (int more = 0; more < (512 << 20) / (64 << 10); more++) {
+            clients.add(send(server.port, greeting));
+        }
+
+        assertThat(statusOf(http2, "GET", NEARBY, app, "")).isEqualTo(200);
+        first.setSoTimeout(30_000); // Half of the time after which it would be closed anyway.
+        awaitEnd(first);
+        assertThat(gauge(server, "http_connections")).isLessThanOrEqualTo(8_192);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aClientThatSendsOrReadsNothingIsCutOff() throws Exception {
+        while (gauge(quiet, "http_connections") > 1) {
+            Thread.sleep(100);
+        }
+
+        for (Socket dawdler : dawdlers) {
+            awaitEnd(dawdler);
+        }
+        for (RawHttp2 dawdler : dawdlingStreams) {
+            assertThatIOException().isThrownBy(dawdler::rest);
+            dawdler.close();
+        }
     }
 
     @ParameterizedTest
@@ -175,12 +380,58 @@ class LimitsTest {
     }
 
     @Test
-    void repliesThatNobodyReadsDoNotFillTheHeap() throws IOException {
-        for (int connection = 0; connection < 700; connection++) {
-            RawHttp2 client = http2(0);
-            client.get(1, PAGE);
-            client.next(RawHttp2.HEADERS);
+    void unfinishedHeadsOfNobodyKeepToAnEighthOfTheBudget() throws IOException {
+        for (int connection = 0; connection < 2_000; connection++) {
+            clients.add(send(server.port, "GET /healthz?" + "a&".repeat(15_000)));
         }
+
+        assertThat(heldBytes()).isLessThan(BUDGET_BYTES / 8 + 1_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repliesThatNobodyReadsDoNotFillTheHeap(boolean http2) throws IOException {
+        for (int connection = 0; connection < 700; connection++) {
+            askAndReadNoMore(http2, PAGE);
+        }
+
+        assertThat(heldBytes()).isLessThan(BUDGET_BYTES * 5 / 8 + 1_000_000);
+    }
+
+    /** Each holds a piece of 96 KiB, so a quarter of the budget is 340 of them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pagesThatNobodyReadsKeepToAQuarterOfTheBudget(boolean http2) throws IOException {
+        int refused = 0;
+        for (int connection = 0; connection < 400; connection++) {
+            refused += askAndReadNoMore(http2, LONG_PAGE).contains("429") ? 1 : 0;
+        }
+
+        assertThat(refused).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFloodOfSearchesGetsAnswersOrRefusals(boolean http2) throws IOException {
+        String search = PAGE + "&mode=count&bbox=0,51,1,52";
+        List<Callable<String>> replies = new ArrayList<>();
+        for (int connection = 0; connection < 1_500; connection++) {
+            if (http2) {
+                RawHttp2 client = http2(65_535);
+                client.head(1, "GET", search, operator, true);
+                replies.add(client::rest);
+            } else {
+                Socket socket = send(
+                        server.port,
+                        "GET " + search + " HTTP/1.0\r\nAuthorization: Bearer " + server.token + "\r\n\r\n");
+                clients.add(socket);
+                replies.add(() -> new String(socket.getInputStream().readAllBytes(), ISO_8859_1));
+            }
+        }
+
+        assertThat(statusOf(http2, "GET", NEARBY, app, "")).isEqualTo(200);
+        assertThat(replies)
+                .allSatisfy(reply -> assertThat(reply.call()).containsAnyOf("\"in_scope\":10000", "\"status\":429"));
     }
 
     @Test
@@ -203,10 +454,20 @@ class LimitsTest {
     }
 
     @Test
-    void rowsOfOneIdMeetHoweverFarApartTheyAre() {
+    void theLargestBulkLoadIsServedOverHttp2Too() throws IOException {
+        String body = rows(500_000, _ -> ",\"capacty\":5,\"name\":\"" + "n".repeat(30) + "\"");
+
+        String report = operatorsReply(true, "POST", "/v1/sensors", body);
+
+        assertThat(report.split("\"parameter\":\"capacty\"", -1).length - 1).isEqualTo(500_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rowsOfOneIdMeetHoweverFarApartTheyAre(boolean http2) throws IOException {
         String body = rows(15_000, _ -> "") + rows(1, _ -> ",\"name\":\"other\"") + "{" + " ".repeat(300_000) + "}";
 
-        assertThat(write("POST", "/v1/sensors?dry_run=true", body))
+        assertThat(operatorsReply(http2, "POST", "/v1/sensors?dry_run=true", body))
                 .containsSubsequence("\"line\":15001,\"id\":\"d0\"", "\"line\":15002", "256 KiB")
                 .endsWith("}]}\n");
     }
@@ -230,6 +491,84 @@ class LimitsTest {
                 .mapToObj(n -> "{\"id\":\"d" + n + "\",\"kind\":\"bike-dock\",\"gateway\":\"g\",\"lat\":51." + n % 997
                         + ",\"lon\":0." + n % 991 + more.apply(n) + "}\n")
                 .collect(Collectors.joining());
+    }
+
+    /** Each load puts them in other places. */
+    private static String liveRows(int load) {
+        return IntStream.range(0, 2_000)
+                .mapToObj(n -> "{\"id\":\"air" + n + "\",\"kind\":\"air-monitor" + "\",\"gateway\":\"live\",\"lat\":-3."
+                        + n + ",\"lon\":" + load + "}\n")
+                .collect(Collectors.joining());
+    }
+
+    private static String secretIn(String key) {
+        return key.replaceFirst("(?s).*\"(hbk_[^\"]+)\".*", "$1");
+    }
+
+    private static long heldBytes() throws IOException {
+        return gauge(server, "http_held_bytes");
+    }
+
+    /** It asks again while strangers have the room that a scrape needs. */
+    private static long gauge(SmallServer of, String name) throws IOException {
+        while (true) {
+            try (Socket socket = send(of.port, "GET /metrics HTTP/1.0\r\n\r\n")) {
+                Matcher line = Pattern.compile("\nharbinger_" + Pattern.quote(name) + " (\\S+)")
+                        .matcher(new String(socket.getInputStream().readAllBytes(), ISO_8859_1));
+                if (line.find()) {
+                    return (long) Double.parseDouble(line.group(1));
+                }
+            }
+        }
+    }
+
+    private static Socket connect(int port) throws IOException {
+        return new Socket(InetAddress.getLoopbackAddress(), port);
+    }
+
+    private static Socket send(int port, String text) throws IOException {
+        Socket socket = connect(port);
+        socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+        return socket;
+    }
+
+    /** Gives what came before the server closed or reset the connection. */
+    private static String awaitEnd(Socket socket) throws IOException {
+        ByteArrayOutputStream read = new ByteArrayOutputStream();
+        try (socket) {
+            socket.getInputStream().transferTo(read);
+            return read.toString(ISO_8859_1);
+        } catch (SocketException reset) {
+            return read.toString(ISO_8859_1);
+        }
+    }
+
+    private static int repliesTo(String requests) throws IOException {
+        return awaitEnd(send(server.port, requests)).split("HTTP/1.1 ", -1).length - 1;
+    }
+
+    /** Gives the start of the reply, in which a refusal has its status. */
+    private String askAndReadNoMore(boolean http2, String path) throws IOException {
+        if (http2) {
+            RawHttp2 client = http2(200);
+            client.get(1, path);
+            return client.next(DATA).payload();
+        }
+        Socket socket = send(server.port, "GET " + path + " HTTP/1.1\r\n\r\n");
+        clients.add(socket);
+        return new String(socket.getInputStream().readNBytes(12), ISO_8859_1);
+    }
+
+    private String operatorsReply(boolean http2, String method, String path, String body) throws IOException {
+        if (!http2) {
+            return write(method, path, body);
+        }
+        RawHttp2 client = http2(1 << 30);
+        client.widen(0, 1 << 30);
+        client.head(1, method, path, with(operator, "content-length", "" + body.length()), false);
+        client.body(1, body.getBytes(ISO_8859_1));
+        client.write(DATA, END_STREAM, 1, new byte[0]);
+        return client.rest();
     }
 
     private static Map<String, String> headers(int count) {
@@ -276,7 +615,9 @@ class LimitsTest {
             }
         }
         StringBuilder request = new StringBuilder(method + " " + path + " HTTP/1.1\r\n");
-        (body == null ? headers : with(headers, "content-length", "" + body.length()))
+        (body == null || headers.containsKey("transfer-encoding")
+                        ? headers
+                        : with(headers, "content-length", "" + body.length()))
                 .forEach((name, value) -> request.append(name + ": " + value + "\r\n"));
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port)) {
             socket.getOutputStream().write((request + "\r\n" + (body == null ? "" : body)).getBytes(ISO_8859_1));

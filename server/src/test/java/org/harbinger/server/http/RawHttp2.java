@@ -14,9 +14,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 
 /** A client of HTTP/2 that sends and reads only the frames that a test tells it to. */
 final class RawHttp2 implements AutoCloseable {
@@ -34,6 +36,7 @@ final class RawHttp2 implements AutoCloseable {
     record Frame(int type, int flags, int stream, String payload) {}
 
     private final Socket socket;
+    private final Queue<Frame> early = new ArrayDeque<>();
     private final DefaultHttp2HeadersEncoder encoder = new DefaultHttp2HeadersEncoder();
 
     /** Each stream has a window of so many bytes. */
@@ -43,6 +46,7 @@ final class RawHttp2 implements AutoCloseable {
 
     RawHttp2(Socket socket, int windowBytes) throws IOException {
         this.socket = socket;
+        socket.setTcpNoDelay(true);
         socket.getOutputStream().write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(ISO_8859_1));
         short initialWindow = 4;
         write(
@@ -77,9 +81,15 @@ final class RawHttp2 implements AutoCloseable {
         }
     }
 
-    /** It must fit the server's window of a mebibyte. */
+    /** The server gives its window of a mebibyte back as it reads, so this waits for that now and then. */
     void body(int stream, byte[] bytes) throws IOException {
         for (int from = 0; from < bytes.length; from += FRAME_BYTES) {
+            if (from > 0 && from % (16 * FRAME_BYTES) == 0) {
+                write(PING, 0, 0, new byte[8]);
+                for (Frame frame = read(); frame.type() != PING; frame = read()) {
+                    early.add(frame);
+                }
+            }
             write(DATA, 0, stream, Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + FRAME_BYTES)));
         }
     }
@@ -102,18 +112,37 @@ final class RawHttp2 implements AutoCloseable {
 
     /** The next frame of any of these types. */
     Frame next(Integer... types) throws IOException {
-        DataInputStream in = new DataInputStream(socket.getInputStream());
         while (true) {
-            int lengthAndType = in.readInt();
-            Frame frame = new Frame(
-                    lengthAndType & 0xff,
-                    in.readByte(),
-                    in.readInt(),
-                    new String(in.readNBytes(lengthAndType >>> 8), ISO_8859_1));
+            Frame frame = early.isEmpty() ? read() : early.remove();
             if (List.of(types).contains(frame.type())) {
                 return frame;
             }
         }
+    }
+
+    /** The rest of the only reply under way. */
+    String rest() throws IOException {
+        StringBuilder text = new StringBuilder();
+        while (true) {
+            Frame frame = next(DATA, RESET);
+            if (frame.type() == RESET) {
+                throw new IOException("the stream was reset");
+            }
+            text.append(frame.payload());
+            if ((frame.flags() & END_STREAM) != 0) {
+                return text.toString();
+            }
+        }
+    }
+
+    private Frame read() throws IOException {
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        int lengthAndType = in.readInt();
+        return new Frame(
+                lengthAndType & 0xff,
+                in.readByte(),
+                in.readInt(),
+                new String(in.readNBytes(lengthAndType >>> 8), ISO_8859_1));
     }
 
     @Override
