@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A file's first header, and its separator. They are found together: of the first records, split by each usual
@@ -29,8 +30,9 @@ record CsvHeader(char separator, long line, List<String> names, long required, b
         for (int i = 0; i < SEPARATORS.length(); i++) {
             char separator = SEPARATORS.charAt(i);
             try {
+                AtomicInteger above = new AtomicInteger();
                 splitter(separator).allowUnclosedQuote(true).ofCsvRecord(head).stream()
-                        .limit(MAX_RECORDS_ABOVE)
+                        .takeWhile(record -> record.isComment() || above.getAndIncrement() < MAX_RECORDS_ABOVE)
                         .forEach(record -> candidates.add(of(record, separator, wanted)));
             } catch (CsvParseException e) {
                 // Quotes look misplaced under the wrong separator. Under the right one, reading will report them.

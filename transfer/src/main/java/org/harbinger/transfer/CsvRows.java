@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,15 @@ final class CsvRows {
 
     private static final Pattern WKT = Pattern.compile("\\(\\s*-?\\d");
     private static final Pattern BRACKETS = Pattern.compile("[\\[\\]()]");
-    private static final Pattern INDENTED_COMMENT = Pattern.compile("[\\s\\uFEFF]++#");
+    private static final Pattern INDENTED_COMMENT = Pattern.compile("[\\s\\h\\uFEFF]++#");
+    private static final Pattern OTHER_COMMENT = Pattern.compile("\\s*+(//|/\\*|;|%\\s|--\\s*+\\p{Alnum})");
+    private static final Pattern PLACE =
+            Pattern.compile("(?i)point\\s*+\\(\\s*+-?\\d|\\d\\.\\d{3,}+\\D{1,5}\\d++\\.\\d{3}");
+    private static final Pattern DATE = Pattern.compile("[\\s\"]*+\\d{1,4}[-/.]\\d{1,2}[-/.]\\d.*");
+    private static final Pattern DEGREES =
+            Pattern.compile("(?i)[°º].*|deg.*|decimal.*|rad.*|[NSEW]|north|south|east|west");
     private static final Pattern ANY_SEPARATOR = Pattern.compile("[" + CsvHeader.SEPARATORS + "]");
-    private static final Pattern NUMBER_OR_DATE = Pattern.compile(
-            "[\\s\"]*+(?:[-+−]?\\d++(?:\\.\\d++)?[\\s°]*+[NSEW]?[\\s\"]*+|\\d{1,4}[-/.]\\d{1,2}[-/.]\\d.*)");
+    private static final Pattern NUMBER = Pattern.compile("[\\s\"]*+[-+−]?\\d++(?:\\.\\d++)?[\\s°]*+[NSEW]?[\\s\"]*+");
 
     private final WantedColumns wanted;
     private final Row.Sink rows;
@@ -64,11 +70,12 @@ final class CsvRows {
             throw new BadFile("the row after line " + line + " has a quote that is misplaced or never closed");
         }
         handOver(1, false);
-        handOver(0, !text.endsLine() && !waiting.isEmpty() && waiting.getLast().getStartingLineNumber() == line);
+        handOver(0, !text.endsCell() && !waiting.isEmpty() && waiting.getLast().getStartingLineNumber() == line);
     }
 
     private void sort(long line, CsvRecord record) {
         List<String> fields = record.getFields();
+        requireNoRowsInside(line, record);
         CsvHeader marked = record.isComment() && first.commented() && line > first.line()
                 ? CsvHeader.of(record, first.separator(), wanted)
                 : null;
@@ -76,20 +83,43 @@ final class CsvRows {
             useAnother(marked.names(), line);
         } else if (isComment(record)) {
             rows.skip(Skipped.Why.COMMENT, line);
+            rows.remark(line, joined(fields));
         } else if (line < first.line()) {
             takeAboveHeader(line, fields);
         } else if (fields.equals(names) || (!hasNumbers(fields) && isHeader(fields))) {
             useAnother(fields, line);
         } else if (underHeader && (fields.stream().allMatch(RDB_FORMAT.asMatchPredicate()) || takeUnits(fields))) {
-            underHeader = false;
             rows.skip(Skipped.Why.LEGEND, line);
         } else {
+            if (width(fields) == 1) {
+                rows.remark(line, fields.getFirst());
+            }
             underHeader = false;
             waiting.add(record);
             if (shape != null || waiting.size() == CsvShape.OPENING_ROWS) {
                 handOver(1, false);
             }
         }
+    }
+
+    /** Two stray quotes make one cell of all the rows between them. */
+    private void requireNoRowsInside(long line, CsvRecord record) {
+        if (record.getFields().stream().noneMatch(field -> field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)) {
+            return;
+        }
+        Pattern separator = Pattern.compile(String.valueOf(first.separator()), Pattern.LITERAL);
+        long likeRows = joined(record.getFields())
+                .lines()
+                .map(inside -> List.of(separator.split(inside, -1)))
+                .filter(cells -> cells.size() == names.size() && hasNumbers(cells))
+                .count();
+        if (likeRows > (isComment(record) ? 0 : 1)) {
+            throw new BadFile(line, "a quote runs on into the rows below; double it, or take it out");
+        }
+    }
+
+    private String joined(List<String> fields) {
+        return String.join(String.valueOf(first.separator()), fields);
     }
 
     /** A spreadsheet puts quotes round a comment that holds the separator. */
@@ -104,17 +134,16 @@ final class CsvRows {
     private void takeAboveHeader(long line, List<String> fields) {
         List<String> cells =
                 fields.stream().flatMap(ANY_SEPARATOR::splitAsStream).toList();
-        boolean data = (width(cells) >= 3
-                        && cells.stream()
-                                        .filter(NUMBER_OR_DATE.asMatchPredicate())
-                                        .count()
-                                >= 2)
-                || (width(cells) >= 2
-                        && cells.stream()
-                                .anyMatch(cell -> cell.contains("POINT")
-                                        && WKT.matcher(cell).find()))
+        boolean timed = wanted.required().contains(Column.TIME);
+        long dates = cells.stream().filter(DATE.asMatchPredicate()).count();
+        long numbers = cells.stream().filter(NUMBER.asMatchPredicate()).count();
+        boolean data = (width(cells) >= 3 && numbers > 0 && numbers + (timed ? dates : 0) >= 2)
+                || (!timed
+                        && PLACE.matcher(joined(fields)).find()
+                        && fields.getFirst().indexOf(':') < 0)
                 || (width(fields) == width(names)
-                        && (hasNumbers(fields) || cell(fields, Column.URL).contains("://")));
+                        && ((hasNumbers(fields) && dates < 2)
+                                || cell(fields, Column.URL).contains("://")));
         if (data) {
             Refusal flaw = Refusal.invalid(
                     "row",
@@ -123,6 +152,7 @@ final class CsvRows {
             rows.accept(new Row(line, Map.of(), false, flaw));
         } else {
             rows.skip(Skipped.Why.TITLE, line);
+            rows.remark(line, joined(fields));
         }
     }
 
@@ -133,11 +163,12 @@ final class CsvRows {
         }
         while (waiting.size() > kept) {
             CsvRecord record = waiting.remove();
-            take(record.getStartingLineNumber(), record.getFields(), shape.flawOf(record.getFields(), layout, unended));
+            List<String> fields = record.getFields();
+            take(record.getStartingLineNumber(), fields, unended, shape.flawOf(fields, layout, unended));
         }
     }
 
-    private void take(long line, List<String> fields, @Nullable Refusal ragged) {
+    private void take(long line, List<String> fields, boolean unended, @Nullable Refusal ragged) {
         Layout.Cells record = (position, _) -> position < fields.size() ? CellText.unguard(fields.get(position)) : "";
         // In a ragged row, the filter may be looking at the wrong cell.
         if (ragged == null && !wanted.selects(layout, record)) {
@@ -145,13 +176,17 @@ final class CsvRows {
             return;
         }
         Refusal flaw = ragged != null ? ragged : flawOfId(cell(fields, Column.ID));
+        if (flaw == null && OTHER_COMMENT.matcher(fields.getFirst()).lookingAt()) {
+            flaw = Refusal.invalid("row", "seems to be commented out; start it with # if so, or else with '");
+        }
         Map<Column, String> cells = new EnumMap<>(Column.class);
         if (flaw == null) {
             layout.readWanted(line, record, cells);
         } else {
             cells.put(Column.ID, CellText.unguard(cell(fields, Column.ID)));
         }
-        rows.accept(new Row(line, cells, layout, layout.readOthers(record), first.separator() == ';', flaw));
+        boolean open = unended && fields.size() == names.size();
+        rows.accept(new Row(line, cells, layout, layout.readOthers(record), first.separator() == ';', open, flaw));
     }
 
     private void useAnother(List<String> header, long line) {
@@ -179,28 +214,48 @@ final class CsvRows {
         return true;
     }
 
-    /** A row may hold a word such as "sensor", so one name makes a header only where there is nothing but words. */
+    /** A row may hold a word such as "sensor", so under two known names make a header only of nothing but words. */
     private boolean isHeader(List<String> fields) {
         List<String> words = fields.stream()
                 .filter(field -> field.chars().anyMatch(Character::isLetter)
                         && !WKT.matcher(field).find())
                 .toList();
         boolean onlyWords = words.size() == width(fields) && words.stream().noneMatch(CsvRows::startsLikeNumber);
-        return words.size() >= 2 && wanted.namedBy(words).size() >= (onlyWords && words.size() >= names.size() ? 1 : 2);
+        boolean unknownNames = onlyWords
+                && !underHeader
+                && !wanted.required().contains(Column.URL)
+                && words.size() >= names.size()
+                && Set.copyOf(words).size() == words.size()
+                && words.stream()
+                        .noneMatch(word -> Numbers.isBlank(word) || word.chars().anyMatch(Character::isDigit));
+        return unknownNames
+                || (words.size() >= 2
+                        && wanted.namedBy(words).size() >= (onlyWords && words.size() >= names.size() ? 1 : 2));
     }
 
-    /** Data loggers put the units in a record under the header. The value's counts as if its name had it in brackets. */
+    /** Data loggers put units in records under the header. Each counts as if its column's name had it in brackets. */
     private boolean takeUnits(List<String> fields) {
-        List<Integer> places = layout.positions().get(Column.VALUE);
-        String unit = BRACKETS.matcher(cell(fields, Column.VALUE)).replaceAll("");
-        if (places == null || Units.within(unit).isEmpty()) {
+        String value = remarkIn(fields, Column.VALUE);
+        boolean ofValues = !startsLikeNumber(cell(fields, Column.TIME) + cell(fields, Column.DATE))
+                && (!Units.within(value).isEmpty()
+                        || (value.chars().anyMatch(Character::isLetter) && Numbers.isBlank(cell(fields, Column.ID))));
+        boolean ofPlaces = Stream.of(Column.LAT, Column.LON)
+                .allMatch(axis -> DEGREES.matcher(remarkIn(fields, axis)).matches());
+        if (!ofValues && !ofPlaces) {
             return false;
         }
         List<ColumnName> named = new ArrayList<>(layout.names());
-        ColumnName value = named.get(places.getFirst());
-        named.set(places.getFirst(), new ColumnName(value.text(), value.words(), unit));
+        layout.positions().forEach((column, places) -> {
+            ColumnName name = named.get(places.getFirst());
+            String remark = (name.remark() + " " + remarkIn(fields, column)).strip();
+            named.set(places.getFirst(), new ColumnName(name.text(), name.words(), remark));
+        });
         layout = new Layout(named, layout.positions(), layout.others(), layout.filters());
         return true;
+    }
+
+    private String remarkIn(List<String> fields, Column column) {
+        return BRACKETS.matcher(cell(fields, column)).replaceAll("").strip();
     }
 
     private static boolean startsLikeNumber(String cell) {

@@ -1,6 +1,7 @@
 package org.harbinger.transfer;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,7 +20,14 @@ final class CsvShape {
     /** This many rows show whether the file's writer ends each with a separator. */
     static final int OPENING_ROWS = 20;
 
+    static final String CUT_SHORT =
+            "seems to be cut short where the file ends; if it is whole, end it with a line break";
+
     private static final Pattern FRACTION = Pattern.compile("[.,](\\d++)");
+
+    private static final Pattern PRECISE = Pattern.compile("\\s*+-?1?\\d?\\d[.,]\\d{3,}+\\s*+");
+    private static final Pattern WHOLE = Pattern.compile("\\s*+-?\\d++\\s*+");
+    private static final Pattern NUMERIC = Pattern.compile("[\\d\\s.,:+TZ/-]*+");
 
     private final List<String> header;
     private final int cells;
@@ -28,7 +36,11 @@ final class CsvShape {
     private int fewestChars = Integer.MAX_VALUE;
 
     private int fewestDecimals = Integer.MAX_VALUE;
+    private boolean endsInNumbers = true;
     private long rows;
+
+    /** The positions beside the coordinates in which sound rows have had numbers like coordinates. */
+    private final BitSet preciseBeside = new BitSet();
 
     /** The {@code opening} rows settle how many cells each has. It takes two to outvote the header with a blank one. */
     CsvShape(List<String> header, List<List<String>> opening) {
@@ -60,25 +72,57 @@ final class CsvShape {
                     "row",
                     "has fewer cells than the header or the other rows; it may be cut short, and a blank cell needs its"
                             + " separator");
-        } else if (unended && looksCut(row, layout)) {
+        } else if (looksShifted(row, layout)) {
             return Refusal.invalid(
-                    "row", "seems to be cut short where the file ends; if it is whole, end it with a line break");
+                    "row", "seems to have a cell too many or too few, since a coordinate is in the next column");
+        } else if (unended && looksCut(row, layout)) {
+            return Refusal.invalid("row", CUT_SHORT);
         }
         rows++;
+        endsInNumbers &=
+                NUMERIC.matcher(row.getLast()).matches() && !row.getLast().isBlank();
         fewestChars = Math.min(fewestChars, row.getLast().length());
         fewestDecimals = Math.min(fewestDecimals, decimals(row.getLast()));
         return null;
     }
 
-    /** Many writers leave out the last line break, so that alone shows nothing. */
+    /** A spreadsheet pads a shifted row to the usual count. A whole number then stands where a coordinate belongs. */
+    private boolean looksShifted(List<String> row, Layout layout) {
+        List<Integer> lat = layout.positions().get(Column.LAT);
+        List<Integer> lon = layout.positions().get(Column.LON);
+        if (lat == null || lon == null || Math.abs(lat.getFirst() - lon.getFirst()) != 1) {
+            return false;
+        }
+        int left = Math.min(lat.getFirst(), lon.getFirst());
+        return holdsPair(row, left, left - 1, left + 1) | holdsPair(row, left + 1, left + 2, left);
+    }
+
+    private boolean holdsPair(List<String> row, int inside, int beside, int vacated) {
+        if (beside < 0
+                || beside >= row.size()
+                || preciseBeside.get(beside)
+                || !PRECISE.matcher(row.get(beside)).matches()) {
+            return false;
+        }
+        boolean shifted = vacated < row.size()
+                && WHOLE.matcher(row.get(vacated)).matches()
+                && PRECISE.matcher(row.get(inside)).matches();
+        preciseBeside.set(beside, !shifted);
+        return shifted;
+    }
+
+    /** Many writers leave out the last line break, so that alone shows nothing. Nor does the length of a text. */
     private boolean looksCut(List<String> row, Layout layout) {
+        if (row.getLast().endsWith("\0")) {
+            return true;
+        }
         List<Integer> lat = layout.positions().get(Column.LAT);
         List<Integer> lon = layout.positions().get(Column.LON);
         if (lat != null && lon != null && Math.max(lat.getFirst(), lon.getFirst()) == cells - 1) {
             int other = decimals(row.get(Math.min(lat.getFirst(), lon.getFirst())));
             return rows > 0 && decimals(row.getLast()) < Math.min(other, fewestDecimals);
         }
-        return rows >= OPENING_ROWS && row.getLast().length() < fewestChars;
+        return rows >= OPENING_ROWS && endsInNumbers && row.getLast().length() < fewestChars;
     }
 
     private static int decimals(String cell) {

@@ -1,8 +1,10 @@
 package org.harbinger.transfer;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,44 @@ final class Drafts {
                         attributes,
                         options.allowReplace() ? null : true)
                 .checked();
+    }
+
+    /** Refuses a word that stands for a missing id, such as NULL. */
+    static void requireId(Row row, String prefix) {
+        String id = row.text(Column.ID).substring(prefix.length());
+        Refusal.require(!Numbers.isBlank(id) || isExported(row), "id", "is a word for a missing value");
+    }
+
+    /** Refuses a file's {@link Row#open} row if its last cell is only the start of what the sensor has there. */
+    static void requireUncut(Row row, Sensor sensor) {
+        Layout layout = row.layout();
+        int last = layout.names().size() - 1;
+        Map<Column, Object> fields = Map.of(
+                Column.NAME, sensor.name(),
+                Column.GATEWAY, sensor.gateway(),
+                Column.LAT,
+                        BigDecimal.valueOf(sensor.lat()).stripTrailingZeros().toPlainString(),
+                Column.LON,
+                        BigDecimal.valueOf(sensor.lon()).stripTrailingZeros().toPlainString(),
+                Column.CAPACITY, sensor.capacity(),
+                Column.READS_PER_HOUR, sensor.readsPerHour());
+        fields.forEach((column, had) -> {
+            boolean keptIfBlank = had instanceof Integer && row.text(column).isEmpty();
+            if (layout.positions().getOrDefault(column, List.of()).contains(last) && !keptIfBlank) {
+                requireUncut(row.text(column), had.toString());
+            }
+        });
+        if (layout.others().contains(last)) {
+            String key = layout.names().get(last).text();
+            requireUncut(row.others().getLast(), sensor.attributes().getOrDefault(key, ""));
+        }
+    }
+
+    private static void requireUncut(String cell, String had) {
+        Refusal.require(
+                had.length() <= cell.length() || !had.replace(',', '.').startsWith(cell.replace(',', '.')),
+                "row",
+                CsvShape.CUT_SHORT);
     }
 
     /** Whether a row has the fields that every export does, and hardly any other file. */

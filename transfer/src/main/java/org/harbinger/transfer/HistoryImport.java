@@ -120,7 +120,7 @@ public final class HistoryImport {
         if (!source.choices().columns().containsKey(Column.ID)) {
             rowNumbers.requireNone(contents);
         }
-        meanings.requireConversionsUsed();
+        meanings.finish(contents.remarks());
         contents.describe(report);
         if (!options.times().zoneColumns().isEmpty()) {
             report.note(

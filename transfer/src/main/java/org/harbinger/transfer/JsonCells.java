@@ -5,6 +5,7 @@ import java.util.stream.Collectors;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
 
 /** Spells a JSON value as a cell of CSV would have it. */
 final class JsonCells {
@@ -27,9 +28,7 @@ final class JsonCells {
                 throw Refusal.invalid(meaning.key(), "must not be a list or an object");
             }
             return value.valueStream()
-                    .map(item -> item.isString()
-                            ? item.stringValue()
-                            : item.isBigDecimal() ? spell(null, item.decimalValue()) : item.toString())
+                    .map(item -> item.isString() ? item.stringValue() : asJson(item))
                     .collect(Collectors.joining(","));
         } else if (value.isBigDecimal()) {
             return spell(meaning, value.decimalValue());
@@ -40,6 +39,17 @@ final class JsonCells {
     static boolean isPoint(JsonNode geometry) {
         return geometry.path("type").asString("").equals("Point")
                 && geometry.path("coordinates").isArray();
+    }
+
+    private static String asJson(JsonNode node) {
+        if (node.isArray()) {
+            return node.valueStream().map(JsonCells::asJson).collect(Collectors.joining(",", "[", "]"));
+        } else if (node.isObject()) {
+            return node.propertyStream()
+                    .map(member -> StringNode.valueOf(member.getKey()) + ":" + asJson(member.getValue()))
+                    .collect(Collectors.joining(",", "{", "}"));
+        }
+        return node.isBigDecimal() ? spell(null, node.decimalValue()) : node.toString();
     }
 
     /** Text keeps its digits. A field's whole number loses its point, so that 7.0 is the id 7. */

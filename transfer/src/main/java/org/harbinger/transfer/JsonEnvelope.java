@@ -2,86 +2,50 @@ package org.harbinger.transfer;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** What JSON documents say around their lists: their coordinates' system, their unit, and whether more pages follow. */
+/** What one JSON document says around its lists: its coordinates' system, its unit, and whether more pages follow. */
 final class JsonEnvelope {
     private static final Pattern WGS_84 = Pattern.compile("CRS:?84|4326");
-    private static final Pattern MORE = Pattern.compile("exceededtransferlimit|hasmore|hasnext(page)?|(is)?truncated"
-            + "|(odata|iot)?next(link|page|url|cursor|token|pagetoken|pageurl|offset)?|continuationtoken");
-    private static final Pattern TOTAL = Pattern.compile("numbermatched|nhits|found|(odata|iot)?count"
-            + "|total(count|features|records|results|items|elements|rows|hits)?");
-    private static final Set<String> HOLDERS =
-            Set.of("properties", "meta", "metadata", "pagination", "paging", "page", "pageinfo", "links");
-    private static final Set<String> QUALIFIERS = Set.of("unit", "units", "uom", "timezone", "tz");
 
-    private final Map<String, JsonNode> qualifiers = new LinkedHashMap<>();
-    private @Nullable String more;
-    private boolean totalIsSure;
-    private long total;
-    private long records;
-    private boolean listed;
+    /** Objects that are about the list. In any other, a count may be that of something else. */
+    private static final Pattern HOLDER = Pattern.compile(
+            "properties|(response)?meta(data)?|pagination|paging|pager|page(info)?|links|info|header|resultset|cursors?");
 
-    /** Pages may have been joined, so only the last document's word on the next one counts. */
-    void beginDocument() {
-        qualifiers.clear();
-        more = null;
-        listed = false;
-    }
-
-    void countRecord() {
-        records++;
-        listed = true;
-    }
-
-    /** What holds for each of the document's readings. */
-    Map<String, JsonNode> qualifiers() {
-        return qualifiers;
-    }
+    private JsonEnvelope() {}
 
     /** Takes in a member that is no list of records. */
-    void note(String name, JsonNode value, boolean ofReadings) {
+    static void note(String name, JsonNode value, Paging paging) {
         String plain = ColumnName.of(name).plain();
         if (name.equals("crs")
                 && value.isObject()
                 && !WGS_84.matcher(value.toString()).find()) {
             throw new BadFile("the coordinates are in " + value.path("properties") + "; convert them to WGS 84");
-        } else if (ofReadings && QUALIFIERS.contains(plain) && value.isString()) {
-            if (listed) {
-                throw new BadFile("the JSON states its " + name + " after its readings; move that before them");
-            }
-            qualifiers.put(name, value);
-        } else if (HOLDERS.contains(plain) && value.isObject()) {
-            value.forEachEntry((inner, held) -> note(inner, held, ofReadings));
-        } else if (plain.equals("links")) {
-            if (value.valueStream()
-                    .anyMatch(link -> link.path("rel").asString("").equals("next"))) {
-                more = "a link to the next page";
-            }
-        } else if (MORE.matcher(plain).matches() && saysYes(value)) {
-            more = name;
-        } else if (TOTAL.matcher(plain).matches() && value.isValueNode() && value.asLong(0) > total) {
-            total = value.asLong(0);
-            totalIsSure = !plain.equals("count");
+        } else if (HOLDER.matcher(plain).matches() && value.isObject()) {
+            value.forEachEntry((inner, held) -> note(inner, held, paging));
+        } else if (plain.equals("links") && value.isArray()) {
+            value.forEach(link ->
+                    paging.note(link.path("rel").asString(""), link.path("href").asString("a link")));
+        } else if (value.isObject()) {
+            // As in {"next": {"href": ...}} and {"total": {"value": 9}}.
+            value.valueStream().limit(1).forEach(held -> paging.note(name, held.asString("")));
+        } else if (!value.isNull()) {
+            paging.note(name, value.asString(""));
         }
     }
 
-    /** A bare count may be that of the page, so only a total shows that a link leads to an empty page. */
-    void requireWhole() {
-        String advice = "; fetch the rest, or give --allow-partial to load this part";
-        if (total > records) {
-            throw new BadFile("the file says that it has " + records + " of " + total + " records" + advice);
-        } else if (more != null && !totalIsSure) {
-            throw new BadFile("the file has " + more + ", so it is one page of several" + advice);
+    /** The texts in a member that may be the unit or the zone of the document's readings, by path. */
+    static Map<String, JsonNode> qualifiersIn(String path, JsonNode value) {
+        Map<String, JsonNode> found = new LinkedHashMap<>();
+        if (value.isObject()) {
+            value.forEachEntry((name, held) -> found.putAll(qualifiersIn(path + "." + name, held)));
+        } else if (value.isString() && Qualifiers.mayNameUnitOrZone(ColumnName.of(path))) {
+            String[] steps = path.split("\\.", 2);
+            boolean held = steps.length == 2
+                    && HOLDER.matcher(ColumnName.of(steps[0]).plain()).matches();
+            found.put(held ? steps[1] : path, value);
         }
-    }
-
-    private static boolean saysYes(JsonNode value) {
-        return value.isContainer()
-                ? !value.isEmpty()
-                : !value.isNull() && !Set.of("", "false", "0").contains(value.asString());
+        return found;
     }
 }

@@ -9,9 +9,12 @@ import java.io.Reader;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.harbinger.api.Refusal;
 import org.harbinger.wire.Json;
@@ -25,6 +28,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads JSON Lines, or streams the list inside a GBFS feed, a GeoJSON collection or a plain JSON array. */
 final class JsonRows {
@@ -33,10 +37,12 @@ final class JsonRows {
             .withFeatures(
                     JsonReadFeature.ALLOW_TRAILING_COMMA,
                     JsonReadFeature.ALLOW_JAVA_COMMENTS,
+                    JsonReadFeature.ALLOW_YAML_COMMENTS,
                     JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     private static final ObjectReader PART = LINE.without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-    private static final Pattern START = Pattern.compile("\\s*(\\{|/[/*]|\\[\\s*[{\\]])");
+    private static final Pattern START = Pattern.compile("(?:\\s*+#.*+)*+\\s*+(\\{|/\\*|\\[\\s*[{\\]])|\\s*+//");
+    private static final Pattern COMMENT = Pattern.compile("\\s*+(#|//)");
     private static final Set<String> LISTS = Set.of("features", "stations", "sensors", "data");
     private static final Set<Column> PLACE = Set.of(Column.LAT, Column.LON, Column.POINT);
     private static final int MAX_SHAPES = 1000;
@@ -49,10 +55,15 @@ final class JsonRows {
     private final Row.Sink rows;
     private final Map<Shape, Layout> shapes = new HashMap<>();
     private final JsonIds ids;
-    private final JsonEnvelope envelope = new JsonEnvelope();
+    private final Paging paging;
+
+    /** What holds for each of the current document's readings. */
+    private Map<String, JsonNode> qualifiers = Map.of();
+
     private boolean inStations;
 
-    JsonRows(WantedColumns wanted, Row.Sink rows, JsonIds ids) {
+    JsonRows(WantedColumns wanted, Row.Sink rows, JsonIds ids, Paging paging) {
+        this.paging = paging;
         this.ids = ids;
         this.wanted = wanted;
         this.rows = rows;
@@ -62,17 +73,12 @@ final class JsonRows {
         return START.matcher(head).lookingAt();
     }
 
-    void read(String head, Reader text) throws IOException {
+    void read(String head, Reader text, Source source) throws IOException {
         if (isLines(head)) {
             readLines(new BufferedReader(text));
         } else {
-            readDocument(text);
+            readDocuments(text, source);
         }
-    }
-
-    /** Refuses a file that says that it is one page of several. */
-    void requireWhole() {
-        envelope.requireWhole();
     }
 
     /** Whether the first line is a whole record, or else is whole or damaged and followed by one. */
@@ -98,7 +104,7 @@ final class JsonRows {
     }
 
     private static boolean hasContent(String line) {
-        return !line.isBlank() && !line.startsWith("//");
+        return !line.isBlank() && !COMMENT.matcher(line).lookingAt();
     }
 
     private static JsonNode parse(String line) {
@@ -138,8 +144,12 @@ final class JsonRows {
         long line = 0;
         for (String json = text.readLine(); json != null; json = text.readLine()) {
             line++;
-            if (hasContent(json)) {
-                takeLine(line, json);
+            String unmarked = json.startsWith("\uFEFF") ? json.substring(1) : json; // Files may have been joined.
+            if (hasContent(unmarked)) {
+                takeLine(line, unmarked);
+            } else if (!unmarked.isBlank()) {
+                rows.skip(Skipped.Why.JSON_COMMENT, line);
+                rows.remark(line, unmarked);
             }
         }
     }
@@ -153,17 +163,30 @@ final class JsonRows {
         }
     }
 
-    private void readDocument(Reader text) throws IOException {
+    private void readDocuments(Reader text, Source source) throws IOException {
         try (JsonParser parser = PART.createParser(text)) {
+            Iterator<Map<String, JsonNode>> stated =
+                    qualifiersByDocument(source).iterator();
             boolean listed = false;
+            long documents = 0;
+            long likeRows = 0;
             while (parser.nextToken() != null) {
                 long line = parser.currentTokenLocation().getLineNr();
-                envelope.beginDocument();
-                if (readLists(parser)) {
+                paging.beginDocument();
+                qualifiers = stated.hasNext() ? stated.next() : Map.of();
+                ObjectNode own = Json.MAPPER.createObjectNode();
+                if (readLists(parser, own)) {
                     listed = true;
                 } else {
                     rows.accept(
                             new Row(line, Map.of(), false, Refusal.invalid("row", "is JSON with no list of records")));
+                }
+                likeRows += isRow(own) ? 1 : 0;
+                if (++documents > 1 && likeRows > 0) {
+                    throw new BadFile(
+                            line,
+                            "the JSON may be a series of records, or of lists of them; write one array of the records,"
+                                    + " as jq --slurp does");
                 }
             }
             if (!listed) {
@@ -181,13 +204,49 @@ final class JsonRows {
         }
     }
 
-    /** Consumes the value at the parser, and says whether it held a list of records. */
-    private boolean readLists(JsonParser parser) {
+    /** A document may state its readings' unit or zone after them, so that takes a pass of its own. */
+    private List<Map<String, JsonNode>> qualifiersByDocument(Source source) throws IOException {
+        List<Map<String, JsonNode>> stated = new ArrayList<>();
+        if (wanted.required().contains(Column.VALUE)) {
+            try (Text text = Text.open(source);
+                    JsonParser parser = PART.createParser(text)) {
+                while (parser.nextToken() != null) {
+                    Map<String, JsonNode> found = new LinkedHashMap<>();
+                    walk(
+                            parser,
+                            () -> {
+                                parser.skipChildren();
+                                text.endRow();
+                            },
+                            (name, value) -> found.putAll(JsonEnvelope.qualifiersIn(name, value)));
+                    stated.add(found);
+                }
+            }
+        }
+        return stated;
+    }
+
+    /** Takes the records of the document at the parser, and puts its other members in {@code own}. */
+    private boolean readLists(JsonParser parser, ObjectNode own) {
+        return walk(
+                parser,
+                () -> take(parser.currentTokenLocation().getLineNr(), parser.readValueAsTree()),
+                (name, value) -> {
+                    JsonEnvelope.note(name, value, paging);
+                    if (value.isArray()) {
+                        long line = parser.currentTokenLocation().getLineNr();
+                        value.valueStream().filter(this::isRow).forEach(_ -> rows.skip(Skipped.Why.OTHER_LIST, line));
+                    } else {
+                        own.set(name, value);
+                    }
+                });
+    }
+
+    /** Consumes the value at the parser, and says whether it held a list. {@code record} must consume each item. */
+    private boolean walk(JsonParser parser, Runnable record, BiConsumer<String, JsonNode> otherMember) {
         if (parser.currentToken() == JsonToken.START_ARRAY) {
             while (parser.nextToken() != JsonToken.END_ARRAY) {
-                long line = parser.currentTokenLocation().getLineNr();
-                envelope.countRecord();
-                take(line, parser.readValueAsTree());
+                record.run();
             }
             return true;
         }
@@ -198,9 +257,11 @@ final class JsonRows {
                 if (LISTS.contains(name)) {
                     inStations = name.equals("stations");
                     shapes.clear();
-                    listed |= readLists(parser);
+                    listed |= walk(parser, record, otherMember);
+                    inStations = false;
+                    shapes.clear();
                 } else {
-                    envelope.note(name, PART.readTree(parser), wanted.required().contains(Column.VALUE));
+                    otherMember.accept(name, PART.readTree(parser));
                 }
             }
         }
@@ -218,7 +279,7 @@ final class JsonRows {
         List<String> names = new ArrayList<>();
         List<JsonNode> values = new ArrayList<>();
         flatten("", feature ? record.path("properties") : record, names, values);
-        envelope.qualifiers().forEach((name, value) -> {
+        qualifiers.forEach((name, value) -> {
             if (!names.contains(name)) {
                 names.add(name);
                 values.add(value);
@@ -234,7 +295,7 @@ final class JsonRows {
         Refusal flaw = null;
         try {
             layout.readWanted(line, properties, cells);
-            settleId(record, feature, cells);
+            settleId(record, feature, layout, cells);
             if (feature) {
                 takeGeometry(record, cells);
             } else if (inStations && record.path("is_valet_station").asBoolean(false)) {
@@ -243,7 +304,7 @@ final class JsonRows {
         } catch (Refusal why) {
             flaw = why;
         }
-        rows.accept(new Row(line, cells, layout, layout.readOthers(properties), false, flaw));
+        rows.accept(new Row(line, cells, layout, layout.readOthers(properties), false, false, flaw));
     }
 
     private Layout layoutOf(List<String> names, boolean placed) {
@@ -267,11 +328,14 @@ final class JsonRows {
         });
     }
 
-    private void settleId(JsonNode record, boolean feature, Map<Column, String> cells) {
+    private void settleId(JsonNode record, boolean feature, Layout layout, Map<Column, String> cells) {
         if (wanted.isChosen(Column.ID) || !(feature || inStations)) {
             return;
         }
-        if (feature ? cells.containsKey(Column.ID) : Gbfs.hasId(record)) {
+        // A GIS leaves a layer's own "id" null, but a null station_id is an id that is missing.
+        ColumnName property = layout.nameOf(Column.ID);
+        boolean named = property != null && !Column.ID.isOwn(property.plain());
+        if (feature ? cells.containsKey(Column.ID) || named : Gbfs.hasId(record) || record.has("station_id")) {
             ids.noteProper();
         } else if (!ids.allowStandIn()) {
             cells.remove(Column.ID);

@@ -45,10 +45,17 @@ final class Meanings {
      * @param number from 0, in order of appearance
      * @param line of the first such row
      * @param unit canonical; empty if none is stated
+     * @param doubtful whether the unit's spelling may just be a word or a code
      * @param remark in the value's name, if it may be a unit
      */
     private record Meaning(
-            int number, long line, String unit, String unitText, String remark, List<Statement> statements) {}
+            int number,
+            long line,
+            String unit,
+            String unitText,
+            boolean doubtful,
+            String remark,
+            List<Statement> statements) {}
 
     private final Units units;
     private final Times times;
@@ -56,6 +63,12 @@ final class Meanings {
     private final Map<List<Object>, Meaning> byText = new HashMap<>();
     private final List<Meaning> all = new ArrayList<>();
     private final Map<Topic, First> firsts = new HashMap<>();
+
+    /** By kind, the first meaning that states no unit, and the first in a unit that is not the kind's. */
+    private final Map<Kind, Meaning> unitless = new HashMap<>();
+
+    private final Map<Kind, Meaning> converted = new HashMap<>();
+    private Remarks remarks = new Remarks();
 
     Meanings(Units units, Times times) {
         this.units = units;
@@ -65,7 +78,10 @@ final class Meanings {
     /** What the file says of the row's zone, outside its time. */
     Times.Stated zoneOf(Row row) {
         Qualifiers said = qualifiersOf(row);
-        Times.Stated zone = said.zone().isEmpty() ? Times.Stated.NOTHING : new Times.Stated(said.zone(), "", true);
+        if (!said.zone().isEmpty()) {
+            return new Times.Stated(said.zone(), "", true); // Beside "time (UTC)", a column has the site's zone.
+        }
+        Times.Stated zone = Times.Stated.NOTHING;
         for (Qualifier column : said.columns()) {
             String text = row.others().get(column.index());
             if (column.says() == Says.ZONE && !Numbers.isBlank(text)) {
@@ -79,8 +95,9 @@ final class Meanings {
         return zone;
     }
 
-    /** Refuses a conversion that applies to none of the rows noted. */
-    void requireConversionsUsed() {
+    /** Ends the noting of rows, and refuses a conversion that applies to none of them. */
+    void finish(Remarks ofFile) {
+        remarks = ofFile;
         units.requireEachUsed(all.stream().map(Meaning::unit).collect(Collectors.toSet()));
     }
 
@@ -88,14 +105,18 @@ final class Meanings {
     int of(Row row) {
         Qualifiers said = qualifiersOf(row);
         List<String> unitTexts = new ArrayList<>();
+        List<String> hints = new ArrayList<>();
         List<Statement> statements = new ArrayList<>();
         for (Qualifier column : said.columns()) {
             String text = row.others().get(column.index());
             switch (column.says()) {
                 case UNIT -> unitTexts.add(Numbers.isBlank(text) ? "" : text);
-                case PERHAPS_UNIT -> unitTexts.add(Units.isUnit(text) ? text : "");
+                case PERHAPS_UNIT -> hints.add(Units.isUnit(text) ? text : "");
                 case ZONE, PERHAPS_ZONE -> {}
                 case VALIDITY, QUANTITY -> {
+                    if (column.says() == Says.QUANTITY) {
+                        hints.add(text);
+                    }
                     if (!column.chosen()) {
                         statements.add(new Statement(column, text));
                     }
@@ -103,7 +124,8 @@ final class Meanings {
             }
         }
         unitTexts.add(said.unit());
-        List<Object> key = List.of(unitTexts, said.remark(), statements);
+        hints.add(said.hint());
+        List<Object> key = List.of(unitTexts, hints, said.remark(), statements);
         Meaning meaning = byText.get(key);
         if (meaning == null) {
             if (all.size() == MAX_MEANINGS) {
@@ -113,8 +135,13 @@ final class Meanings {
                                 + said.columns().stream().map(Qualifier::name).toList()
                                 + "; choose rows with --where NAME=VALUE, or give --ignore-column NAME");
             }
-            String unit = agreed(unitTexts, row.line());
-            meaning = new Meaning(all.size(), row.line(), Units.canonical(unit), unit, said.remark(), statements);
+            String sure = agreed(unitTexts, row.line());
+            Stream<String> hinted =
+                    hints.stream().map(units::statedBy).filter(hint -> sure.isEmpty() || !Units.mayBeAWord(hint));
+            String unit = agreed(Stream.concat(unitTexts.stream(), hinted).toList(), row.line());
+            boolean doubtful = sure.isEmpty() && Units.mayBeAWord(unit);
+            meaning = new Meaning(
+                    all.size(), row.line(), Units.canonical(unit), unit, doubtful, said.remark(), statements);
             all.add(meaning);
             byText.put(key, meaning);
         }
@@ -157,6 +184,10 @@ final class Meanings {
                                 + name + "'");
             }
         }
+        requireUnit(meaning, kind);
+    }
+
+    private void requireUnit(Meaning meaning, Kind kind) {
         if (meaning.unit.isEmpty()
                 && !meaning.remark.isEmpty()
                 && kind.family() == Family.CONTINUOUS
@@ -167,15 +198,28 @@ final class Meanings {
                     "the value may be in " + meaning.remark + ", but " + kind.name() + " reads in " + kind.unit()
                             + "; give " + Units.advice(meaning.remark, kind.unit()));
         }
-        if (!meaning.unit.isEmpty()
-                && !units.converts(meaning.unit)
+        boolean foreign = !meaning.unit.isEmpty()
+                && (!meaning.doubtful || Units.areComparable(meaning.unit, kind.unit()))
                 && !meaning.unit.equals(Units.canonical(kind.unit()))
-                && !meaning.unit.equals(Units.canonical(Units.within(kind.unit())))) {
+                && !meaning.unit.equals(Units.canonical(Units.within(kind.unit())));
+        if (foreign && !units.converts(meaning.unit)) {
             throw new BadFile(
                     meaning.line,
                     "the value is in " + meaning.unitText + ", but " + kind.name() + " reads in "
                             + kind.unit() + "; give " + Units.advice(meaning.unitText, kind.unit())
                             + ", or choose other rows with --where NAME=VALUE");
+        } else if (foreign) {
+            converted.putIfAbsent(kind, meaning);
+        } else if (meaning.unit.isEmpty() && !units.converts("") && unitless.putIfAbsent(kind, meaning) == null) {
+            remarks.requireNoOtherUnit(kind);
+        }
+        Meaning bare = unitless.get(kind);
+        Meaning other = converted.get(kind);
+        if (bare != null && other != null) {
+            throw new BadFile(
+                    bare.line,
+                    "the value has no unit, while that on line " + other.line + " is in " + other.unitText
+                            + "; give a factor alone for such rows too, as in --convert 1");
         }
     }
 

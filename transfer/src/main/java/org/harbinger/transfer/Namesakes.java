@@ -39,16 +39,24 @@ final class Namesakes {
                 .map(SensorDraft::id)
                 .distinct()
                 .toList();
-        if (doubtful.size() >= FEWEST_DOUBTFUL && 2 * doubtful.size() > registered.size()) {
+        // One change is no feed, unless it is all that a file of several rows has in common with the cluster.
+        boolean feed = doubtful.size() >= FEWEST_DOUBTFUL
+                ? 2 * doubtful.size() >= registered.size()
+                : doubtful.size() == 1 && registered.size() == 1 && sample.size() > FEWEST_DOUBTFUL;
+        if (feed) {
             throw new BadFile(doubtful.size() + " of the file's ids seem to be other sensors'. For example, "
-                    + doubtful.getFirst() + " differs in two of its place, its name and its gateway" + ADVICE);
+                    + doubtful.getFirst()
+                    + " differs in two of its place, its gateway, and its name or else its capacity" + ADVICE);
         }
     }
 
     /** Two feeds of one town have places that are near. One such row is a change, but a file of them is another feed. */
     private static boolean seemsOther(SensorDraft row, Sensor sensor) {
         String name = Objects.requireNonNullElse(row.name(), "");
-        boolean renamed = !name.isEmpty() && !sensor.name().isEmpty() && !name.equalsIgnoreCase(sensor.name());
+        int capacity = Objects.requireNonNullElse(row.capacity(), 0);
+        boolean renamed = name.isEmpty() || sensor.name().isEmpty()
+                ? capacity > 0 && sensor.capacity() > 0 && capacity != sensor.capacity()
+                : !name.equalsIgnoreCase(sensor.name());
         boolean moved = row.metersFrom(sensor) > SAME_PLACE_METERS;
         boolean regated = !row.gateway().equals(sensor.gateway());
         return !row.couldBe(sensor) || (moved ? renamed || regated : renamed && regated);

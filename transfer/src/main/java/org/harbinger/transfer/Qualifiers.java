@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,29 +14,37 @@ import org.jspecify.annotations.Nullable;
  * The columns of a history that say what its values and times mean. They are known by the words of their names, such as
  * {@code parameter}, {@code value_unit}, {@code QC flag} or {@code tz_cd}; {@code battery_status} is about something else.
  *
- * @param unit what the value's own name says, as in {@code level (cm)}; empty if nothing
+ * @param unit what the value's own name says in brackets, as in {@code level (cm)}; empty if nothing
+ * @param hint what its words say, as in {@code level_cm}; empty if nothing
  * @param remark what else that name has in brackets, which may be a unit that is not known; empty if nothing
  * @param zone likewise, as in {@code time (UTC)}
  */
-record Qualifiers(List<Qualifier> columns, String unit, String remark, String zone) {
+record Qualifiers(List<Qualifier> columns, String unit, String hint, String remark, String zone) {
     private static final Set<String> FILLERS = words("value reading data result measurement observation observed of is"
-            + " air name code cd label level time datetime date utc gmt symbol abbr abbrev abbreviation text short");
+            + " air name code cd label level time datetime date utc gmt symbol abbr abbrev abbreviation text short"
+            + " hours minutes seconds");
 
     /** These say how a value came about, and not what it is measured in. */
     private static final Set<String> MANNERS = words("raw mean average avg median min max minimum maximum instantaneous"
             + " hourly daily corrected calibrated adjusted provisional final measured observed latest last current"
-            + " value reading level stage height pm pm1 pm2.5 pm25 pm10 no2 o3 so2 co co2");
+            + " water river gauge value reading level stage height pm pm1 pm2.5 pm25 pm10 no2 o3 so2 co co2");
 
-    private static final Set<String> OF_CLOCKS = words("tz timezone utc gmt");
+    private static final Set<String> OF_CLOCKS = words("tz timezone zeitzone tijdzone fuseau utc gmt");
+
+    private static final Pattern INTERVAL = Pattern.compile("(?i)\\b\\d++[ -]?(min(ute)?s?|h(ou)?rs?|h|days?)\\b");
+
+    /** In a name, the letters of a zone that is also a word count only as capitals. */
+    private static final Pattern ZONE_IN_NAME = Pattern.compile(
+            "(?i:(?<![a-z])(?:utc|gmt)\\s*+[+-]\\s*+\\d[\\d:]*+)|(?<![A-Za-z])(?:CST|IST|AST|WEST|WET)(?![A-Za-z])");
 
     /** What such a column says. A name with words of several says the first. */
     enum Says {
-        UNIT("unit units uom unite einheit"),
+        UNIT("unit units uom unite unité unità unidad unidade einheit maßeinheit eenheid enhet enhed jednostka"),
         /** Such as {@code level_unit} or {@code business_unit}: it counts where its cell is a known unit. */
         PERHAPS_UNIT(""),
         /** A bare {@code zone} or {@code offset}, which may be a tariff's or a gauge's. */
         PERHAPS_ZONE(""),
-        ZONE("tz timezone zone offset"),
+        ZONE("tz timezone zone offset zeitzone tijdzone fuseau horaire"),
         VALIDITY("valid invalid validity validation validated verification quality qc qa qaqc flag flags flagged status"
                 + " qualifier qualifiers qualification error fault suspect outlier"),
         QUANTITY("parameter param quantity variable pollutant species measure measurand metric phenomenon property"
@@ -75,15 +85,19 @@ record Qualifiers(List<Qualifier> columns, String unit, String remark, String zo
         }
         String zone = remarks(Stream.of(layout.nameOf(Column.TIME), layout.nameOf(Column.DATE)), isZone);
         if (value == null) {
-            return new Qualifiers(columns, "", "", zone);
+            return new Qualifiers(columns, "", "", "", zone);
         }
         String unit = units.statedBy(value.remark());
-        if (unit.isEmpty()) {
-            unit = units.statedBy(
-                    String.join(" ", value.words().stream().skip(1).toList()));
-        }
-        boolean plain = MANNERS.containsAll(ColumnName.of(value.remark()).words());
-        return new Qualifiers(columns, unit, plain ? "" : value.remark(), zone);
+        String hint = unit.isEmpty() ? units.statedBy(String.join(" ", value.words())) : "";
+        String remark = INTERVAL.matcher(value.remark()).replaceAll("");
+        boolean plain = MANNERS.containsAll(ColumnName.of(remark).words());
+        return new Qualifiers(columns, unit, hint, plain ? "" : value.remark(), zone);
+    }
+
+    static boolean mayNameUnitOrZone(ColumnName name) {
+        return name.words().stream().anyMatch(Says.UNIT.words::contains)
+                || (whatIsSaid(ColumnName.of(name.text().replaceFirst(".*\\.", "")), List.of()) == Says.ZONE
+                        && isOfClocks(name));
     }
 
     private static boolean isOfClocks(ColumnName name) {
@@ -96,7 +110,7 @@ record Qualifiers(List<Qualifier> columns, String unit, String remark, String zo
         List<String> subject = name.words().stream()
                 .takeWhile(word -> !Says.UNIT.words.contains(word))
                 .toList();
-        return subject.size() < name.words().size()
+        return (subject.size() < name.words().size() || name.plain().matches("u|scale|dimension"))
                 && layout.others().stream()
                         .map(layout.names()::get)
                         .noneMatch(other -> !other.equals(name)
@@ -128,14 +142,17 @@ record Qualifiers(List<Qualifier> columns, String unit, String remark, String zo
                 .orElse(null);
     }
 
-    /** The first thing in brackets, or last word of several, that passes the test. */
+    /** The first zone that a name has: with an offset, in brackets, or among its words. */
     private static String remarks(Stream<@Nullable ColumnName> names, Predicate<String> test) {
         return names.flatMap(name -> name == null
                         ? Stream.empty()
-                        : Stream.of(
-                                name.remark(),
-                                name.words().size() > 1 ? name.words().getLast() : ""))
-                .filter(text -> !text.isEmpty() && !Character.isDigit(text.charAt(0)) && test.test(text))
+                        : Stream.concat(
+                                ZONE_IN_NAME
+                                        .matcher(name.text() + " " + name.remark())
+                                        .results()
+                                        .map(MatchResult::group),
+                                Stream.concat(Stream.of(name.remark()), name.words().stream())
+                                        .filter(text -> text.matches("(?!we[s]?t$)\\D.+") && test.test(text))))
                 .findFirst()
                 .orElse("");
     }

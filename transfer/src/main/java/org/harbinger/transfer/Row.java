@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param cells without the columns that the file lacks
  * @param others the text of {@link Layout#others}
  * @param pointMayGroup whether the file comes from a locale that writes a thousand as 1.000
+ * @param open whether the file ends in the last cell, so that more of it may be missing
  * @param flaw why the record as a whole cannot be used, if so
  */
 record Row(
@@ -21,6 +22,7 @@ record Row(
         Layout layout,
         List<String> others,
         boolean pointMayGroup,
+        boolean open,
         @Nullable Refusal flaw) {
 
     /** Takes a file's records in order. */
@@ -29,10 +31,13 @@ record Row(
 
         /** Stands for a record that is no row, or that the operator's filter leaves out. */
         void skip(Skipped.Why why, long line);
+
+        /** Takes the text of a line that is no row, such as a title. */
+        void remark(long line, String text);
     }
 
     Row(long line, Map<Column, String> cells, boolean pointMayGroup, @Nullable Refusal flaw) {
-        this(line, cells, Layout.NONE, List.of(), pointMayGroup, flaw);
+        this(line, cells, Layout.NONE, List.of(), pointMayGroup, false, flaw);
     }
 
     /** Empty if the cell is blank or absent. */
@@ -47,7 +52,7 @@ record Row(
         }
         Map<Column, String> prefixed = new EnumMap<>(cells);
         prefixed.put(Column.ID, prefix + text(Column.ID));
-        return new Row(line, prefixed, layout, others, pointMayGroup, flaw);
+        return new Row(line, prefixed, layout, others, pointMayGroup, open, flaw);
     }
 
     void requireSound() {

@@ -92,7 +92,7 @@ public final class SensorImport {
         }
         try (Pipeline pipeline = new Pipeline()) {
             source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
-                take(row);
+                take(row, source.idPrefix());
                 if (batch.size() == Operator.BATCH_ROWS) {
                     send(pipeline);
                 }
@@ -151,10 +151,14 @@ public final class SensorImport {
         return exchanged ? Drafts.mirrored(draft) : draft;
     }
 
-    private void take(Row row) {
+    private void take(Row row, String idPrefix) {
         Placed placed;
         try {
             placed = new Placed(row.line(), oriented(row, Drafts.of(row, sides, extras.of(row), options)));
+            Drafts.requireId(row, idPrefix);
+            if (row.open()) {
+                registry.find(List.of(placed.draft.id())).values().forEach(sensor -> Drafts.requireUncut(row, sensor));
+            }
         } catch (Refusal why) {
             report.refuse(row, why);
             return;

@@ -8,6 +8,8 @@ final class Skipped {
     enum Why {
         FILTER("--where left out %,d rows, the first on line %d."),
         COMMENT("Skipped %,d lines that start with #, the first on line %d. Put an id that starts so in quotes."),
+        JSON_COMMENT("Skipped %,d comments, the first on line %d."),
+        OTHER_LIST("Skipped %,d records in lists other than features, stations, sensors and data, from line %d."),
         TITLE("Skipped %,d lines above the header, the first on line %d."),
         LEGEND("Skipped %,d lines of units or formats under a header, the first on line %d.");
 

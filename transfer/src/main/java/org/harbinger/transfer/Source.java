@@ -43,7 +43,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
      * @param used in words
      * @param others the names of the columns that held no field
      */
-    record Contents(String used, List<String> others, Skipped skipped) {
+    record Contents(String used, List<String> others, Skipped skipped, Remarks remarks) {
         void describe(ImportReport report) {
             if (!used.isEmpty()) {
                 report.note("Columns: %s.", CellText.printable(used, 400));
@@ -56,7 +56,10 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         private final Text text;
         private final Consumer<Row> rows;
         private final Skipped skipped = new Skipped();
+        private final Paging paging = new Paging();
+        private final Remarks remarks = new Remarks();
         private long taken;
+        private long filtered;
 
         Meter(Text text, Consumer<Row> rows) {
             this.text = text;
@@ -73,7 +76,14 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         @Override
         public void skip(Skipped.Why why, long line) {
             text.endRow();
+            filtered += why == Skipped.Why.FILTER ? 1 : 0;
             skipped.add(why, line);
+        }
+
+        @Override
+        public void remark(long line, String remark) {
+            paging.note(remark);
+            remarks.note(line, remark);
         }
     }
 
@@ -85,20 +95,20 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
             try (Text text = Text.open(this)) {
                 Meter meter = new Meter(text, rows);
                 if (JsonRows.startsLikeJson(head)) {
-                    JsonRows json = new JsonRows(wanted, meter, new JsonIds(() -> hasProperId(required, head)));
-                    json.read(head, text);
-                    if (!choices.allowPartial) {
-                        json.requireWhole();
-                    }
+                    JsonIds ids = new JsonIds(() -> hasProperId(required, head));
+                    new JsonRows(wanted, meter, ids, meter.paging).read(head, text, this);
                 } else {
                     new CsvRows(wanted, meter, head).read(text);
+                }
+                if (!choices.allowPartial) {
+                    meter.paging.requireWhole(meter.taken + meter.filtered);
                 }
                 wanted.requireAll();
                 if (meter.taken == 0) {
                     throw meter.skipped.nothingLeft();
                 }
                 wanted.requireFiltersMet();
-                return new Contents(wanted.describeUsed(), wanted.others(), meter.skipped);
+                return new Contents(wanted.describeUsed(), wanted.others(), meter.skipped, meter.remarks);
             }
         } catch (UncheckedIOException e) {
             throw e.getCause();
@@ -111,7 +121,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
                 new WantedColumns(required, List.of(), new Choices(choices.columns, Map.of(), choices.ignored));
         JsonIds ids = new JsonIds(() -> false);
         try (Text text = Text.open(this)) {
-            new JsonRows(wanted, new Meter(text, _ -> {}), ids).read(head, text);
+            new JsonRows(wanted, new Meter(text, _ -> {}), ids, new Paging()).read(head, text, this);
             return ids.seenProper();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -30,7 +30,7 @@ final class Text extends Reader {
     private final Reader decoded;
     private final String encoding;
     private long rowChars;
-    private boolean endsLine;
+    private char last;
 
     private Text(Reader decoded, String encoding) {
         this.decoded = decoded;
@@ -66,9 +66,9 @@ final class Text extends Reader {
         }
     }
 
-    /** Whether what has been read ends with a line break. */
-    boolean endsLine() {
-        return endsLine;
+    /** Whether what has been read ends with a line break or a quote, as a cell that is cut short does not. */
+    boolean endsCell() {
+        return last == '\n' || last == '\r' || last == '"';
     }
 
     void endRow() {
@@ -84,7 +84,7 @@ final class Text extends Reader {
             int count = decoded.read(into, from, length);
             if (count > 0) {
                 rowChars += count;
-                endsLine = into[from + count - 1] == '\n' || into[from + count - 1] == '\r';
+                last = into[from + count - 1];
             }
             return count;
         } catch (CharacterCodingException e) {

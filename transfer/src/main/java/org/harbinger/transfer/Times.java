@@ -57,9 +57,9 @@ public final class Times {
 
     /** No tariff zone or gauge's offset is written so. */
     private static final Pattern SURELY_A_ZONE =
-            Pattern.compile("\\w+/[\\w/+-]+|[+-]\\d\\d:\\d\\d|(UTC|GMT) ?([+-][\\d: ]+)?");
+            Pattern.compile("\\w+/[\\w/+-]+|[+-]\\d\\d:\\d\\d|(?i:UTC|GMT) ?([+-][\\d: ]+)?");
 
-    private static final Pattern LIKELY_A_ZONE = Pattern.compile("(?!WEST$|WET$)[A-Z]{3,4}");
+    private static final Pattern LIKELY_A_ZONE = Pattern.compile("(?!WEST$|WET$)[A-Z]{3,4}|Z|[+-][01]\\d(00|30|45)");
 
     /**
      * What a file says of a row's zone, outside its time.

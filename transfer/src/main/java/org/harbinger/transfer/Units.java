@@ -3,6 +3,7 @@ package org.harbinger.transfer;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,20 +18,22 @@ public final class Units {
     private static final String NUMBER = "\\d++(?:\\.\\d++)?";
     private static final Pattern RULE = Pattern.compile("(?:(.*)=)?(-?" + NUMBER + ")([+-]" + NUMBER + ")?");
     private static final Pattern PER_CUBIC_METER = Pattern.compile("\\.?m[-−]3$");
-    private static final Map<String, String> SPELLINGS = Map.of(
-            "(metre|meter)s?|maod|masd|mald", "m",
-            "centi(metre|meter)s?", "cm",
-            "milli(metre|meter)s?", "mm",
-            "feet|foot", "ft",
-            "inch(es)?", "in",
-            "micrograms?(/|per)(cubicmeter|cubicmetre|m3)|ugm3", "ug/m3",
-            "percent|pct", "%",
-            "(°|deg(rees?)?)?(c|celsius)", "°c",
-            "(°|deg(rees?)?)?(f|fahrenheit)", "°f");
+    private static final Map<String, String> SPELLINGS = Map.ofEntries(
+            Map.entry("m[eè]t(re|er|ro)s?|m/?(a?od|asd|ald|am?sl|ahd|nap|nh?n|ngf|taw)", "m"),
+            Map.entry("deci(metre|meter)s?", "dm"),
+            Map.entry("mgm3", "mg/m3"),
+            Map.entry("[cz]enti(m[eè]tre|meter)s?", "cm"),
+            Map.entry("milli(metre|meter)s?", "mm"),
+            Map.entry("feet|foot", "ft"),
+            Map.entry("inch(es)?", "in"),
+            Map.entry("micrograms?(/|per)(cubicmeter|cubicmetre|m3)|ugm3|mcg/m3", "ug/m3"),
+            Map.entry("percent|pct", "%"),
+            Map.entry("(°|deg(rees?)?)?(c|celsius)", "°c"),
+            Map.entry("(°|deg(rees?)?)?(f|fahrenheit)", "°f"));
 
     /** Each unit's size in the first of its family, for the advice in a message. */
     private static final List<Map<String, Double>> FAMILIES = List.of(
-            Map.of("m", 1.0, "cm", 0.01, "mm", 0.001, "ft", 0.3048, "in", 0.0254),
+            Map.of("m", 1.0, "dm", 0.1, "cm", 0.01, "mm", 0.001, "ft", 0.3048, "in", 0.0254),
             Map.of("ug/m3", 1.0, "mg/m3", 1000.0, "ng/m3", 0.001));
 
     private static final Set<String> OTHERS = Set.of(
@@ -38,7 +41,14 @@ public final class Units {
     /** A word that makes another unit of the one beside it. */
     private static final Pattern COMPOUND = Pattern.compile("(?i)per|/.*|cubic|cu\\.?|square|sq\\.?|\\p{L}+[-−]\\d");
 
-    private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\s,;:_]++");
+    private static final Pattern FACTOR = Pattern.compile(
+            "(?i)\\b0[.,]0*1\\b|/\\s*+10++\\b|10\\^|\\b1e-?\\d|[x×*]\\s*+10++\\b|\\b10++\\s*+[x×*]|(ten|hundred|thousand)ths?");
+    private static final Pattern SPACED_PER_CUBIC_METER = Pattern.compile("\\s++m\\^?[-−]3\\b");
+    private static final Pattern RUN_TOGETHER =
+            Pattern.compile("(?<=level|stage|height|depth|value)(?=[cm]m\\b|ft\\b)");
+    private static final Pattern MAY_BE_A_WORD = Pattern.compile("(?i)in|c|f");
+    private static final Set<String> TEMPERATURES = Set.of("°c", "°f");
+    private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\s,;:_()\\[\\]]++");
 
     /** Decimal, so that 341 cm is exactly 3.41 m. */
     private record Conversion(String rule, BigDecimal factor, BigDecimal offset) {}
@@ -50,12 +60,14 @@ public final class Units {
         for (String rule : rules) {
             Matcher parts = RULE.matcher(rule.strip());
             Refusal.require(parts.matches(), "--convert", "must be like cm=0.01, F=0.5556-17.78 or 0.01");
-            conversions.put(
+            Refusal.require(new BigDecimal(parts.group(2)).signum() != 0, "--convert", "must not have a factor of 0");
+            Conversion earlier = conversions.put(
                     canonical(parts.group(1) == null ? "" : parts.group(1)),
                     new Conversion(
                             rule,
                             new BigDecimal(parts.group(2)),
                             parts.group(3) == null ? BigDecimal.ZERO : new BigDecimal(parts.group(3))));
+            Refusal.require(earlier == null || earlier.rule.equals(rule), "--convert", "has two rules for one unit");
         }
     }
 
@@ -78,21 +90,50 @@ public final class Units {
         return OTHERS.contains(unit) || FAMILIES.stream().anyMatch(family -> family.containsKey(unit));
     }
 
+    /** Whether a unit's spelling, among other words, is as likely to be one of them. */
+    static boolean mayBeAWord(String unit) {
+        return MAY_BE_A_WORD.matcher(unit).matches();
+    }
+
+    /** Whether two units are known to measure one quantity. */
+    static boolean areComparable(String one, String other) {
+        List<String> both = List.of(canonical(one), canonical(other));
+        return TEMPERATURES.containsAll(both)
+                || FAMILIES.stream().anyMatch(family -> family.keySet().containsAll(both));
+    }
+
     /** The unit in a text such as "cm above datum" or "level in ft". Empty if it has none that is known. */
     static String within(String text) {
         if (isUnit(text)) {
             return text;
         }
-        List<String> words = BETWEEN_WORDS.splitAsStream(text).toList();
+        String spaced = RUN_TOGETHER.matcher(text).replaceAll(" ");
+        List<String> words = BETWEEN_WORDS
+                .splitAsStream(SPACED_PER_CUBIC_METER.matcher(spaced).replaceAll("/m3"))
+                .filter(word -> !word.isEmpty())
+                .toList();
+        List<String> found = new ArrayList<>();
         for (int i = 0; i < words.size() && words.stream().noneMatch(COMPOUND.asMatchPredicate()); i++) {
             String ratio = i + 1 < words.size() ? words.get(i) + "/" + words.get(i + 1) : "";
+            boolean quantity =
+                    !found.isEmpty() && Character.isDigit(words.get(i - 1).charAt(0));
             if (isUnit(ratio)) {
-                return ratio;
-            } else if (isUnit(words.get(i)) && (ratio.isEmpty() || !words.get(i).equalsIgnoreCase("in"))) {
-                return words.get(i);
+                found.add(ratio);
+            } else if (isUnit(words.get(i))
+                    && !quantity
+                    && (ratio.isEmpty() || !words.get(i).equalsIgnoreCase("in"))) {
+                found.add(words.get(i));
             }
         }
-        return "";
+        if (found.isEmpty()) {
+            return "";
+        }
+        // With a factor, or another unit of the same quantity, only the whole text says what is meant.
+        String unit = found.getFirst();
+        boolean rival = found.stream()
+                .anyMatch(
+                        other -> areComparable(unit, other) && !canonical(unit).equals(canonical(other)));
+        return rival || FACTOR.matcher(text).find() ? text : unit;
     }
 
     /** The unit that a text states: all of it if a rule names that, or else the one {@link #within} it. */

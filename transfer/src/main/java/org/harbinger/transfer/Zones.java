@@ -22,7 +22,7 @@ final class Zones {
             + " EET 2 EEST 3 MSK 3 SAST 2 JST 9 KST 9 HKT 8 SGT 8 AWST 8 ACST 9.5 ACDT 10.5 AEST 10 AEDT 11 NZST 12"
             + " NZDT 13 HST -10 AKST -9 AKDT -8 PST -8 PDT -7 MST -7 MDT -6 CDT -5 EST -5 EDT -4 ADT -3";
 
-    private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}\\.\\d+|\\d{1,2}");
+    private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}\\.(0|25|5|75)0*|\\d{1,2}");
 
     private final Map<String, ZoneOffset> byLetters = new HashMap<>();
 

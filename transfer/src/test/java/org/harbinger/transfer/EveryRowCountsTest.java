@@ -48,6 +48,17 @@ class EveryRowCountsTest {
         {'id':'a','lat':1,'lon':2,'sensors':[{'id':'x','lat':1,'lon':2}]}~{'id':'b','lat':1,'lon':2} | a b | 0 | 2 created
         {'data':[{'id':'a','lat':1,'lon':2}]}~{'error':'too many requests'} | a | 1 | no list of records
         {'stations':[{'id':2,'lat':1,'lon':2},{'id':3,'station_id':'2','lat':1,'lon':3}]} | 2 | 1 | id is missing
+        id,name,lat,lon,n~a,A,48.851,2.351,9~b,48.862,2.362,15,~    | a   | 1 | in the next column
+        id,name,lat,lon,n~a,A, 14,48.851,2.351,~b,B, 9,48.862,2.362,~c,C,48.873,2.373,,~ | c | 2 | in the next column
+        id,lat,lon,height~a,48.851,2.351,35.125~b,48,2.362,36.125~  | a b | 0 | 2 created
+        id,lat,lon~a,1,2~//b,1,2~-- c,1,2~;d,1,2~% e,1,2~           | a   | 4 | commented out
+        id,lat,lon~a,1,2~\u00a0#b,1,2~                              | a   | 0 | Skipped 1 lines
+        id,lat,lon~a,1,2~NULL,1,3~N/A,1,4~                          | a   | 2 | a missing value
+        x 48.851 2.351~y,Point (2 1)~id,lat,lon~a,1,2~              | a   | 2 | above the header
+        Period,2026-12-01,2026-12-31~id,lat,lon~a,1,2~              | a   | 0 | Skipped 1 lines above
+        `# docks~{'id':'a','lat':1,'lon':2}~ // x~#{'id':'b'}~`     | a   | 0 | Skipped 3 comments
+        {'id':'a','lat':1,'lon':2}~\uFEFF{'id':'b','lat':1,'lon':2} | a b | 0 | 2 created
+        {'data':[{'id':'a','lat':1,'lon':2}],'old':[{'id':'b','lat':1,'lon':2}]} | a | 0 | Skipped 1 records
         """)
     void aFileGivesTheseSensors(String file, String ids, int refused, String said) throws IOException {
         ImportReport report = load(file);
@@ -64,8 +75,45 @@ class EveryRowCountsTest {
         assertThat(load("id,lat,lon,capacity~" + rows + "z,1,2,3").summary()).contains("30 created", "cut short");
     }
 
+    @Test
+    void aShortTextAtTheEndOfManyRowsIsWhole() throws IOException {
+        String rows = IntStream.range(10, 40)
+                .mapToObj(n -> "s" + n + ",1,2,Station " + n + "~")
+                .collect(Collectors.joining());
+        assertThat(load("id,lat,lon,name~" + rows + "z,1,2,Quay").summary()).contains("31 created");
+        assertThat(load("id,lat,lon,name~y,1,2,Qu\0\0").summary()).contains("cut short");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lon,name~a,1,2,Quay", "lon,capacity~a,1,2,35", "lon,town~a,1,2,Bonn", "lon~a,1,2.0012"})
+    void aFileThatBreaksOffInItsLastCellChangesNoSensor(String rest) throws IOException {
+        String file = "id,lat," + rest;
+        load(file);
+        Sensor whole = desk.sensor("a");
+        for (int length = file.lastIndexOf(',') + 1; length < file.length(); length++) {
+            load(file.substring(0, length));
+            assertThat(desk.sensor("a")).as(file.substring(0, length)).isEqualTo(whole);
+        }
+        assertThat(load(file.substring(0, file.length() - 1) + "~").summary()).contains("1 updated");
+    }
+
+    @Test
+    void theHeaderMayFollowManyComments() throws IOException {
+        assertThat(load("# a site~".repeat(300) + "id,lat,lon~a,1,2").accepted())
+                .isOne();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        id,name,lat,lon~a,'Market,1,2~b,Quay',1,3~      | a quote runs on
+        id,lat,lon,town~a,1,2,'~b,1,3,'~                | a quote runs on
+        `id,lat,lon~ # see,'this~b,1,3~ # that'~c,1,4~` | a quote runs on
+        id,lat,lon~a,1,2~Nr,Länge,Breite~b,2,1~         | line 3 is another header
+        id,lat,lon (W)~a,51,0.1~b,51,-0.1~              | both signs
+        {~'id':'a','lat':1,'lon':2,'sensors':[{'id':'x','lat':1,'lon':2}]}~{'sensors':[]} | series of records
+        {'id':'z','sensors':[{'id':'x','lat':1,'lon':2}]}~{'id':'a','lat':1,'lon':2}      | series of records
+        `# Page 1 of 3~id,lat,lon~a,1,2`                | 1 of 3 pages
+        Showing 1 of 1,250~id,lat,lon~a,1,2             | 1 of 1250 records
         id,lat,lon~                                     | no rows
         id,lat,lon~#7,1,2                               | in quotes
         {'features':[]}                                 | no rows
@@ -92,6 +140,17 @@ class EveryRowCountsTest {
         id,lat (+N/-S),lon (+W/-E)~a,-37.5,122.5             | -37.5 | -122.5
         id,lat (WGS 84),lon (°W)~a,37.5,122.5 E              | 37.5  | 122.5
         id,lat,lat_dir,lon,E/W~a,37.5,S,122.5,west           | -37.5 | -122.5
+        id,lat (surveyed),lon (surveyed)~a,37.5,122.5        | 37.5  | 122.5
+        id,lat (U.S. Census),lon (o)~a,37.5,122.5            | 37.5  | 122.5
+        id,lat (S),lon (W)~a,-37.5,-122.5                    | -37.5 | -122.5
+        id,lat (ZB),lon (W) (e.g. 1.5)~a,37.5,122.5          | -37.5 | -122.5
+        id,lat (south - decimal),lon (east negative)~a,37.5,122.5 | -37.5 | -122.5
+        id,lat,lon (positive east negative west)~a,37.5,122.5 | 37.5 | 122.5
+        id,lat,,lon,~a,37.5,S,122.5,W                        | -37.5 | -122.5
+        id,lat,lon,hemisphere,lon_sign~a,37.5,122.5,S,W      | -37.5 | -122.5
+        id,lat,lon,ns,direction~a,37.5,122.5,city,W          | 37.5  | 122.5
+        id,lat,lon,lon_dir~a,37.5,-122.5,W                   | 37.5  | -122.5
+        id,lat,lon~,°S,degrees_west~a,37.5,122.5             | -37.5 | -122.5
         """)
     void aHemisphereCountsWhereverItIsStated(String file, double lat, double lon) throws IOException {
         load(file);
@@ -99,8 +158,8 @@ class EveryRowCountsTest {
     }
 
     @Test
-    void aSignBesideAHemisphereIsRefused() throws IOException {
-        assertThat(load("id,lat,lon (W)~a,45,-122").summary()).contains("1 refused: lon is negative");
+    void aSignThatContradictsItsHemisphereIsRefused() throws IOException {
+        assertThat(load("id,lat,lon,lon_dir~a,45,-122,E").summary()).contains("1 refused: lon is negative");
     }
 
     @Test
@@ -111,6 +170,10 @@ class EveryRowCountsTest {
         assertThat(desk.registry.sensors.values()).map(Sensor::name).containsExactly("Quay");
         load("{'features':[" + feature.formatted(5, "'id':null") + "]}");
         assertThat(desk.registry.sensors).containsOnlyKeys("1", "5");
+        assertThat(load("{'features':[" + feature.formatted(1, "'station_id':null,'name':'Planned'") + "]}")
+                        .refused())
+                .isOne();
+        assertThat(desk.sensor("1").name()).isEqualTo("Quay");
     }
 
     @Test
@@ -119,6 +182,10 @@ class EveryRowCountsTest {
         assertThat(desk.sensor("a").name()).isEqualTo("1.10");
         assertThat(desk.sensor("a").attributes())
                 .isEqualTo(Map.of("fee", "2.50", "serial", "12345678901234567.5", "gains", "0.00000005"));
+        load("{'id':'b','lat':1,'lon':2,'k':[{'gain':0.00000005}]}");
+        assertThat(desk.sensor("b").attributes()).containsValue("{\"gain\":0.00000005}");
+        load("id,lat,lon,attributes~c,1,2,'{''k'':0.0005}'");
+        assertThat(desk.sensor("c").attributes()).containsValue("0.0005");
     }
 
     @ParameterizedTest
@@ -129,7 +196,16 @@ class EveryRowCountsTest {
                 "{'features':[%s],'numberMatched':70}",
                 "{'features':[%s],'links':[{'rel':'next','href':'?page=2'}]}",
                 "{'count':1,'next':'?page=2','data':[%s]}",
-                "{'meta':{'pagination':{'total':70}},'data':[%s]}"
+                "{'meta':{'pagination':{'total':70}},'data':[%s]}",
+                "{'page':1,'total_pages':3,'data':[%s]}",
+                "{'meta':{'found':'>1000'},'data':[%s]}",
+                "{'metadata':{'resultset':{'count':9}},'data':[%s]}",
+                "{'previous':'?page=2','next':null,'data':[%s]}",
+                "{'offset':100,'limit':100,'data':[%s]}",
+                "{'total':1,'has_more':true,'data':[%s]}",
+                "{'total':{'value':9},'data':[%s]}",
+                "{'last':false,'data':[%s]}",
+                "{'_links':{'next':{'href':'x'}},'data':[%s]}"
             })
     void onePageOfManyLoadsOnlyOnRequest(String file) throws IOException {
         assertThatThrownBy(() -> load(file.formatted(ROW))).hasMessageContaining("--allow-partial");
@@ -142,6 +218,8 @@ class EveryRowCountsTest {
     @ValueSource(
             strings = {
                 "{'properties':{'exceededTransferLimit':false},'next':null,'features':[%s]}",
+                "{'_links':{'next':{'href':null}},'nextPage':-1,'has_more':'False','offset':250,'data':[%s]}",
+                "{'page':1,'pages':2,'data':[%s]}~{'page':2,'pages':2,'data':[{'id':'b','lat':1,'lon':2}]}",
                 "{'features':[%s],'numberMatched':1,'links':[{'rel':'next'}]}",
                 "{'total':2,'next':'?page=2','data':[%s]}~{'total':2,'data':[{'id':'b','lat':1,'lon':2}]}"
             })
@@ -158,6 +236,16 @@ class EveryRowCountsTest {
         assertThat(desk.registry.sensors).isEqualTo(first);
         assertThat(load(feed("Market", 0.003)).summary()).contains("3 updated");
         assertThat(load(feed("Harbour", 0.003)).summary()).contains("3 updated");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        id,lat,lon,capacity~1,1,2,20~2,2,2,20~ | id,lat,lon,capacity~1,1.003,2,9~2,2.003,2,9~
+        id,lat,lon,name~1,1,2,A~2,2,2,B~       | id,lat,lon,name~1,1.003,2,X~7,3,2,Y~8,4,2,Z~
+        """)
+    void norDoesOneWithoutNamesOrWithOneIdInCommon(String first, String second) throws IOException {
+        load(first);
+        assertThatThrownBy(() -> load(second)).hasMessageContaining("--id-prefix");
     }
 
     private static String feed(String name, double northing) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A history is learnt as it is meant, or refused with advice that works. In the tables, ~ ends a line and T is a time. */
 class HistoryMeaningTest {
@@ -64,6 +65,16 @@ class HistoryMeaningTest {
         id,time,value,offset~air,2026-07-01 08:00,7,0          | may or may not | zone UTC          | air,T,7
         id,time,value,zone~air,2026-07-01 09:00,7,WEST         | may or may not | zone Europe/Lisbon | air,T,7
         id,date,value~air,2026-07-01,7                         | --zone      | zone -08:00          | air,T,7
+        id,time,value (0.01 m)~river,T,341                     | in 0.01 m   | convert 0.01 m=0.01  | river,T,3.41
+        id,time,value (m x 100)~river,T,341                    | m x 100     | convert m x 100=0.01 | river,T,3.41
+        id,time,value,unité~river,T,341,cm                     | in cm       | convert cm=0.01      | river,T,3.41
+        id,time,value,parameter~river,T,341,Water level (cm)   | in cm       | convert cm=0.01      | river,T,3.41
+        id,time,value~,,Avg~,,dm~river,T,34                    | in dm       | convert dm=0.1       | river,T,3.4
+        id,time,value (cm)~,,m~river,T,341                     | cm m        | convert cm m=0.01    | river,T,3.41
+        `# All values in cm.~id,time,value~river,T,341`        | --convert 0.01 | convert 0.01      | river,T,3.41
+        Units,cm~id,time,value~river,T,341                     | line 1      | convert 0.01         | river,T,3.41
+        {"data":[{"id":"river","time":"T","value":341}],"units":{"value":"cm"}} | in cm | convert cm=0.01 | river,T,3.41
+        id,time (CST),value~air,2026-07-01 02:00,8             | America/Chicago | zone America/Chicago | air,T,8
         """)
     void aRefusalChangesNothingAndItsAdviceWorks(String file, String cause, String option, String meant)
             throws IOException {
@@ -92,6 +103,13 @@ class HistoryMeaningTest {
         id,zone,time,tz,value~air,3,2026-07-01 08:00,UTC,1                          | air,T,1
         id,zone,time,value~air,Asia/Tokyo,2026-07-01 17:00,1                        | air,T,1
         {"id":"air","time":"T","value":8,"data":[1,2]}                              | air,T,8
+        `# Zero at 350 cm, dates as YYYY-MM~id,time,value (15-min mean)~river,T,2`   | river,T,2
+        id,time,value (mNAP),business_unit~river,T,2,C                              | river,T,2
+        id,time,value (PM2.5 ug m-3)~air,T,8                                        | air,T,8
+        {"data":[{"id":"river","time":"2026-07-01 08:00","value":2}],"timezone":"UTC","unit":"m"} | river,T,2
+        id,time (UTC),timezone,value~air,2026-07-01 08:00,America/New_York,1        | air,T,1
+        id,time,utc_offset_hours,value~air,2026-07-01 03:00,-5,1                    | air,T,1
+        id,time,value~,UTC,m~river,2026-07-01 08:00,2                               | river,T,2
         id,Date,Time,value~air,2026-07-01,10:00,7                                   | air,T,7
         id,date,timestamp,value~air,2026-07-01,T,7                                  | air,T,7
         """)
@@ -107,6 +125,8 @@ class HistoryMeaningTest {
         id,time,value~river,T,341                   | convert mm=0.001   | [no unit]
         id,time,value,zone~air,2026-07-01 08:00,7,3 | zone Europe/London | --ignore-column 'zone'
         id,time,value,zone~air,2026-07-01 08:00,7,Z | zone Europe/Paris  | --ignore-column 'zone'
+        id,time,value,unit~river,T,341,cm~river,2026-07-01T09:00Z,34, | convert cm=0.01 | has no unit
+        id,time,value,tz~air,2026-07-01 08:00,7,5.30 | zone UTC          | is unknown
         id,time,value                               | zone UTC           | no rows
         """)
     void anOptionThatTheFileDoesNotBearOutStopsTheImport(String file, String option, String cause) {
@@ -116,6 +136,30 @@ class HistoryMeaningTest {
                 .isInstanceOf(BadFile.class)
                 .hasMessageContaining(cause);
         assertThat(desk.registry.models).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cm", "cm_level", "levelcm"})
+    void aUnitCountsAnywhereInTheValuesName(String name) {
+        Desk desk = desk();
+        give(desk, "value=" + name);
+        assertThatThrownBy(() -> desk.loadHistory(text("id,time," + name + "~river,T,341")))
+                .hasMessageContaining("--convert cm=0.01");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"utc_time, 08:00", "Date Time GMT-05:00, 03:00", "time_west, 10:00"})
+    void soDoesAZoneInTheTimes(String name, String time) throws IOException {
+        Desk desk = desk();
+        give(desk, "zone Europe/Paris");
+        desk.columns.put(Column.TIME, name);
+        assertLearns(desk, "id," + name + ",value~air,2026-07-01 " + time + ",8", "air,T,8");
+    }
+
+    @Test
+    void aConversionMustSayOneThingThatKeepsTheValues() {
+        assertThatThrownBy(() -> new Units(List.of("cm=0.01", "centimetres=1"))).hasMessageContaining("two rules");
+        assertThatThrownBy(() -> new Units(List.of("cm=0"))).hasMessageContaining("factor of 0");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.harbinger.wire;
 
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Base64;
@@ -129,7 +130,7 @@ public final class Fields {
         return new Fields(required(name));
     }
 
-    /** An object of texts. A number or flag is taken as it is spelt, and null as empty. */
+    /** An object of texts. A number or flag is taken as text, without an exponent, and null as empty. */
     public @Nullable Map<String, String> optionalTexts(String name) {
         if (!has(name)) {
             return null;
@@ -137,9 +138,16 @@ public final class Fields {
         Map<String, String> texts = new HashMap<>();
         object(name).object.forEachEntry((key, value) -> {
             Refusal.require(!value.isContainer(), name, "must not hold a list or an object");
-            texts.put(key, value.isNull() ? "" : value.asString());
+            texts.put(key, value.isNull() ? "" : spell(value));
         });
         return texts;
+    }
+
+    private static String spell(JsonNode value) {
+        String text = value.asString();
+        return value.isDouble() && text.contains("E")
+                ? new BigDecimal(text).stripTrailingZeros().toPlainString()
+                : text;
     }
 
     public List<String> texts(String name) {
