@@ -70,8 +70,10 @@ final class ExportCommand implements Callable<Integer> {
     }
 
     private long writeTo(OutputStream bytes) throws IOException {
-        try (Writer out = new BufferedWriter(new OutputStreamWriter(
-                        name().endsWith(GZIP) ? new GZIPOutputStream(bytes) : bytes, StandardCharsets.UTF_8));
+        Writer exact = new OutputStreamWriter(
+                name().endsWith(GZIP) ? new GZIPOutputStream(bytes) : bytes, StandardCharsets.UTF_8);
+        boolean shown = Terminal.mayBeOne(file == null ? Path.of("/dev/stdout") : file);
+        try (Writer out = new BufferedWriter(shown ? Terminal.guarded(exact) : exact);
                 ProgressBar bar = new ProgressBar()) {
             Progress progress = file == null ? (_, _, _) -> {} : bar;
             return cluster.asOperator(operator -> {

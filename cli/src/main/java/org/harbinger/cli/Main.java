@@ -1,6 +1,7 @@
 package org.harbinger.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -67,6 +68,7 @@ public final class Main {
     /** Runs the command, with {@code added} subcommands before its own, and ends the process. */
     public static void run(List<Class<?>> added, String[] args) {
         System.setProperty("io.netty.leakDetection.level", "disabled"); // It takes stack traces all day.
+        Terminal.guardStandardStreams();
         if (Stream.of(args).anyMatch(argument -> argument.contains("\uFFFD"))) {
             // Java has already lost the letters, so two ids could become one.
             System.err.println("harbinger: an argument is not text in this locale's encoding, "
@@ -79,7 +81,9 @@ public final class Main {
                         && type != CommandLine.HelpCommand.class
                         && type.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
-        System.exit(tree(named.isEmpty() ? withOwn(added) : named).execute(args));
+        System.exit(tree(named.isEmpty() ? withOwn(added) : named)
+                .setOut(new PrintWriter(Terminal.RAW_OUT, true, Terminal.RAW_OUT.charset()))
+                .execute(args));
     }
 
     /** The whole command tree, with its error handling. */

@@ -28,11 +28,11 @@ final class ProgressBar implements Progress, AutoCloseable {
             int filled = Math.clamp(done * WIDTH / total, 0, WIDTH);
             line += String.format(Locale.ROOT, " of %,d [%s%s]", total, "#".repeat(filled), ".".repeat(WIDTH - filled));
         }
-        System.err.print(terminal ? ERASE_LINE + line : line + "\n");
+        Terminal.RAW_ERR.print(terminal ? ERASE_LINE + line : line + "\n");
     }
 
     @Override
     public void close() {
-        System.err.print(terminal ? ERASE_LINE : "");
+        Terminal.RAW_ERR.print(terminal ? ERASE_LINE : "");
     }
 }

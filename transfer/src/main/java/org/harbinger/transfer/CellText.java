@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 final class CellText {
     private static final String FORMULA = "[=+\\-@＝＋－＠]";
     private static final String SPACE = "[\\s\\p{Z}\\p{Cc}]";
-    private static final String COMMENT = "//|/\\*|;|%\\s";
+    private static final String COMMENT = "//|/\\*|;|[%#]\\s";
     private static final String ALTERED_NUMBER = "(?!(?:0|[1-9]\\d{0,10})\\z)[\\d.][\\d.,:/%eE+\\- ]*+\\z";
     private static final Pattern RISKY = Pattern.compile(
             "'*+(?:" + FORMULA + "|" + COMMENT + "|" + SPACE + "|" + ALTERED_NUMBER + "|.*" + SPACE + "\\z)",

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ final class CsvRows {
     private static final Pattern WKT = Pattern.compile("\\(\\s*-?\\d");
     private static final Pattern BRACKETS = Pattern.compile("[\\[\\]()]");
     private static final Pattern INDENTED_COMMENT = Pattern.compile("[\\s\\h\\uFEFF]++#");
-    private static final Pattern OTHER_COMMENT = Pattern.compile("\\s*+(//|/\\*|;|%\\s|--\\s*+\\p{Alnum})");
+    private static final Pattern OTHER_COMMENT = Pattern.compile("\\s*+(//|/\\*|;|[%#]\\s|--\\s*+\\p{Alnum})");
     private static final Pattern PLACE =
             Pattern.compile("(?i)point\\s*+\\(\\s*+-?\\d|\\d\\.\\d{3,}+\\D{1,5}\\d++\\.\\d{3}");
     private static final Pattern DATE = Pattern.compile("[\\s\"]*+\\d{1,4}[-/.]\\d{1,2}[-/.]\\d.*");
@@ -76,11 +77,18 @@ final class CsvRows {
     private void sort(long line, CsvRecord record) {
         List<String> fields = record.getFields();
         requireNoRowsInside(line, record);
-        CsvHeader marked = record.isComment() && first.commented() && line > first.line()
+        CsvHeader marked = record.isComment() && (first.commented() || !underHeader) && line > first.line()
                 ? CsvHeader.of(record, first.separator(), wanted)
                 : null;
-        if (marked != null && marked.isWhole(wanted)) {
+        boolean likeHeader = marked != null && marked.isWhole(wanted);
+        if (marked != null && likeHeader && first.commented()) {
             useAnother(marked.names(), line);
+        } else if (marked != null
+                && likeHeader
+                && marked.names().size() == names.size()
+                && !hasSameOrder(marked.names())) {
+            throw new BadFile(
+                    line, "the comment may be the header of the rows below; take off its # if so, or else take it out");
         } else if (isComment(record)) {
             rows.skip(Skipped.Why.COMMENT, line);
             rows.remark(line, joined(fields));
@@ -100,6 +108,12 @@ final class CsvRows {
                 handOver(1, false);
             }
         }
+    }
+
+    private boolean hasSameOrder(List<String> header) {
+        return IntStream.range(0, names.size())
+                .allMatch(
+                        i -> wanted.namedBy(header.subList(i, i + 1)).equals(wanted.namedBy(names.subList(i, i + 1))));
     }
 
     /** Two stray quotes make one cell of all the rows between them. */

@@ -37,7 +37,7 @@ class EveryRowCountsTest {
         id,lat,lon,name~a,1,2,A~id,lat,lon~b,1,2~c,1~              | a b | 1 | fewer cells
         `#id,lat,lon~a,1,2~#id,lon,lat~b,2,1`                      | a b | 0 | 2 created
         `#,id,lat,lon~1,a,1,2~# done`                              | a   | 0 | Skipped 1 lines that start with #
-        `# id,lon,lat~id,lat,lon~a,1,2~  #b,1,2~#id,lon,lat~c,1,2` | a c | 0 | Skipped 3 lines that start with #
+        `# id,lon,lat~id,lat,lon~a,1,2~  #b,1,2~#id,lat,lon~c,1,2` | a c | 0 | Skipped 3 lines that start with #
         `id,lat,lon~'#7',1,2~'# gone, for now',,`                  | #7  | 0 | the first on line 3
         Docks, as of January 5, 2026~id,lat,lon~a,1,2              | a   | 0 | Skipped 1 lines above the header
         x;48,85;2,35~id,lat,lon~a,1,2                              | a   | 1 | above the header on line 2
@@ -109,6 +109,7 @@ class EveryRowCountsTest {
         id,lat,lon,town~a,1,2,'~b,1,3,'~                | a quote runs on
         `id,lat,lon~ # see,'this~b,1,3~ # that'~c,1,4~` | a quote runs on
         id,lat,lon~a,1,2~Nr,Länge,Breite~b,2,1~         | line 3 is another header
+        `id,lat,lon~a,1,2~#id,lon,lat~c,2,1`            | may be the header
         id,lat,lon (W)~a,51,0.1~b,51,-0.1~              | both signs
         {~'id':'a','lat':1,'lon':2,'sensors':[{'id':'x','lat':1,'lon':2}]}~{'sensors':[]} | series of records
         {'id':'z','sensors':[{'id':'x','lat':1,'lon':2}]}~{'id':'a','lat':1,'lon':2}      | series of records
