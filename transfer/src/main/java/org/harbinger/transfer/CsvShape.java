@@ -94,7 +94,7 @@ final class CsvShape {
             return false;
         }
         int left = Math.min(lat.getFirst(), lon.getFirst());
-        return holdsPair(row, left, left - 1, left + 1) | holdsPair(row, left + 1, left + 2, left);
+        return holdsPair(row, left, left - 1, left + 1) || holdsPair(row, left + 1, left + 2, left);
     }
 
     private boolean holdsPair(List<String> row, int inside, int beside, int vacated) {
