@@ -54,7 +54,7 @@ final class Namesakes {
     private static boolean seemsOther(SensorDraft row, Sensor sensor) {
         String name = Objects.requireNonNullElse(row.name(), "");
         int capacity = Objects.requireNonNullElse(row.capacity(), 0);
-        boolean renamed = name.isEmpty() || sensor.name().isEmpty()
+        boolean renamed = (name.isEmpty() || sensor.name().isEmpty())
                 ? capacity > 0 && sensor.capacity() > 0 && capacity != sensor.capacity()
                 : !name.equalsIgnoreCase(sensor.name());
         boolean moved = row.metersFrom(sensor) > SAME_PLACE_METERS;
