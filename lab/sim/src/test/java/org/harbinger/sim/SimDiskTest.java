@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.harbinger.runtime.AppendFile;
 import org.harbinger.runtime.Disk;
 import org.harbinger.runtime.Role;
@@ -34,6 +35,18 @@ class SimDiskTest {
                 .allSatisfy(bytes -> assertThat(bytes).startsWith(SYNCED))
                 .anyMatch(bytes -> bytes.length == SYNCED.length)
                 .anyMatch(bytes -> bytes.length > SYNCED.length && bytes[SYNCED.length] != UNSYNCED[0]);
+    }
+
+    @Test
+    void aSyncOnAHungDiskEndsOnlyOnceTheDiskGoesOn() throws IOException {
+        AppendFile file = syncedFile("log");
+        machine.disk().setHung(true);
+        CompletableFuture<Void> sync = file.sync();
+        assertThat(simulation.runUntil(sync::isDone, Duration.ofHours(1))).isFalse();
+
+        machine.disk().setHung(false);
+
+        assertThat(simulation.runUntil(sync::isDone, Duration.ofSeconds(1))).isTrue();
     }
 
     @Test

@@ -113,6 +113,16 @@ class SimNetworkTest {
         assertThat(pair.send(0, 0).echoed).containsExactly((byte) 0, (byte) 1);
     }
 
+    @Test
+    void aThinLinkQueuesTenSecondsOfFramesAndLosesTheRest() {
+        pair.simulation.network().thin(pair.a, 2);
+
+        assertThat(pair.send(0, 100).heard).hasSize(1);
+
+        pair.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(pair.heard).hasSize(21);
+    }
+
     private static Pair rough(long seed) {
         Pair pair = new Pair(seed);
         pair.simulation.network().setConditions(ROUGH);
