@@ -2,9 +2,11 @@ package org.harbinger.index.probe;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.harbinger.api.Reading;
 import org.harbinger.cluster.Group;
 import org.harbinger.core.search.Vouch;
+import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
@@ -29,6 +31,9 @@ final class LeaderTerm {
             return tickMillis + (nowNanos - nanos) / 1_000_000;
         }
     }
+
+    /** The most that a change of leader adds to a sensor's wait, beyond the time without one. */
+    private static final long MOST_UNSAVED_MILLIS = 10_000;
 
     private final long id;
     private final Group group;
@@ -77,6 +82,14 @@ final class LeaderTerm {
     long tickMillis() {
         Start from = start;
         return from == null ? 0 : from.tickMillisAt(clock.monotonicNanos());
+    }
+
+    /** Whether to commit a tick for its own sake. While every sensor waits for its budget, nothing else carries one. */
+    boolean isTickDue(ShardTime time, SensorTable table) {
+        long savedMillis = time.getTickMs();
+        return tickMillis() - savedMillis >= MOST_UNSAVED_MILLIS
+                && IntStream.range(0, table.slots())
+                        .anyMatch(slot -> table.isLive(slot) && table.fullAtMillis(slot) > savedMillis);
     }
 
     /** Shard time now, or null unless this term is open. Any thread. */
