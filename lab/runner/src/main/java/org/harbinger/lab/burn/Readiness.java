@@ -18,10 +18,11 @@ final class Readiness {
      */
     private static final double LEAST_CONTACTS_A_SENSOR_HOUR = 15;
 
-    /** How long a forced recovery or a restore rests sensors, by counting their budgets as spent. */
-    private static final double REST_MILLIS = 260_000;
+    /** What a recovery or a restore costs a sensor: 260 s before its first read, and 520 s more before its second. */
+    private static final double REST_MILLIS = 780_000;
 
-    private static final long LONGEST_WAIT_MILLIS = Workload.DURATION_MILLIS;
+    /** The 650 s that a ledger can hold up a read after a cancel, and one interval of slack. */
+    private static final long LONGEST_WAIT_MILLIS = 780_000;
 
     private static final int MOST_EXAMPLES = 2;
 
