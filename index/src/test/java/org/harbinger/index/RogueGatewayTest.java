@@ -23,7 +23,7 @@ import org.harbinger.runtime.Role;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** North and south each have a sensor in one shard, and one of them does not keep to the protocol. */
+/** North and south each have a sensor in one shard, and one of them does not keep to the protocol, or to all of it. */
 class RogueGatewayTest {
     private final TestCluster cluster = new TestCluster(5, 3);
     private final ArmedDocks docks = new ArmedDocks(cluster.sim);
@@ -89,6 +89,24 @@ class RogueGatewayTest {
         assertThat(requests.stream().flatMap(request -> request.getSavedList().stream()))
                 .allMatch(saved -> saved.getSensor().isEmpty());
         assertThat(cluster.demand(northern).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    /** A lost ledger counts as armed, and such a gateway could never carry the cancel. */
+    @Test
+    void shouldGiveTheWholeBudgetBackAfterARestoreBehindAGatewayThatCannotArm() {
+        Sensor plain = Sensor.of("p", TestCluster.KIND, "south", 52, 0);
+        cluster.await(cluster.registry().put(plain));
+        restartAltering("south", report -> report.setCanArm(false));
+        cluster.runSeconds(15); // Until the leader hears of that boot, the gateway may have armed the sensor.
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.await(cluster.admin().markRestore(false));
+        for (int step = 0; step < 120; step++) {
+            cluster.demand(plain);
+            cluster.runSeconds(30);
+        }
+
+        assertThat(cluster.transmissions.get("p")).hasSizeBetween(20, 30);
     }
 
     private static Outcome.Builder broken(Sensor sensor) {
