@@ -1,12 +1,27 @@
-# An arm outlives its gateway's address, port or key
+# An arm outlived its gateway's address, port or key
 
-**Open.** A CoAP device files an arm under the gateway's address and port, and a token that is made from the gateway's key. If a gateway keeps its id but restarts with another of these, its cancel is confirmed
-while the old arm lives. That arm ends with its next report, which takes one transmission if it is rejected and five if nobody hears it. In an hour that also has all 30 reads, that is over the budget.
-The address and port have always mattered. The key does since [the token is keyed](bug-coap-token-guessable.md).
+**How it showed.** A CoAP device files an arm under the gateway's address and port, and a token that is made from the gateway's key and the device's URL. When a gateway kept its id but restarted with another
+of these, its cancel was confirmed while the old arm lived. The reads got all 30 back, and that arm could still make one report and four repeats.
 
-**Why it is not fixed.** A device confirms a cancel whether or not it knew the token, and the gateway stores nothing. The index could [abandon](bug-old-gateway-arm-budget.md) every arm at each such change, but that takes 5 reads
-an hour from each sensor for good, and after three changes none could be armed. A key in a file of its own would mend the third case, but a gateway would then need a folder to write in.
+**Cause.** A device confirms a cancel whether or not it knew the token, and the gateway stores nothing.
 
-**Until then.** Switch `reports` off, and let each sensor be read, before the change. Or give the new gateway a new id, which is safe.
+**Fix.** The servers remember for it. Each outcome of an arm or a cancel carries `endpoint`, a keyed hash of the source address, port, sensor and URL, and the arm's [origin](bug-old-gateway-arm-budget.md) keeps it.
+An outcome under another endpoint abandons the arm. Entries and gateways without the field act as before.
 
-**Test.** `ObserveTest.aCancelIsNotCalledConfirmedWhileAnArmUnderAFormerKeyLivesOn` is expected to fail.
+| Option | Why not |
+|---|---|
+| Abandon every arm at each restart of its gateway | An ordinary restart would cost 5 reads an hour for good |
+| A key in a file of its own | It mends one case of four, and the gateway would need a folder |
+| `c.pmax`, so that a lost arm speaks and ends within a known time | It rests on a device's honouring it, and no arm made before has it |
+| One endpoint in the gateway's status | It misses a URL, and the address differs from device to device |
+
+**What it cannot see.** A change in an address translator between the two; and a change after an arm whose endpoint never reached the log, as one from an earlier release, a lost ledger, or a first arm whose
+outcome died with the gateway. Those arms are covered from their next read on.
+
+**Test.** `GatewayEndpointTest` gives 30 reads beside a live arm without the fix, and at most 25 with it. `ObserveTest` holds what the endpoint changes with; no test changes the source address.
+Its expected failure asked the gateway alone to withhold the confirmation, which it cannot know to do. These two replace it, and hold the budget that it was about.
+
+**Checked.** No independent check has tried to break it yet.
+
+**Cost.** Each such change takes 5 reads an hour for good from every sensor that was armed, also where the URL is a new device's, and after three it is not armed again. Switching `reports` off
+and letting it be read first avoids that. An armed sensor takes about 40 bytes more.

@@ -79,6 +79,8 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     /** Those that a device has said are over. One that is in neither may be left from before a restart. */
     private final Set<Key> ended = ConcurrentHashMap.newKeySet();
 
+    private final Map<String, Long> endpoints = new ConcurrentHashMap<>();
+
     CoapLink(int port, Tokens tokens, Clock clock, Reports reports) throws IOException {
         this.socket = new CoapSocket(port);
         this.clock = clock;
@@ -98,6 +100,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     Armed arm(String sensor, URI device, long seq, Arm arm, Duration patience) throws IOException {
         Request request = observing(device, tokens.of(sensor, device));
         Key key = keyOf(request);
+        endpoints.put(sensor, tokens.endpoint(sensor, device, socket.sourceFor(key.device())));
         Observation old = observations.get(key);
         boolean forgotten = arm.getReplaces() && old == null && !ended.contains(key);
         if (forgotten) {
@@ -117,6 +120,11 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         }
         boolean refused = answer.filter(CoapLink::endsObserving).isPresent();
         return armed(answer, refused ? end(key, Hold.REFUSED) : Hold.UNKNOWN);
+    }
+
+    /** Stands for the address, port and token of the sensor's last arm or cancel; 0 before the first. */
+    long endpoint(String sensor) {
+        return endpoints.getOrDefault(sensor, 0L);
     }
 
     /** A cancel repeats the conditions of what it cancels (section 3.6). */
@@ -157,7 +165,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     private Optional<Response> exchange(Request request, @Nullable Observation next, Duration patience)
             throws IOException {
         Key key = keyOf(request);
-        Exchange exchange = new Exchange(socket.nextId(), next);
+        Exchange exchange = new Exchange(socket.nextId(key.device()), next);
         exchange.acknowledged = !request.isConfirmable();
         exchanges.put(key, exchange);
         try {

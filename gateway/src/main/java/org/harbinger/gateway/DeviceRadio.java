@@ -65,6 +65,11 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     }
 
     @Override
+    public long endpoint(String sensor) {
+        return coap.endpoint(sensor);
+    }
+
+    @Override
     public long repeatSpanMillis() {
         return CoapLink.REPEAT_SPAN_MILLIS;
     }

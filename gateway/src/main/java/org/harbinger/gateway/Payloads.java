@@ -2,6 +2,7 @@ package org.harbinger.gateway;
 
 import java.util.OptionalLong;
 import org.harbinger.protocol.Radio.Reply;
+import org.harbinger.protocol.wire.Result;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -16,6 +17,9 @@ final class Payloads {
 
     /** A device's clock may be this far ahead before its times mean nothing. */
     private static final long SKEW_MILLIS = 5_000;
+
+    /** Too old for any search to go by. */
+    private static final long UNKNOWN_AGE_MILLIS = 3_653 * 86_400_000L;
 
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
@@ -32,14 +36,11 @@ final class Payloads {
             return Reply.NONE;
         }
         Health health = new Health(root);
-        if (health.outOfService()) {
-            return Reply.OUT_OF_SERVICE;
-        }
         JsonNode given = root.isObject() ? root.path("value") : root;
         double value = given.isBoolean()
                 ? (given.booleanValue() ? 1 : 0)
                 : given.isNumber() ? given.numberValue().doubleValue() : Double.NaN;
-        if (!Double.isFinite(value) || health.faulty()) {
+        if (!health.outOfService() && (!Double.isFinite(value) || health.faulty())) {
             return Reply.NONE;
         }
         Remarks remarks = new Remarks(root, receivedMillis);
@@ -50,6 +51,12 @@ final class Payloads {
         Reply reply = health.old()
                 ? Reply.stale(value)
                 : dated(value, remarks.takenMillis(), ageMillis, sentMillis, receivedMillis);
+        if (health.outOfService()) {
+            long saidAgoMillis = reply.result() == Result.RESULT_READING
+                    ? 0
+                    : reply.ageMillis().orElse(UNKNOWN_AGE_MILLIS);
+            return saidAgoMillis == 0 ? Reply.OUT_OF_SERVICE : Reply.outOfService(saidAgoMillis);
+        }
         return given.isBoolean() ? reply.asBoolean() : reply;
     }
 

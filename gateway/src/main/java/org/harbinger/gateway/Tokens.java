@@ -1,5 +1,6 @@
 package org.harbinger.gateway;
 
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -22,10 +23,20 @@ final class Tokens {
     }
 
     byte[] of(String sensor, URI device) {
+        return hash(nameOf(sensor, device));
+    }
+
+    /** Changes with the token and with where it is sent from, gives neither away, and is never 0. */
+    long endpoint(String sensor, URI device, InetSocketAddress source) {
+        String from = source.getAddress().getHostAddress() + " " + source.getPort() + "\n";
+        return ByteBuffer.wrap(hash(nameOf(from + sensor, device))).getLong() | 1;
+    }
+
+    private byte[] hash(byte[] name) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
             mac.init(key);
-            return Arrays.copyOf(mac.doFinal(nameOf(sensor, device)), BYTES);
+            return Arrays.copyOf(mac.doFinal(name), BYTES);
         } catch (GeneralSecurityException impossible) {
             throw new IllegalStateException("every JDK has " + ALGORITHM, impossible);
         }

@@ -4,18 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -39,7 +39,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Arms as CoAP observations: against libcoap's server, and against a script for what that never does. */
 @Timeout(120)
@@ -69,8 +68,7 @@ class ObserveTest implements Radio.Listener {
 
     @Test
     void aDeviceReportsUnderItsLatestArmAloneEvenAfterTheGatewayRestarts() throws Exception {
-        // Below the range from which the system gives out ports, so that nothing takes it during the restart.
-        int port = ThreadLocalRandom.current().nextInt(10_000, 32_000);
+        int port = freePort();
         try (Libcoap device = new Libcoap(folder)) {
             device.put("/bikes", "7");
             try (DeviceRadio radio = radio(device.url("/bikes"), port)) {
@@ -156,27 +154,43 @@ class ObserveTest implements Radio.Listener {
         }
     }
 
+    /** A device confirms the cancel of a token that it does not know, so only this tells the servers. */
     @Test
-    @ExpectedToFail(
-            value = "a device confirms a cancel of a token that it does not know",
-            withExceptions = AssertionError.class)
-    void aCancelIsNotCalledConfirmedWhileAnArmUnderAFormerKeyLivesOn() throws Exception {
+    void theEndpointOutlastsARestartAndChangesWithTheKeyThePortOrTheUrl() throws Exception {
+        int port = freePort();
         try (Script device = new Script()) {
-            Set<Token> observers = new HashSet<>();
-            Hold last = Hold.UNKNOWN;
-            for (Arm arm : List.of(ARM, CANCEL)) {
-                secret += ", replaced";
-                try (DeviceRadio radio = radio(device.url(), 0)) {
-                    CompletableFuture<Reply> reply = send(radio, 1, arm);
-                    Message request = device.receive();
-                    boolean registers = request.getOptions().getObserve() == 0;
-                    var _ = registers ? observers.add(request.getToken()) : observers.remove(request.getToken());
-                    device.send(CoAP.Type.ACK, request.getMID(), registers ? 1 : null, "7");
-                    last = reply.join().hold();
-                }
+            long armed = endpointOf(device, device.url(), port, ARM);
+            assertThat(endpointOf(device, device.url(), port, CANCEL))
+                    .isEqualTo(armed)
+                    .isNotZero();
+
+            assertThat(endpointOf(device, device.url(), 0, CANCEL)).isNotIn(armed, 0L);
+            assertThat(endpointOf(device, device.url() + "?v=2", port, CANCEL)).isNotIn(armed, 0L);
+            secret += ", replaced";
+            assertThat(endpointOf(device, device.url(), port, CANCEL)).isNotIn(armed, 0L);
+        }
+    }
+
+    private long endpointOf(Script device, String url, int port, Arm arm) throws IOException {
+        try (DeviceRadio radio = radio(url, port)) {
+            CompletableFuture<Reply> reply = send(radio, 1, arm);
+            device.send(CoAP.Type.ACK, device.receive().getMID(), arm.getEdgesCount() > 0 ? 1 : null, "7");
+            reply.join();
+            return radio.endpoint("s");
+        }
+    }
+
+    @Test
+    void readsOfOtherDevicesDoNotBringADevicesMessageIdRoundAgain() throws IOException {
+        InetSocketAddress device = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+        InetSocketAddress other = new InetSocketAddress(InetAddress.getLoopbackAddress(), 2);
+        try (CoapSocket socket = new CoapSocket(0)) {
+            int first = socket.nextId(device);
+            for (int read = 0; read < Message.MAX_MID; read++) {
+                socket.nextId(other);
             }
 
-            assertThat(last.equals(Hold.CANCELLED)).isEqualTo(observers.isEmpty());
+            assertThat(socket.nextId(device)).isNotEqualTo(first);
         }
     }
 
@@ -297,6 +311,20 @@ class ObserveTest implements Radio.Listener {
         @Override
         public void close() {
             socket.close();
+        }
+    }
+
+    /** Below the range from which the system gives out ports, so that nothing takes it during a restart. */
+    private static int freePort() throws IOException {
+        for (int tries = 1; ; tries++) {
+            try (DatagramSocket socket =
+                    new DatagramSocket(ThreadLocalRandom.current().nextInt(10_000, 32_000))) {
+                return socket.getLocalPort();
+            } catch (BindException taken) {
+                if (tries == 100) {
+                    throw taken;
+                }
+            }
         }
     }
 

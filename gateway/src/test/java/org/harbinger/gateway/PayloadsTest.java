@@ -89,6 +89,16 @@ class PayloadsTest {
     }
 
     @Test
+    void aStoredWordThatADeviceIsOutOfServiceKeepsItsAge() {
+        assertThat(read("{\"is_renting\": false, \"age\": 600}")).isEqualTo(Reply.outOfService(600_000));
+        assertThat(read("{\"value\": 7, \"is_renting\": false, \"last_reported\": " + (SENT - 86_400_000) + "}"))
+                .isEqualTo(Reply.outOfService(86_400_000));
+        Reply undated = read("{\"is_renting\": false, \"stale\": true}");
+        assertThat(undated).isEqualTo(Reply.outOfService(undated.ageMillis().orElse(0)));
+        assertThat(undated.ageMillis().orElseThrow()).isGreaterThan(366 * 86_400_000L);
+    }
+
+    @Test
     void aDeviceMaySayThatItIsOutOfServiceOrFaulty() {
         for (String member : new String[] {
             "\"is_renting\": false", "\"is_installed\": 0", "\"outOfService\": true", "\"status\": \"CLOSED\""

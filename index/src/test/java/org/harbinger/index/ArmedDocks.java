@@ -58,15 +58,20 @@ final class ArmedDocks implements Radio {
             }
             saved--;
             sent = value;
+            report(Reply.fresh(value));
+        }
+
+        void report(Reply word) {
             contactMillis.add(nowMillis());
             long armEnd = lastSeq;
-            listener.heard(id, ++seq, Reply.fresh(value), kept -> lastSeq = kept || lastSeq != armEnd ? lastSeq : 0);
+            listener.heard(id, ++seq, word, kept -> lastSeq = kept || lastSeq != armEnd ? lastSeq : 0);
         }
     }
 
     private final Simulation sim;
     private final Map<String, Dock> docks = new HashMap<>();
     private Listener listener;
+    long endpoint;
 
     ArmedDocks(Simulation sim) {
         this.sim = sim;
@@ -83,6 +88,11 @@ final class ArmedDocks implements Radio {
     @Override
     public boolean reaches(String sensor) {
         return true;
+    }
+
+    @Override
+    public long endpoint(String sensor) {
+        return endpoint;
     }
 
     @Override

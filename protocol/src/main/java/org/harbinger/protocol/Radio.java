@@ -25,6 +25,14 @@ public interface Radio {
         transmit(sensor, seq, reply -> done.accept(reply.with(Hold.REFUSED)));
     }
 
+    /**
+     * A hash of what the sensor files an arm under, as of the last arm or cancel that was transmitted to it. 0 if that can
+     * never differ for one gateway's id.
+     */
+    default long endpoint(String sensor) {
+        return 0;
+    }
+
     /** For how long a sensor may repeat a report without saying that it has grown older. */
     default long repeatSpanMillis() {
         return 0;
@@ -90,6 +98,11 @@ public interface Radio {
         /** The value may be older than the request. */
         public static Reply stale(double value) {
             return new Reply(Result.RESULT_STALE_READING, value, OptionalLong.empty());
+        }
+
+        /** The sensor was out of service about this long before the request. */
+        public static Reply outOfService(long ageMillis) {
+            return new Reply(Result.RESULT_OUT_OF_SERVICE, 0, OptionalLong.of(ageMillis));
         }
 
         /** The value was measured about this long before the request. */

@@ -154,16 +154,8 @@ public final class Relay implements Receiver {
             return false;
         }
         if (verdict.isNews()) {
-            Radio.Reply dated = reply.result() == Result.RESULT_READING
-                    ? new Radio.Reply(
-                            Result.RESULT_STALE_READING,
-                            reply.value(),
-                            OptionalLong.of(0),
-                            reply.isBoolean(),
-                            reply.hold())
-                    : reply;
             long doubtMillis = radio.repeatSpanMillis() + stalls.longestWaitMillis(nowMillis);
-            Outcome crossing = outcome(sensor, seq, dated)
+            Outcome crossing = outcome(sensor, seq, dated(reply))
                     .setArming(verdict.arming())
                     .setKey(verdict.arm().getKey())
                     .setDoubtMs((int) Math.min(doubtMillis, Integer.MAX_VALUE))
@@ -173,6 +165,22 @@ public final class Relay implements Receiver {
                     .forEach(watcher -> send(watcher, Report.newBuilder().addCrossings(crossing)));
         }
         return verdict.arming() == Arming.ARMING_ARMED;
+    }
+
+    /** A report with an age grows older while it waits for a server. */
+    private static Radio.Reply dated(Radio.Reply report) {
+        return switch (report.result()) {
+            case RESULT_READING ->
+                new Radio.Reply(
+                        Result.RESULT_STALE_READING,
+                        report.value(),
+                        OptionalLong.of(0),
+                        report.isBoolean(),
+                        report.hold());
+            case RESULT_OUT_OF_SERVICE ->
+                Radio.Reply.outOfService(report.ageMillis().orElse(0));
+            default -> report;
+        };
     }
 
     /** Drops a frame that is not a server's well-formed request, or that finds too many others waiting. */
@@ -281,7 +289,8 @@ public final class Relay implements Receiver {
 
     private void report(Job job, Radio.Reply reply) {
         arms.answered(job.probe, reply);
-        send(job.asker, Report.newBuilder().addOutcomes(finish(job, reply)));
+        long endpoint = job.probe.hasArm() ? radio.endpoint(job.key.sensor()) : 0;
+        send(job.asker, Report.newBuilder().addOutcomes(finish(job, reply).setEndpoint(endpoint)));
     }
 
     private static Radio.Reply unsent(Result why) {

@@ -5,23 +5,28 @@ package org.harbinger.core.arm;
  * or cancel it.
  *
  * @param gateway empty if the sensor holds none, or nothing is on record
+ * @param endpoint that gateway's hash of what the sensor filed the arm under, or 0 if that is not known
  * @param budget the greatest budget for which it may have been made
  * @param failedTries how many probes in a row have failed to end it, since it was no longer wanted
  * @param abandonedArms how many earlier arms could not be cancelled
  */
-public record Origin(String gateway, int budget, int failedTries, int abandonedArms) {
-    public static final Origin NONE = new Origin("", 0, 0, 0);
+public record Origin(String gateway, long endpoint, int budget, int failedTries, int abandonedArms) {
+    public static final Origin NONE = new Origin("", 0, 0, 0, 0);
 
     public boolean isKnown() {
         return !gateway.isEmpty();
     }
 
     public Origin sentBy(String sender, int forBudget) {
-        return new Origin(sender, forBudget, 0, abandonedArms);
+        return new Origin(sender, sender.equals(gateway) ? endpoint : 0, forBudget, 0, abandonedArms);
+    }
+
+    public Origin at(long sendersEndpoint) {
+        return new Origin(gateway, sendersEndpoint, budget, failedTries, abandonedArms);
     }
 
     public Origin afterFailedTry() {
-        return new Origin(gateway, budget, failedTries + 1, abandonedArms);
+        return new Origin(gateway, endpoint, budget, failedTries + 1, abandonedArms);
     }
 
     public Origin cancelled() {
@@ -29,6 +34,6 @@ public record Origin(String gateway, int budget, int failedTries, int abandonedA
     }
 
     public Origin abandoned() {
-        return new Origin("", 0, 0, abandonedArms + 1);
+        return new Origin("", 0, 0, 0, abandonedArms + 1);
     }
 }

@@ -122,6 +122,7 @@ final class Settlement {
                 .setEdges(outcome.getEdges())
                 .setBurst(outcome.getBurst())
                 .setDoubtMs(outcome.getDoubtMs())
+                .setEndpoint(outcome.getEndpoint())
                 .setRules(Readings.RULES);
         return outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close;
     }

@@ -17,7 +17,8 @@ import org.harbinger.index.shard.wire.OpenCharge;
  * <p>The split rests on {@link SensorTable#REPORTING}, which is set before an arm is sent. It is cleared by the sensor's own
  * word through the gateway that sent the arm. If that word cannot be had, the arm is abandoned: its gateway will not
  * acknowledge another report, and the last one is kept back from the reads for good. The split then ends as it does after a
- * lost ledger, through the sensor's present gateway.
+ * lost ledger, through the sensor's present gateway. An arm is abandoned too when its gateway turns out to have another
+ * endpoint, since a sensor confirms the cancel of an arm that it does not know.
  *
  * <p>Only a charge with a budget, or {@link ArmNews}, makes an {@link Origin}. Older logs have neither, and apply as they did.
  */
@@ -82,6 +83,28 @@ public final class ArmBudgets {
     /** Notes what a sensor may hold after a probe that may have reached it. */
     static void closed(ShardState state, int slot, Close close, OpenCharge charge) {
         Origin before = origin(state, slot);
+        boolean placed = close.getEndpoint() != 0 && charge.hasArm();
+        if (placed
+                && before.gateway().equals(charge.getGateway())
+                && before.endpoint() != 0
+                && before.endpoint() != close.getEndpoint()) {
+            // To the sensor this is another gateway, and the former one will never be heard again.
+            state.arms.setOrigin(slot, before.abandoned());
+            payForSavings(state, slot);
+        }
+        noteHeld(state, slot, close, charge);
+        Origin after = origin(state, slot);
+        if (placed && after.gateway().equals(charge.getGateway())) {
+            if (close.getHeld() == Held.HELD_CANCELLED) {
+                state.arms.setOrigin(slot, after.at(0));
+            } else if (charge.getArm().getEdgesCount() > 0) {
+                state.arms.setOrigin(slot, after.at(close.getEndpoint()));
+            }
+        }
+    }
+
+    private static void noteHeld(ShardState state, int slot, Close close, OpenCharge charge) {
+        Origin before = origin(state, slot);
         boolean arms = charge.getArm().getEdgesCount() > 0;
         if (!charge.hasArm() || (!arms && before.isKnown() && !before.gateway().equals(charge.getGateway()))) {
             return;
@@ -139,14 +162,17 @@ public final class ArmBudgets {
     }
 
     private static void endSplit(ShardState state, int slot, Origin after, boolean mayHaveSpentSavings) {
-        SensorTable table = state.table;
-        table.setFlag(slot, SensorTable.REPORTING, false);
+        state.table.setFlag(slot, SensorTable.REPORTING, false);
         state.arms.setOrigin(slot, after);
         if (mayHaveSpentSavings) {
-            table.setFullAtMillis(
-                    slot,
-                    SharedBudget.afterCancel(
-                            table.fullAtMillis(slot), state.time.getTickMs(), table.readsPerHour(slot)));
+            payForSavings(state, slot);
         }
+    }
+
+    private static void payForSavings(ShardState state, int slot) {
+        SensorTable table = state.table;
+        table.setFullAtMillis(
+                slot,
+                SharedBudget.afterCancel(table.fullAtMillis(slot), state.time.getTickMs(), table.readsPerHour(slot)));
     }
 }

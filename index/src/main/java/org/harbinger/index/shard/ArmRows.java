@@ -54,6 +54,7 @@ public final class ArmRows {
         if (origin.isKnown()) {
             row.getOriginBuilder()
                     .setGateway(origin.gateway())
+                    .setEndpoint(origin.endpoint())
                     .setBudget(origin.budget())
                     .setFailedTries(origin.failedTries());
         }
@@ -85,7 +86,12 @@ public final class ArmRows {
         ArmOrigin origin = row.getOrigin();
         arms.setOrigin(
                 slot,
-                new Origin(origin.getGateway(), origin.getBudget(), origin.getFailedTries(), row.getAbandonedArms()));
+                new Origin(
+                        origin.getGateway(),
+                        origin.getEndpoint(),
+                        origin.getBudget(),
+                        origin.getFailedTries(),
+                        row.getAbandonedArms()));
         if (row.hasArm() && table.seq(slot) != 0) {
             StoredArm arm = row.getArm();
             arms.set(

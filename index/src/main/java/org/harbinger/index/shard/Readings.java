@@ -41,7 +41,7 @@ public final class Readings {
         boolean news = fresh || takenMillis > table.takenAtMillis(slot) || isMisdated(table, slot, close, askedMillis);
         if (Double.isNaN(value) || (!news && isReleased(close))) {
             contents.planner().onOutcome(slot, Double.NaN, askedMillis);
-            miss(state, slot, close, askedMillis);
+            miss(state, slot, close, takenMillis);
             return;
         }
         if (!news) {
@@ -126,7 +126,9 @@ public final class Readings {
     private static void miss(ShardState state, int slot, Close close, long saidMillis) {
         state.table.setMisses(slot, state.table.misses(slot) + 1);
         if (close.getEnding() == Ending.ENDING_OUT_OF_SERVICE) {
-            ServiceOdds.noteOutOfService(state.table, slot, isReleased(close) ? 0 : saidMillis);
+            // 0 would say that it has no date. An age too great for a long has turned negative.
+            long dateMillis = close.getAgeMs() < 0 ? 1 : Math.max(1, saidMillis);
+            ServiceOdds.noteOutOfService(state.table, slot, isReleased(close) ? 0 : dateMillis);
         }
     }
 }

@@ -1,0 +1,69 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.harbinger.api.Label;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.protocol.Radio.Reply;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A dock's word that it is out of service reaches the servers long after it was said. */
+class StoredOutOfServiceTest {
+    private final TestCluster cluster = new TestCluster(5, 1);
+    private final Sensor dock = Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12);
+
+    @Test
+    void shouldDateAnAnswerByItsAge() {
+        Rows rows = afterAnswering(600_000);
+
+        assertThat(rows.label(0)).isEqualTo(Label.REJECTED);
+        assertThat(rows.ageSeconds(0)).isBetween(600, 610);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {86_400_000, Long.MAX_VALUE, -1})
+    void shouldRejectNothingOnAnAnswerThatIsTooOld(long ageMillis) {
+        assertThat(afterAnswering(ageMillis).label(0)).isEqualTo(Label.UNCHECKED);
+    }
+
+    @Test
+    void shouldCountTheTimeForWhichAGatewayHeldAReport() {
+        ArmedDocks docks = new ArmedDocks(cluster.sim);
+        cluster.radios = _ -> docks;
+        cluster.gateway("north").crash();
+        cluster.startGateway("north");
+        cluster.await(cluster.registry().put(dock.withReports(true)));
+        for (int second = 0; second < 600; second += 5) {
+            cluster.search("s0", TestCluster.nearby());
+            cluster.runSeconds(5);
+        }
+        cluster.demand(dock);
+        cluster.runSeconds(5);
+        // Or a read would bring a newer word.
+        cluster.await(cluster.registry()
+                .put(new Sensor("d", dock.kind(), "north", dock.lat(), dock.lon(), "", 0, 30, true).withReports(true)));
+        cluster.machine("s0").crash();
+        docks.dock("d").report(Reply.OUT_OF_SERVICE);
+        cluster.runSeconds(1_200);
+        cluster.start("s0");
+        cluster.runSeconds(15);
+
+        Rows rows = cluster.search("s0", TestCluster.nearby()).rows();
+        assertThat(rows.probability(0)).isZero();
+        assertThat(rows.ageSeconds(0)).isBetween(1_215, 1_240);
+    }
+
+    private Rows afterAnswering(long ageMillis) {
+        cluster.await(cluster.registry().put(dock));
+        cluster.settle();
+        cluster.demand(dock);
+        cluster.reply = Reply.outOfService(ageMillis);
+        cluster.runSeconds(10);
+        cluster.demand(dock);
+        cluster.runSeconds(1);
+        return cluster.search("s0", TestCluster.nearby()).rows();
+    }
+}
