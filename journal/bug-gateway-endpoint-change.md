@@ -6,7 +6,7 @@ of these, its cancel was confirmed while the old arm lived. The reads got all 30
 **Cause.** A device confirms a cancel whether or not it knew the token, and the gateway stores nothing.
 
 **Fix.** The servers remember for it. Each outcome of an arm or a cancel carries `endpoint`, a keyed hash of the source address, port, sensor and URL, and the arm's [origin](bug-old-gateway-arm-budget.md) keeps it.
-An outcome under another endpoint abandons the arm. Entries and gateways without the field act as before.
+An outcome under another endpoint abandons the arm, and the ledger pays at once for its five tries. Entries and gateways without the field act as before.
 
 | Option | Why not |
 |---|---|
@@ -24,4 +24,4 @@ Its expected failure asked the gateway alone to withhold the confirmation, which
 **Checked.** No independent check has tried to break it yet.
 
 **Cost.** Each such change takes 5 reads an hour for good from every sensor that was armed, also where the URL is a new device's, and after three it is not armed again. Switching `reports` off
-and letting it be read first avoids that. An armed sensor takes about 40 bytes more.
+and letting it be read first avoids that. Its reads also pause for about 15 minutes. An armed sensor takes about 40 bytes more.

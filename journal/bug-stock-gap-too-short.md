@@ -14,6 +14,6 @@
 | The real gap and repeats, and [changes of terms in two reads](bug-rearm-keeps-old-edges.md) | 2.40 | 2.28 | 2.83 |
 | The same, with this fix | 4.08 | 1.09 | 3.05 |
 
-**Checked.** No independent check has tried to break it.
+**Checked.** An independent check ran stock devices on a radio that lost 55%. `tails` passed, but the budget did not, so [the gap is now far longer](bug-stock-repeats-over-budget.md).
 
 **Cost.** The last row. It and the first are both just over the 3% that may go unchecked.

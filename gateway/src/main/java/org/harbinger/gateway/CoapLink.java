@@ -106,11 +106,20 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         if (forgotten) {
             Request unkeyed = observing(device, Tokens.unkeyed(sensor, device));
             if (!ended.contains(keyOf(unkeyed))) {
-                return new Armed(cancel(unkeyed, List.of(), patience).answer(), Hold.UNKNOWN);
+                return new Armed(
+                        cancel(unkeyed, List.of(), Hold.CANCELLED, patience).answer(), Hold.UNKNOWN);
             }
         }
-        if (arm.getEdgesCount() == 0 || forgotten || (old != null && !old.conditions.equals(Conditions.of(arm)))) {
-            return cancel(request, old == null ? List.of() : old.conditions, patience);
+        boolean tooDear = arm.getEdgesCount() > 0 && Conditions.gapMillis(arm) == 0;
+        if (arm.getEdgesCount() == 0
+                || tooDear
+                || forgotten
+                || (old != null && !old.conditions.equals(Conditions.of(arm)))) {
+            return cancel(
+                    request,
+                    old == null ? List.of() : old.conditions,
+                    tooDear ? Hold.REFUSED : Hold.CANCELLED,
+                    patience);
         }
         Observation next = new Observation(sensor, Conditions.of(arm), seq, arm.getMostReports());
         next.conditions.forEach(request.getOptions().setObserve(REGISTER)::addUriQuery);
@@ -128,17 +137,18 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     }
 
     /** A cancel repeats the conditions of what it cancels (section 3.6). */
-    private Armed cancel(Request request, List<String> conditions, Duration patience) throws IOException {
+    private Armed cancel(Request request, List<String> conditions, Hold ifConfirmed, Duration patience)
+            throws IOException {
         conditions.forEach(request.getOptions().setObserve(DEREGISTER)::addUriQuery);
         Optional<Response> answer = exchange(request, null, patience);
         boolean confirmed = answer.filter(CoapLink::endsObserving).isPresent();
-        return armed(answer, confirmed ? end(keyOf(request), Hold.CANCELLED) : Hold.UNKNOWN);
+        return armed(answer, confirmed ? end(keyOf(request), ifConfirmed) : Hold.UNKNOWN);
     }
 
     private Hold end(Key key, Hold hold) {
         ended.add(key);
         observations.remove(key);
-        return hold;
+        return hold.single();
     }
 
     private static Request observing(URI device, byte[] token) {

@@ -34,7 +34,7 @@ final class Conditions {
                 query.add("c.gt=" + decimal(Math.nextDown(limits.getLast()), RoundingMode.FLOOR));
             }
         }
-        query.add("c.pmin=" + Hold.singleGapMillis(arm.getGapMs()) / 1000);
+        query.add("c.pmin=" + gapMillis(arm) / 1000);
         if (arm.getPeriodMs() > 0) {
             // The second must be greater, and without it the device may wait for as long as it likes.
             long seconds = Math.ceilDiv(arm.getPeriodMs(), 1000);
@@ -43,6 +43,11 @@ final class Conditions {
         }
         query.add("c.con=1");
         return query;
+    }
+
+    /** 0 if the arm's share of the budget is too small for a report and its repeats. */
+    static int gapMillis(Arm arm) {
+        return Hold.singleGapMillis(arm.getGapMs(), arm.getBurst());
     }
 
     /** An edge next to zero is tiny, and is rounded to a number of decimals that a device can read. */

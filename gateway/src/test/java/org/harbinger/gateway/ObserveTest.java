@@ -82,14 +82,14 @@ class ObserveTest implements Radio.Listener {
                 assertThat(heard.take()).isEqualTo(new Heard(66, Reply.fresh(9)));
 
                 assertThat(send(radio, 129, CANCEL).join())
-                        .isEqualTo(Reply.fresh(9).with(Hold.CANCELLED));
+                        .isEqualTo(Reply.fresh(9).with(Hold.CANCELLED.single()));
                 device.put("/bikes", "3");
                 assertThat(heard.poll(300, TimeUnit.MILLISECONDS)).isNull();
             }
             assertThat(device.stop("c:2.05"))
                     .as("three answers and two notifications")
                     .hasSize(5);
-            assertThat(device.stop("c:GET").getFirst()).contains("c.lt=4.5", "c.pmin=330", "c.con=1");
+            assertThat(device.stop("c:GET").getFirst()).contains("c.lt=4.5", "c.pmin=1300", "c.con=1");
         }
     }
 
@@ -101,7 +101,7 @@ class ObserveTest implements Radio.Listener {
             device.put("/bikes", "7");
             send(radio, 1, ARM).join();
 
-            assertThat(send(radio, 65, other).join()).isEqualTo(Reply.fresh(7).with(Hold.CANCELLED));
+            assertThat(send(radio, 65, other).join()).isEqualTo(Reply.fresh(7).with(Hold.CANCELLED.single()));
             assertThat(send(radio, 129, other).join().hold()).isEqualTo(Conditions.HOLD);
             assertThat(send(radio, 193, other).join().hold()).isEqualTo(Conditions.HOLD);
             assertThat(device.stop("c:GET").get(1))
@@ -126,7 +126,7 @@ class ObserveTest implements Radio.Listener {
                 holds.add(reply.join().hold());
             }
 
-            assertThat(holds).containsExactly(Hold.UNKNOWN, Hold.CANCELLED, Conditions.HOLD);
+            assertThat(holds).containsExactly(Hold.UNKNOWN, Hold.CANCELLED.single(), Conditions.HOLD);
             assertThat(requests)
                     .extracting(request -> request.getOptions().getObserve())
                     .containsExactly(1, 1, 0);
@@ -198,7 +198,21 @@ class ObserveTest implements Radio.Listener {
     void aDeviceThatFindsNothingUnderTheConditionsHasRefusedThem() throws Exception {
         try (Libcoap device = new Libcoap(folder);
                 DeviceRadio radio = radio(device.url("/missing"), 0)) {
-            assertThat(send(radio, 1, ARM).join()).isEqualTo(Reply.NONE.with(Hold.REFUSED));
+            assertThat(send(radio, 1, ARM).join()).isEqualTo(Reply.NONE.with(Hold.REFUSED.single()));
+        }
+    }
+
+    @Test
+    void anArmThatCannotAffordAReportAndItsRepeatsIsRefused() throws Exception {
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            CompletableFuture<Reply> reply = send(
+                    radio, 1, ARM.toBuilder().setGapMs(1_213_334).setBurst(1).build());
+            Message request = device.receive();
+            device.send(CoAP.Type.ACK, request.getMID(), null, "7");
+
+            assertThat(request.getOptions().getObserve()).as("a cancel").isEqualTo(1);
+            assertThat(reply.join()).isEqualTo(Reply.fresh(7).with(Hold.REFUSED.single()));
         }
     }
 
@@ -224,7 +238,7 @@ class ObserveTest implements Radio.Listener {
             CompletableFuture<Reply> reply = send(radio, 1, ARM);
             device.send(CoAP.Type.ACK, device.receive().getMID(), null, "7");
 
-            assertThat(reply.join()).isEqualTo(Reply.fresh(7).with(Hold.REFUSED));
+            assertThat(reply.join()).isEqualTo(Reply.fresh(7).with(Hold.REFUSED.single()));
         }
     }
 
@@ -273,7 +287,8 @@ class ObserveTest implements Radio.Listener {
         assertThat(Conditions.of(
                         arm.clone().addAllEdges(List.of(Math.nextUp(0.0), 0.1)).build()))
                 .startsWith("c.lt=0.00000000000001", "c.gt=0.09999999");
-        assertThat(Conditions.of(arm.addEdges(0.5).setTwoState(true).build())).containsExactly("c.pmin=330", "c.con=1");
+        assertThat(Conditions.of(arm.addEdges(0.5).setTwoState(true).build()))
+                .containsExactly("c.pmin=1300", "c.con=1");
         assertThat(Conditions.of(arm.setPeriodMs(32_000).build())).contains("c.epmin=32", "c.epmax=33");
     }
 

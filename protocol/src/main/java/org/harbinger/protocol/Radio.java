@@ -63,12 +63,25 @@ public interface Radio {
         public static final Hold CANCELLED = new Hold(Arming.ARMING_CANCELLED, 0, 0);
         public static final Hold REFUSED = new Hold(Arming.ARMING_REFUSED, 0, 0);
 
+        /** A report and the four repeats of RFC 7252, 4.8. */
+        private static final int TRIES = 5;
+        /** What a bucket earns in this time, and what it saves, are the sensor's part of an hour's budget. */
+        private static final int HOUR_MILLIS = 3_641_000;
+        /** Reads earn their part of it in this time, so reports that do the same are no faster. */
+        private static final int EARNING_MILLIS = 3_900_000;
+
+        /** The same, for a sensor that saves a single report, and does not wait to repeat it. */
+        public Hold single() {
+            return new Hold(arming, edges, 1);
+        }
+
         /**
-         * The gap of a sensor that says it saves a single transmission. Its repeats may not wait for the gap, as CoAP's do
-         * not, so a tenth of its rate is left for them. In whole seconds.
+         * The gap of such a sensor, in whole seconds, under an arm with this gap and burst. Nobody can count the tries that
+         * were lost, so each report is taken to use all five. 0 if the arm cannot afford one in an hour.
          */
-        public static int singleGapMillis(int gapMillis) {
-            return (int) (1000 * Math.ceilDiv(11L * gapMillis, 10_000));
+        public static int singleGapMillis(int gapMillis, int burst) {
+            int reportsAnHour = (burst + HOUR_MILLIS / Math.max(1, gapMillis)) / TRIES;
+            return reportsAnHour == 0 ? 0 : 1000 * Math.ceilDiv(EARNING_MILLIS / 1000, reportsAnHour);
         }
     }
 

@@ -33,8 +33,17 @@ public final class SharedBudget {
 
     /** When the whole budget's bucket is full again, once a sensor has confirmed a cancel. */
     public static long afterCancel(long fullAtMillis, long nowMillis, int budget) {
+        return afterContacts(fullAtMillis, nowMillis, budget, burst(budget));
+    }
+
+    /** The same for a sensor that does not wait to repeat a report, and so may have just made every try of one. */
+    public static long afterReportWithRepeats(long fullAtMillis, long nowMillis, int budget) {
+        return afterContacts(fullAtMillis, nowMillis, budget, ABANDONED_ARM_CONTACTS);
+    }
+
+    private static long afterContacts(long fullAtMillis, long nowMillis, int budget, int contacts) {
         long afterMillis = fullAtMillis;
-        for (int saved = burst(budget); saved > 0; saved--) {
+        for (int contact = 0; contact < contacts; contact++) {
             afterMillis = Ledger.afterContact(afterMillis, nowMillis, budget);
         }
         return afterMillis;

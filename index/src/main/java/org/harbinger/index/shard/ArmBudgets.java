@@ -89,8 +89,7 @@ public final class ArmBudgets {
                 && before.endpoint() != 0
                 && before.endpoint() != close.getEndpoint()) {
             // To the sensor this is another gateway, and the former one will never be heard again.
-            state.arms.setOrigin(slot, before.abandoned());
-            payForSavings(state, slot);
+            abandon(state, slot);
         }
         noteHeld(state, slot, close, charge);
         Origin after = origin(state, slot);
@@ -114,7 +113,8 @@ public final class ArmBudgets {
             if (arms) {
                 state.table.setFlag(slot, SensorTable.UNARMABLE, true);
             }
-            endSplit(state, slot, before.cancelled(), charge.getSkipped() > 0);
+            boolean single = close.getBurst() == 1 && charge.getBudget() != 0;
+            endSplit(state, slot, before.cancelled(), charge.getSkipped() > 0, single);
             return;
         }
         if (charge.getBudget() == 0) {
@@ -124,7 +124,7 @@ public final class ArmBudgets {
         if (replaced || !before.isKnown() || (arms && charge.getBudget() >= before.budget())) {
             state.arms.setOrigin(slot, before.sentBy(charge.getGateway(), charge.getBudget()));
         } else if (isStray(state, slot) && !arms && before.failedTries() + 1 >= MOST_TRIES) {
-            state.arms.setOrigin(slot, before.abandoned());
+            abandon(state, slot);
         } else if (isStray(state, slot) || isOverBudget(state, slot)) {
             state.arms.setOrigin(slot, before.afterFailedTry());
         }
@@ -152,27 +152,43 @@ public final class ArmBudgets {
         String gateway = news.getOrigin().getGateway();
         if (news.getGatewayGone()) {
             if (isStray(state, slot) && before.gateway().equals(gateway)) {
-                state.arms.setOrigin(slot, before.abandoned());
+                abandon(state, slot);
             }
         } else if (!before.isKnown() && gateway.isEmpty()) {
-            endSplit(state, slot, before, before.abandonedArms() > 0);
+            endSplit(state, slot, before, before.abandonedArms() > 0, false);
         } else if (!before.isKnown()) {
             state.arms.setOrigin(slot, before.sentBy(gateway, news.getOrigin().getBudget()));
         }
     }
 
-    private static void endSplit(ShardState state, int slot, Origin after, boolean mayHaveSpentSavings) {
-        state.table.setFlag(slot, SensorTable.REPORTING, false);
-        state.arms.setOrigin(slot, after);
-        if (mayHaveSpentSavings) {
-            payForSavings(state, slot);
-        }
-    }
-
-    private static void payForSavings(ShardState state, int slot) {
+    /**
+     * The reads of the past hour kept nothing back for this arm, so the next ones wait until they have paid for its last
+     * report. That also keeps a new arm from reporting beside it too soon.
+     */
+    private static void abandon(ShardState state, int slot) {
         SensorTable table = state.table;
+        state.arms.setOrigin(slot, origin(state, slot).abandoned());
         table.setFullAtMillis(
                 slot,
-                SharedBudget.afterCancel(table.fullAtMillis(slot), state.time.getTickMs(), table.readsPerHour(slot)));
+                SharedBudget.afterReportWithRepeats(
+                        table.fullAtMillis(slot), state.time.getTickMs(), table.readsPerHour(slot)));
+    }
+
+    /** {@code single} for a sensor that saves one report, whose repeats do not wait. */
+    private static void endSplit(
+            ShardState state, int slot, Origin after, boolean mayHaveSpentSavings, boolean single) {
+        SensorTable table = state.table;
+        table.setFlag(slot, SensorTable.REPORTING, false);
+        state.arms.setOrigin(slot, after);
+        if (mayHaveSpentSavings) {
+            long fullAtMillis = table.fullAtMillis(slot);
+            long nowMillis = state.time.getTickMs();
+            int budget = table.readsPerHour(slot);
+            table.setFullAtMillis(
+                    slot,
+                    single
+                            ? SharedBudget.afterReportWithRepeats(fullAtMillis, nowMillis, budget)
+                            : SharedBudget.afterCancel(fullAtMillis, nowMillis, budget));
+        }
     }
 }

@@ -64,7 +64,7 @@ public final class Arming {
     private static Terms termsTaken(Close close, OpenCharge charge) {
         ArmTerms.Builder terms = charge.getArm().toBuilder();
         if (close.getBurst() == 1 && charge.getBudget() != 0) {
-            terms.setGapMs(Hold.singleGapMillis(terms.getGapMs()));
+            terms.setGapMs(Math.max(terms.getGapMs(), Hold.singleGapMillis(terms.getGapMs(), terms.getBurst())));
         }
         return ArmRows.terms(terms.build()).limitedTo(close.getEdges(), close.getBurst());
     }

@@ -82,7 +82,7 @@ class ArmBudgetsTest {
     void aDeviceThatSavesOneReportIsKnownToBeMuteForItsLongerGap() {
         probe("north", ARM, 30);
 
-        assertThat(state.arm(0).terms().gapMillis()).isEqualTo(334_000);
+        assertThat(state.arm(0).terms().gapMillis()).isEqualTo(1_300_000);
     }
 
     private void placeBehind(String gateway) {

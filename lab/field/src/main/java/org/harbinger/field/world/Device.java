@@ -101,10 +101,13 @@ public final class Device {
         disarm();
         Conditions asked = stock ? Conditions.of(arm) : null;
         boolean changes = conditions != null && !conditions.equals(asked);
-        conditions = arm.getEdgesCount() == 0 || changes ? null : asked;
-        if (arm.getEdgesCount() == 0 || changes) {
+        gapMillis = stock ? Hold.singleGapMillis(arm.getGapMs(), arm.getBurst()) : arm.getGapMs();
+        boolean tooDear = stock && arm.getEdgesCount() > 0 && gapMillis == 0;
+        conditions = arm.getEdgesCount() == 0 || changes || tooDear ? null : asked;
+        if (arm.getEdgesCount() == 0 || changes || tooDear) {
             restart();
-            return Hold.CANCELLED;
+            Hold none = tooDear ? Hold.REFUSED : Hold.CANCELLED;
+            return stock ? none.single() : none;
         }
         edges = arm.getEdgesList().stream()
                 .limit(stock ? STOCK_EDGES : Long.MAX_VALUE)
@@ -120,7 +123,6 @@ public final class Device {
         leap = stock ? 0 : arm.getLeap();
         leapMillis = arm.getLeapMs();
         leapDueMillis = NO_LEAP;
-        gapMillis = stock ? Hold.singleGapMillis(arm.getGapMs()) : arm.getGapMs();
         burst = stock ? 1 : arm.getBurst();
         spentUntilMillis = stock ? nowMillis : Math.min(spentUntilMillis, nowMillis);
         if (probe.outcome() == Outcome.RESTARTED) {
