@@ -21,6 +21,7 @@ import org.harbinger.index.Traffic.Known;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.GroupEntry;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -77,11 +78,18 @@ class RandomDisastersTest {
 
     private void lose() {
         Topology map = cluster.node().topology();
-        List<String> holders = new ArrayList<>(any(List.copyOf(map.groups())).getMembersList());
+        List<GroupEntry> groups = random.nextInt(3) == 0 ? map.directoryGroups() : List.copyOf(map.groups());
+        List<String> holders = new ArrayList<>(any(groups).getMembersList());
         Collections.shuffle(holders, random);
         String behind = holders.getFirst();
         traffic.atRisk = true;
-        traffic.run(2_000 + random.nextInt(1_000));
+        traffic.run(2_000);
+        if (servers.size() > 3 && random.nextInt(3) == 0) {
+            String drained = any(servers);
+            tell("drain " + drained);
+            cluster.await(cluster.admin().drain(drained, true));
+        }
+        traffic.run(random.nextInt(1_000));
         boolean cutOff = random.nextInt(3) == 0;
         if (cutOff) {
             tell("cut off " + behind);
@@ -90,6 +98,9 @@ class RandomDisastersTest {
             stop(behind);
         }
         traffic.run(random.nextInt(any(List.of(500, 9_000, 9_000, 50_000))));
+        if (!cutOff && !map.membersOf(Topology.MAP_GROUP).contains(behind) && random.nextInt(3) == 0) {
+            spoil(behind);
+        }
         holders.subList(1, holders.size()).forEach(this::lose);
         cluster.sim.network().heal();
         // Without any copy of the map, only a new cluster helps.
@@ -112,6 +123,18 @@ class RandomDisastersTest {
         }
         traffic.run(random.nextInt(any(List.of(3_000, 40_000))));
         traffic.atRisk = false;
+    }
+
+    /** Starts a server on a damaged or empty disk, and gives it too little time to catch up. */
+    private void spoil(String server) {
+        if (random.nextBoolean()) {
+            wipe(server);
+        } else {
+            tell("damage " + server + " " + cluster.machine(server).disk().damage());
+        }
+        start(server);
+        traffic.run(random.nextInt(1 << random.nextInt(1, 11)));
+        traffic.known.forEach(Known::allowEarlierStates);
     }
 
     /** Runs the command until it succeeds, as an operator would. The first run may be disturbed. */
@@ -182,6 +205,8 @@ class RandomDisastersTest {
 
     /** Whatever is absent, and should not be, must be owned up to. */
     private void compare() {
+        servers.forEach(
+                server -> persist("the end of a drain", () -> cluster.admin().drain(server, false)));
         cluster.runSeconds(Traffic.WRITE_MILLIS / 1_000);
         awaitHealth();
         Map<String, Sensor> held = new HashMap<>();
@@ -263,7 +288,7 @@ class RandomDisastersTest {
                     .as("the end of %s", what)
                     .isTrue();
             if (!run.isCompletedExceptionally()) {
-                tell("done: " + run.join());
+                Optional.ofNullable(run.join()).ifPresent(result -> tell("done: " + result));
                 return run.join();
             }
             tell("refused: " + run.exceptionNow().getMessage());

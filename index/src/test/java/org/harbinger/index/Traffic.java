@@ -43,6 +43,7 @@ final class Traffic {
         /** What a restore that is under way would add. */
         Optional<Sensor> restorable = Optional.empty();
 
+        private final Set<Optional<Sensor>> earlier = new HashSet<>();
         private long busyUntilNanos;
         private int widenings;
         private long version;
@@ -54,7 +55,13 @@ final class Traffic {
 
         void allow(Optional<Sensor> state) {
             allowed.add(state);
+            earlier.add(state);
             widenings++;
+        }
+
+        /** For a survivor that has only the start of its log. */
+        void allowEarlierStates() {
+            List.copyOf(earlier).forEach(this::allow);
         }
     }
 
