@@ -9,4 +9,8 @@ or cluster without an id counts as another. `restore` prints what it took and wh
 
 **Test.** `RestoreAccessTest`, which fails without the fix, and `BackupFilesTest`.
 
+**Checked.** An independent check restored a real backup of aa481e6 into that same cluster, upgraded. The revoked key stayed out. But such a cluster has no id, so it took the backup for another's, and a setting
+that had been put back to its default got its old value again, which aa481e6 did not do. One that has sensors now keeps its settings and kinds against a backup without an id. And a first line that lacked
+a part gave a stack trace, and left answers incomplete; it is now refused as no backup. `BackupFilesTest` has a case for each, which fails without its fix.
+
 **Cost.** One more field in a backup's first line.

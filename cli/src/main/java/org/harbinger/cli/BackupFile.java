@@ -38,6 +38,7 @@ final class BackupFile {
 
     private static final int BUFFER_BYTES = 1 << 16;
     private static final String ORIGIN = "origin";
+    private static final List<String> PARTS = List.of("settings", "kinds", "kind_models", "gateways", "keys");
 
     /** The first line: the catalog, with its origin as one more field. */
     record Head(Catalog catalog, Origin origin) {}
@@ -115,7 +116,7 @@ final class BackupFile {
                 new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES), StandardCharsets.UTF_8))) {
             String first = lines.readLine();
             JsonNode head = Json.MAPPER.readTree(first == null ? "" : first);
-            if (head.path("format").asInt(0) != FORMAT) {
+            if (head.path("format").asInt(0) != FORMAT || !PARTS.stream().allMatch(head::hasNonNull)) {
                 throw new IOException(file + " is not a backup, or is from a later version of Harbinger");
             }
             StringBuilder batch = new StringBuilder();

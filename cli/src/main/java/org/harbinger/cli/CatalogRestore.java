@@ -31,25 +31,24 @@ final class CatalogRestore {
     private final Catalog saved;
     private final Catalog present;
     private final RestoreBasis basis;
+    private final boolean keepsChoices;
     private final List<String> notes = new ArrayList<>();
 
-    CatalogRestore(Operator operator, BackupFile.Head head) {
+    CatalogRestore(Operator operator, BackupFile.Head head, RestoreBasis basis) {
         this.operator = operator;
         this.head = head;
         this.saved = head.catalog();
         this.present = BackupCommand.catalogOf(operator);
-        this.basis = Wholeness.basisOf(operator);
+        this.basis = basis;
+        // A cluster that 0.1.0 created has no id, and neither have its backups. One in use keeps its choices against
+        // those.
+        this.keepsChoices = basis.cluster().equals(head.origin().cluster()) && (isOwn() || hasSensors());
     }
 
     /** Whether the backup is known to be of this very cluster. */
     boolean isOwn() {
         return !basis.cluster().isEmpty()
                 && basis.cluster().equals(head.origin().cluster());
-    }
-
-    /** The cluster's, before anything was restored. */
-    long epoch() {
-        return basis.epoch();
     }
 
     /**
@@ -75,7 +74,7 @@ final class CatalogRestore {
             if (here == value.doubleValue()) {
                 return;
             }
-            if (!isOwn() && here == defaults.path(name).asDouble()) {
+            if (!keepsChoices && here == defaults.path(name).asDouble()) {
                 taken.put(name, value);
             } else {
                 kept.add(name);
@@ -116,7 +115,7 @@ final class CatalogRestore {
             if (kind.equals(old)) {
                 continue;
             }
-            if (old == null || (!isOwn() && Kind.BUILT_IN.contains(old))) {
+            if (old == null || (!keepsChoices && Kind.BUILT_IN.contains(old))) {
                 operator.putKind(kind).join();
             } else {
                 kept.add(kind.name());
@@ -152,7 +151,7 @@ final class CatalogRestore {
             setPaused(ran, false);
         } else if (isOwn()) {
             put(added);
-        } else if (operator.status().join().path("sensors").asLong() == 0) {
+        } else if (!hasSensors()) {
             setPaused(ran, true);
         }
         List<String> paused = operator.gateways().join().stream()
@@ -176,6 +175,10 @@ final class CatalogRestore {
                 .map(id -> new Gateway(id, "unknown.invalid:1", 1, true))
                 .toList());
         note("The backup has sensors behind gateways that it lacks. Give an address to, and resume", unknown);
+    }
+
+    private boolean hasSensors() {
+        return operator.status().join().path("sensors").asLong() > 0;
     }
 
     private void setPaused(Set<String> ids, boolean paused) {

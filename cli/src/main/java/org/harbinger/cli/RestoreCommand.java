@@ -16,6 +16,7 @@ import org.harbinger.transfer.Arrivals;
 import org.harbinger.transfer.Pipeline;
 import org.harbinger.transfer.RemoteRegistry;
 import org.harbinger.wire.BulkReport;
+import org.harbinger.wire.RestoreBasis;
 import org.harbinger.wire.SensorState;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -100,14 +101,15 @@ final class RestoreCommand implements Runnable {
             throw new IllegalArgumentException(
                     e instanceof IOException ? e.getMessage() : file + " is not a backup", e);
         }
-        CatalogRestore catalog = new CatalogRestore(operator, saved);
+        RestoreBasis basis = Wholeness.basisOf(operator);
+        CatalogRestore catalog = new CatalogRestore(operator, saved, basis);
         catalog.run(gateways, oldClusterStopped).forEach(System.out::println);
         operator.call("POST", "/v1/restores", Map.of("highest_seq", highestSeq.get()))
                 .join();
         arrivals.announce(new RemoteRegistry(operator));
         long added = restoreSensors(operator, file);
         JsonNode missing = operator.call(
-                        "POST", CURRENT + "/end", Map.of("own_backup", catalog.isOwn(), "epoch", catalog.epoch()))
+                        "POST", CURRENT + "/end", Map.of("own_backup", catalog.isOwn(), "epoch", basis.epoch()))
                 .join()
                 .path("missing");
         System.out.println("Restored " + added + " sensors that the cluster lacked.");

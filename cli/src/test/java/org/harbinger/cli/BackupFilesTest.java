@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.ports.Ports;
+import org.harbinger.wire.RestoreBasis;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +63,34 @@ class BackupFilesTest {
             assertThat(spare.operator.gateways().join()).noneMatch(Gateway::paused);
             assertThat(BackupCommand.catalogOf(spare.operator).keys()).isEmpty();
         }
+    }
+
+    @Test
+    void aClusterWithoutAnIdKeepsWhatWasSetBackToItsDefault() throws IOException {
+        try (OneServer server = withASensor("cluster", "g", "d1")) {
+            BackupFile.Catalog usual = BackupCommand.catalogOf(server.operator);
+            server.operator.changeSettings(Map.of("app_reads_per_hour", 20)).join();
+            server.operator.putKind(Kind.BIKE_DOCK.withMaxAgeSeconds(9_999)).join();
+            BackupFile.Head head =
+                    new BackupFile.Head(BackupCommand.catalogOf(server.operator), BackupFile.Origin.UNKNOWN);
+            server.operator.changeSettings(usual.settings()).join();
+            server.operator.putKind(Kind.BIKE_DOCK).join();
+
+            RestoreBasis released = new RestoreBasis("", 0, true, List.of(), List.of());
+            new CatalogRestore(server.operator, head, released).run(Set.of("g"), false);
+
+            assertThat(BackupCommand.catalogOf(server.operator)).isEqualTo(usual);
+        }
+    }
+
+    @Test
+    void aFirstLineThatLacksAPartIsNoBackup() throws IOException {
+        Path file = folder.resolve("bare.jsonl.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write("{\"format\":1}\n".getBytes(StandardCharsets.UTF_8));
+        }
+
+        assertThatThrownBy(() -> BackupFile.read(file, _ -> {})).hasMessageContaining("is not a backup");
     }
 
     @Test
