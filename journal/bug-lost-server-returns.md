@@ -1,0 +1,33 @@
+# Lost servers came back on their folders
+
+**How it showed.** After a forced recovery from a survivor that had missed a split, the lost servers booted, as `status` advised. 110 of 220 sensors vanished, 45 of them acknowledged since.
+If the survivor was away just then, the two served as the old cluster, and what they acknowledged was lost.
+
+**Cause.** Generations fenced only the groups that the survivor knew. The lost servers' new group had the id of the recovered cluster's next one, the recovered map was merged into their
+old copy, and having dropped the survivor they passed the restart gate without it.
+
+**Fix.**
+- A recovery writes them off at [an epoch](cluster-identity.md#a-lost-history). Peers refuse such a folder and tell it so; it keeps its files aside and joins empty.
+- Group ids [leap](recovery-as-a-state.md), and a recovered map replaces every copy whole.
+- Two voters of the map that have both been stopped for over 35 s must hear from the third that they dropped.
+
+**What failed first.** An independent check found two holes in the last part, and each lost an acknowledged write.
+
+| Hole | Fix |
+|---|---|
+| A recovery took 5 s, so the lost servers could be back within the 35 s, and take their stop for a restart. Seed 15 of the first `RandomDisastersTest` found it. | A recovery that names two servers does not force the map until 35 s after it began, and then looks again. Counting from when the survivor last heard them would spare most of that wait, but a survivor that was cut off cannot know when they stopped. |
+| They did not wait for a server that was written off, though its folder can be the survivor of a second recovery. | They wait for it too. |
+
+**Test.** `ReturningLostServerTest` has the first three reproductions as they were written, and one case for each of the above, which fails with only its fix taken out. With only the writing off
+taken out, the case that looks for the old files fails; the first three then still pass, by the other parts. On real servers, the script that first showed it ends with 220 of 220 sensors on each.
+
+**Checked.** `RandomDisastersTest` boots lost servers during a recovery, after it, and while every survivor is away, and disturbs any server meanwhile: [the counts](recovery-as-a-state.md#seeds).
+A simulated folder made of the files that were set aside opened, and after a recovery of its own had the write that the cluster had lost.
+
+**Cost.** Such a recovery takes 30 s longer. Two servers that both stop for over 35 s wait for a written-off third that has not been removed, as for any dead one.
+
+**Open.** Three lost servers that had replaced the survivor in the map's group are a whole cluster. If they return while it is away, and no other server is silent or knows better, they serve, and what they
+acknowledge is set aside when it returns. `shouldWaitForASurvivorWhoseCopiesHadAllBeenReplaced` is expected to fail.
+
+To them this is a power cut beside one dead server, with the same disks and the same messages, so only waiting in both can help. We tried that: two lines in `MapWitnesses` make the map wait for every server that is down,
+and the test passes. But five servers with one dead and replaced then stayed impaired after a two-minute power cut, until a forced recovery. That is far commoner, and the manual promises that it needs no operator. So it was not kept.
