@@ -176,6 +176,25 @@ class RecoveryStateTest {
         assertThat(cluster.search("s2", TestCluster.everything()).complete()).isFalse();
     }
 
+    @Test
+    void shouldGoOnFromASurvivorThatWasBeingDrained() {
+        TestCluster cluster = new TestCluster(5, 4);
+        List<Sensor> sensors = cluster.register(120);
+        cluster.settle();
+        String survivor =
+                cluster.node().topology().membersOf(Topology.MAP_GROUP).getLast();
+        cluster.await(cluster.admin().drain(survivor, true));
+        List<String> lost = cluster.running().stream()
+                .filter(server -> !server.equals(survivor))
+                .toList();
+        lost.forEach(server -> cluster.machine(server).crash());
+
+        assertThat(cluster.await(cluster.admin().forceRecovery(lost))).anyMatch(line -> line.contains("starts empty"));
+
+        assertThat(restore(cluster, sensors)).isEmpty();
+        cluster.assertHolds(sensors);
+    }
+
     private static void recoverWithout(TestCluster cluster, List<String> lost) {
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.await(cluster.admin().forceRecovery(lost));

@@ -21,6 +21,7 @@ import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
 import org.harbinger.index.map.Recoveries;
+import org.harbinger.index.map.Server;
 import org.harbinger.index.map.Surveys;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.Change;
@@ -220,12 +221,25 @@ final class ForcedRecovery {
     private CompletableFuture<?> recoverGroups(Findings found) {
         List<GroupEntry> left =
                 found.stuck().stream().filter(group -> !found.isGone(group)).toList();
-        return map.edit(patience(), seen -> writeOff(seen, found))
+        return map.edit(patience(), seen -> endOfDrains(seen, found.last()))
+                .thenCompose(_ -> map.edit(patience(), seen -> writeOff(seen, found)))
                 .thenCompose(marked -> announcer
                         .announce(marked)
                         .thenCompose(_ ->
                                 Futures.each(left, group -> revive(group, found.last(), firstCommand(group, marked)))))
                 .thenCompose(_ -> map.edit(patience(), this::withSurvivors));
+    }
+
+    /** A lost group needs a server to start again on, so drains are called off if every survivor has one. */
+    private static List<Entry> endOfDrains(Topology seen, Diagnosis found) {
+        List<Server> left = seen.servers().stream()
+                .filter(server -> found.answers(server.name()))
+                .toList();
+        return left.stream().allMatch(Server::draining)
+                ? left.stream()
+                        .map(server -> Entries.of(server.withDraining(false)))
+                        .toList()
+                : List.of();
     }
 
     /** Enters the stuck groups as forced, raises the floor of numbers, and replaces the groups that are wholly gone. */
