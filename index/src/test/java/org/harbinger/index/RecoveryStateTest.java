@@ -5,16 +5,23 @@ import static org.harbinger.index.TestCluster.KIND;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.harbinger.api.Refusal.Code;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.placement.PlacementDraft;
 import org.junit.jupiter.api.Test;
 
 /** What the map keeps of a forced recovery: that it is unfinished, what it did, and what is missing since. */
@@ -192,6 +199,51 @@ class RecoveryStateTest {
         assertThat(cluster.await(cluster.admin().forceRecovery(lost))).anyMatch(line -> line.contains("starts empty"));
 
         assertThat(restore(cluster, sensors)).isEmpty();
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldGoOnFromASurvivorThatIsNoLongerAmongItsGroupsMembers() {
+        TestCluster cluster = new TestCluster(4, 9);
+        cluster.register(400);
+        cluster.settle();
+        Topology map = cluster.node().topology();
+        List<String> ofMap = map.membersOf(Topology.MAP_GROUP);
+        ShardRange shard = map.shardsOf(KIND).stream()
+                .filter(one -> Collections.disjoint(one.members(), ofMap))
+                .findFirst()
+                .orElseThrow();
+        String former = shard.members().getFirst();
+        cluster.machine(former).crash();
+        cluster.runSeconds(90);
+        List<String> lost = cluster.node().topology().membersOf(shard.group());
+        assertThat(lost).doesNotContain(former);
+        lost.forEach(server -> cluster.machine(server).losePower());
+        cluster.start(former);
+        cluster.runSeconds(5);
+
+        assertThat(cluster.await(cluster.admin().forceRecovery(lost)))
+                .contains("Group " + shard.group() + " (" + KIND + ") goes on from its replica on " + former + ".");
+    }
+
+    @Test
+    void shouldNotWaitForASplitThatWasPlannedJustBeforeItBegan() {
+        TestCluster cluster = new TestCluster(1, 3);
+        List<Sensor> sensors = cluster.register(120);
+        loseTwo(cluster);
+        Topology before = cluster.node().topology();
+        PlacementDraft plan = new PlacementDraft(before, Map.of(), "s2"::equals);
+        plan.add(GroupEntry.newBuilder()
+                .setShard(ShardEntry.newBuilder()
+                        .setKind(KIND)
+                        .setParent(before.shardAt(KIND, 0).group())));
+        MapCache map = FieldSupport.extraction().fieldValue("map", MapCache.class, cluster.node());
+
+        CompletableFuture<?> recovery = cluster.admin().forceRecovery(LOST);
+        cluster.await(map.when(now -> now.cluster().getRepairs().getRecovery().getGroupsCount() > 1)
+                .thenCompose(_ -> map.write(before, plan.changes())));
+
+        cluster.await(recovery);
         cluster.assertHolds(sensors);
     }
 

@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.index.calls.Futures;
@@ -221,7 +223,12 @@ final class ForcedRecovery {
     private CompletableFuture<?> recoverGroups(Findings found) {
         List<GroupEntry> left =
                 found.stuck().stream().filter(group -> !found.isGone(group)).toList();
-        return map.edit(patience(), seen -> endOfDrains(seen, found.last()))
+        return map.edit(patience(), seen -> {
+                    List<Entry> entries = new ArrayList<>(List.of(Entries.of(Recoveries.heldBy(epoch, seen))));
+                    entries.addAll(endOfDrains(seen, found.last()));
+                    entries.addAll(withHoldersFirst(seen, left, found.last()));
+                    return entries;
+                })
                 .thenCompose(_ -> map.edit(patience(), seen -> writeOff(seen, found)))
                 .thenCompose(marked -> announcer
                         .announce(marked)
@@ -240,6 +247,19 @@ final class ForcedRecovery {
                         .map(server -> Entries.of(server.withDraining(false)))
                         .toList()
                 : List.of();
+    }
+
+    /** Calls try a group's members in order, and a survivor may have left them, or have been on its way in. */
+    private static List<Entry> withHoldersFirst(Topology seen, List<GroupEntry> groups, Diagnosis found) {
+        return groups.stream()
+                .map(group -> seen.group(group.getId()))
+                .filter(Objects::nonNull)
+                .map(group -> Entries.of(group.toBuilder()
+                        .clearMembers()
+                        .addAllMembers(Stream.concat(found.holders(group).stream(), group.getMembersList().stream())
+                                .distinct()
+                                .toList())))
+                .toList();
     }
 
     /** Enters the stuck groups as forced, raises the floor of numbers, and replaces the groups that are wholly gone. */

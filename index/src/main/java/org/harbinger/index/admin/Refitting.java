@@ -129,7 +129,7 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
     /** The map, once every group in it has been created and no split is under way. */
     private CompletableFuture<Topology> placed(long epoch) {
         return new Patience(host, PLACING_NANOS)
-                .retry(() -> map.refresh().thenApply(seen -> {
+                .retry(() -> map.edit(Refitting::withoutPlannedSplits).thenApply(seen -> {
                     if (seen.epoch() != epoch) {
                         throw Recoveries.overtaken();
                     }
@@ -140,6 +140,13 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
                     }
                     return seen;
                 }));
+    }
+
+    /** A plan that the map's leader made before the recovery began can arrive at any time, and would never be carried out. */
+    private static List<Entry> withoutPlannedSplits(Topology seen) {
+        PlacementDraft layout = new PlacementDraft(seen, Map.of(), _ -> true);
+        layout.cutSplitsShort(List.of());
+        return seen.isRecovering() ? layout.changes() : List.of();
     }
 
     private CompletableFuture<List<Seen>> look(Topology topology) {
