@@ -14,5 +14,6 @@ is applied alike whether or not they fail. `harbinger_advice_resets_total` count
 snapshots, samples and messages. No test forces a reset of the calibrations.
 
 **Attack.** An independent check judged about 150,000 sure labels on 12 seeds, with devices that answered at random, moves, splits and restarts. It found nothing.
+A second let three real servers of aa481e6 take snapshots with the NaN, and halt eight times. Started on this code, each logged a reset, and none halted.
 
 **Cost.** A reset loses the demand, the prices and the last day of `harbinger quality`.

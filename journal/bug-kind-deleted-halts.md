@@ -9,6 +9,6 @@
 **Test.** `KindDeletedDuringHousekeepingTest` failed before the fix. It builds a shard with no surveys and a bare group, so an empty shard no longer asks its group anything,
 and the server sets up the pooling of surveys.
 
-**Attack.** Not yet tried by an independent check.
+**Attack.** An independent check made and deleted six kinds 554 times on three real servers, under 13,000 searches of them. No server halted or logged an error.
 
 **Cost.** None.

@@ -8,4 +8,6 @@
 
 **Test.** `DamagedAddressesTest` and `AddressesAfterPowerCutTest`. All three cases fail without the fix.
 
+**Checked.** An independent check made the file unreadable in [its rounds of moving servers](bug-stale-seed.md), with stale seeds, on at most six servers. Nothing broke.
+
 **Cost.** None.

@@ -21,4 +21,5 @@ commands, arms and gateways included, to a state that is rebuilt at random and o
 
 **Cost.** After the upgrade each replica logs about 40 bytes for each sensor that has been changed, 500 a second. Until it has, replicas that differed still may.
 
-**An independent check** read the comparison for late and repeated entries, and found nothing. It wrote no test.
+**An independent check** [replayed both releases' logs](upgrade-to-0.2.0.md) against their snapshots. For aa481e6 a lowered capacity was the only difference. For 47b4fe5 it found
+[readings that the comparison missed](bug-impossible-reading-differs.md).

@@ -8,6 +8,6 @@
 
 **Test.** The reproduction asserted that 3.8 billion entries take under a second. `OldGroupTest` has 2^60 instead, which no machine can visit, so its timeout only ends a run that has failed. It fails with only the fix taken out.
 
-**Checked.** An independent check read the fix and found no hole. It aimed no test at it.
+**Checked.** An independent check sent every installed snapshot down the new path, in 150 seeds of the replication burn and 900 of a group that grows under kills and power cuts. Nothing broke.
 
 **Cost.** None.

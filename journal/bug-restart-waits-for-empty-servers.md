@@ -21,6 +21,8 @@ Any change of members reaches two voters, so one that is no old copy would know 
 
 **Test.** `MapWitnessesTest`, and `IdleWitnessesTest`, which has the second run. Both fail without the fix. The five real servers that first showed it now go on.
 
+**Checked.** An independent check broke it with [copies under 35 s old](bug-recent-copies-pass-the-gate.md). The five real servers still went on when it ran them again.
+
 **Still open.** After two of the map's servers were stopped for longer, or at the upgrade from 0.1.0, it waits as before, until one of the absent servers starts or the operator recovers.
 `IdleWitnessesTest.shouldNotWaitForRetiredServersAfterALongPowerCut` is expected to fail. Removing absent servers avoids it.
 

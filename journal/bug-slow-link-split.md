@@ -13,4 +13,4 @@ the split was over at the first look, after 10 s and 10 MB. With 600 bytes of at
 
 **Cost.** Large splits on one server no longer overlap, so a bulk load that is not split ahead waits longer.
 
-**An independent check** ran [the same seeds](bug-split-too-large.md) on links of 1 MB/s. Nothing broke.
+**An independent check** ran [the same seeds](bug-split-too-large.md) on links of 1 MB/s. Nothing broke. A second ran both scripts on real servers again, and both splits finished.

@@ -16,3 +16,4 @@ of 200,000 sealed. Started on this code, they were healthy after 20 s with all 1
 **Cost.** Two commits for each piece, during which writes to the upper half wait. A child's snapshot may be in a new format, 2.
 
 **An independent check** split shards over and over on slow links in 12 seeds, amid writes, kills, pauses and power cuts, and with crowds at up to three points. Nothing broke.
+A second ran the two scripts on real servers again, and both splits finished.

@@ -10,4 +10,7 @@ A server that hears no leader also asks those that it reaches where the map's se
 
 **Test.** `MovedServerTest` and `NewAddressTest`. All four cases fail without the fix. The real servers that first showed it now stay healthy.
 
+**Checked.** An independent check ran that script again, and 12 seeds of five rounds on three to six servers: two swapped addresses, all passed theirs on after a power cut, or one came back
+at a new address with its folder, an empty one or an unreadable `server` file. Every server was healthy and whole 100 s after each.
+
 **Cost.** While it hears no leader of the map, each server sends one small frame a second to each seed and to one other server.

@@ -10,6 +10,7 @@ empty seat from a missing zone. While there are four, the two that stay are a qu
 **Tests.** `ZonesDuringMovesTest` failed 4 of 4 before. With only the pair taken out, its case of two in four fails, as does `ZoneMoveTest`, which loses each zone at every moment of a move. `ReplicationBurnTest` now runs its seeds a second time with every move inside a zone.
 
 **Checked.** An independent check lost a zone at a random moment of a drain or of growth, under writes, on 36 seeds with three to five zones, and read the pair's quorums against each neighbouring membership. Nothing broke. 1,200 new seeds of the replication burn pass, with and without zones.
+A second check passed 200 more within zones, with messages of a few entries, and stopped servers at random moments of a [promotion beside a pair](bug-promotion-backlog-strands-group.md).
 
 **Cost.** A new field in memberships. During a move within a zone, the follower that is leaving or joining cannot confirm reads while the other of the two leads.
 

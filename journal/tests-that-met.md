@@ -8,4 +8,5 @@ Each passed beside its own fix, and failed on the merged code. One showed [a bug
 | `SearchTest.listsEachSensorOnce…` | It starts several writes to one sensor without waiting, and required all to succeed. One that is overtaken must now [fail](write-order.md). | The last write to each sensor must succeed, and an earlier one may fail only for that reason. The assertions on listings are the same. |
 | `RegistryTest.shouldReportEachRow…` | It uploaded empty models for absent sensors, which are now refused as malformed first. | It uploads a real model. |
 
-**Checked.** Not yet by an independent check.
+**Checked.** An independent check compared each with what it replaced. `OneWayLinkTest` still fails with its fix taken out, and `RegistryTest` asserts just what it did.
+`SearchTest` now lets an overtaken write fail, which the order of writes requires, and allows nothing else.
