@@ -17,5 +17,7 @@ so moves stop only at 72%. Kinds and splits of small shards stop early: a shard 
 they are refused and the largest page, and starts it again. The four scripts now end with every server up.
 
 **An independent check** found that a split which was put off for lack of heap counted as impossible, and was not tried for ten minutes after the heap was raised. That is mended, with its test.
+A second ran the four scripts again, and no server died; it stopped `many-kinds` after over 130 refusals in a row. It filled 34 simulated clusters until they refused, and restarted and wiped their servers.
+Each kept three copies, and took sensors again after removals or with more servers. But the balancer [overfilled a small server that joined](bug-small-server-overfilled.md).
 
-**Cost.** Fewer sensors fit, and they are refused instead of ending the servers: about 157,000 with 1 kB of attributes on 512 MB, where they died at 214,200. On 512 MB, about 250 kinds.
+**Cost.** Fewer sensors fit, and they are refused instead of ending the servers: about 157,000 with 1 kB of attributes on 512 MB, where they died at 214,200. On 512 MB, about 230 kinds.

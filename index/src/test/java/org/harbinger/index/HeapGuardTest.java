@@ -120,6 +120,47 @@ class HeapGuardTest {
         assertThat(three.node().topology().shardsOf(TestCluster.KIND)).hasSizeGreaterThan(1);
     }
 
+    @Test
+    void shouldNotFillASmallServerThatJoinsLargerOnes() {
+        TestCluster three = withWordyShards();
+
+        three.start("s3");
+        restart(three, "s3", HEAP_BYTES / 4);
+        three.runSeconds(90);
+
+        assertThat(three.status().servers().getLast().sensors()).isPositive();
+        assertThat(three.node().topology().cluster().getFullServersList()).isEmpty();
+        three.await(three.registry().put(TestCluster.sensor("new", random)));
+    }
+
+    /** Four shards and the room to rebuild one nearly fill that heap. */
+    @Test
+    void shouldSendASmallServerAtMostOneShardTooManyAfterADeath() {
+        TestCluster three = withWordyShards();
+        three.machine("s2").crash();
+        three.runSeconds(40);
+
+        three.start("s3");
+        restart(three, "s3", HEAP_BYTES / 4);
+        three.runSeconds(90);
+
+        assertThat(three.status().groups())
+                .filteredOn(group -> group.sensors() > 0 && group.members().contains("s3"))
+                .hasSizeBetween(3, 5);
+    }
+
+    /** Eight shards of about 200 kB each. */
+    private TestCluster withWordyShards() {
+        TestCluster large = new TestCluster(1, 3);
+        large.await(large.admin().changeSettings(settings -> settings.withShardSensors(100)));
+        large.await(large.registry()
+                .putAll(IntStream.range(0, 1_000)
+                        .mapToObj(n -> wordy(TestCluster.sensor("d" + n, random)))
+                        .toList()));
+        large.settle();
+        return large;
+    }
+
     private static void restart(TestCluster servers, String server, long heapBytes) {
         servers.machine(server).crash();
         servers.machine(server).setHeapBytes(heapBytes);

@@ -43,15 +43,26 @@ public final class HeapBudget {
         long bytes = emptyBytes(groups.size());
         long largestShard = 0;
         for (Group group : groups) {
-            bytes += group.status().tailBytes();
+            bytes += group.status().tailBytes() + stateBytes(group);
             if (group.machine() instanceof ShardMachine shard) {
-                bytes += shard.heapBytes();
                 largestShard = Math.max(largestShard, shard.heapBytes());
-            } else if (group.machine() instanceof DirectoryMachine directory) {
-                bytes += directory.heapBytes();
             }
         }
         return (float) (bytes + SPARE_COPIES * largestShard) / usable(heapBytes);
+    }
+
+    static long stateBytes(Group group) {
+        return switch (group.machine()) {
+            case ShardMachine shard -> shard.heapBytes();
+            case DirectoryMachine directory -> directory.heapBytes();
+            default -> 0;
+        };
+    }
+
+    /** As {@link #isFull}, once the server holds more and its largest shard has grown. */
+    static boolean wouldBeFull(Heartbeat server, long moreBytes, long largestShardGrowthBytes) {
+        double growthBytes = moreBytes + (double) SPARE_COPIES * largestShardGrowthBytes;
+        return server.getHeapShare() + growthBytes / server.getUsableHeapBytes() >= FULL_SHARE;
     }
 
     private static long emptyBytes(int replicas) {
@@ -71,6 +82,7 @@ public final class HeapBudget {
     static Heartbeat.Builder measure(Collection<? extends Group> groups, long heapBytes) {
         return Heartbeat.newBuilder()
                 .setHeapShare(share(groups, heapBytes))
+                .setUsableHeapBytes(usable(heapBytes))
                 .setCrowded(emptyBytes(groups.size()) >= CROWDED_SHARE * usable(heapBytes));
     }
 

@@ -53,7 +53,9 @@ final class Heartbeats {
     }
 
     PlacementDraft layout(Topology topology) {
-        return new PlacementDraft(topology, loads(), this::canTakeReplicas, this::hasFullDisk);
+        Headroom headroom =
+                new Headroom(heard.values().stream().map(Heard::heartbeat).toList());
+        return new PlacementDraft(topology, loads(), this::canTakeReplicas, this::hasFullDisk, headroom);
     }
 
     /** The entry that lists the servers whose heap is full, if that has changed. */

@@ -63,6 +63,9 @@ final class Moves {
         if (leaving.size() != joining.size() || layout.zoneSharing(copyset) > layout.zoneSharing(now)) {
             return;
         }
+        if (!joining.stream().allMatch(server -> layout.fits(group, server))) {
+            return;
+        }
         double weight = layout.weight(group);
         double gain = 0;
         for (int i = 0; i < joining.size(); i++) {

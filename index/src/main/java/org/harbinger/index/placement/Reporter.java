@@ -166,6 +166,7 @@ public final class Reporter {
         ReplicaReport.Builder report = ReplicaReport.newBuilder()
                 .setGroup(group.id())
                 .setSound(group.isSound())
+                .setHeapBytes(HeapBudget.stateBytes(group))
                 .setLostData(status.lostData())
                 .setIncomplete(status.incomplete())
                 .setWaiting(Objects.requireNonNullElse(status.waiting(), ""));
