@@ -1,0 +1,35 @@
+# Checking the upgrade to 0.2.0
+
+Many fixes changed stored formats and the applying of entries at once. An independent check asked two things of 47b4fe5 and aa481e6.
+
+## Do their entries lead to their snapshots?
+
+Each release recorded its shards' commands, results and snapshots: in its own burn, and for 60 seeds of random commands. This code replayed the commands from each snapshot, and compared what it reached with the next.
+
+| Release | Commands | Snapshots | Differences |
+|---|--:|--:|---|
+| aa481e6 | 264,000 | 5,500 | None in any result, row, model or ledger, but after a [lowered capacity](bug-lowered-capacity.md) |
+| 47b4fe5 | 197,000 | 4,600 | None in registrations, ledgers or charges' numbers. Readings after a move or an [impossible value](bug-impossible-reading-differs.md), with their misses; and models. |
+
+The comparison at the upgrade brings readings together. Models from 47b4fe5's last entries stay slightly apart, since that release's learner is gone, as they did at an upgrade to aa481e6.
+Replicas may then state slightly different chances. `ReleasedLogTest` keeps three of the random seeds for each release; it fails if the older rules for answers are taken out.
+The directory's and the map's changes were read, and are inert without their new fields.
+
+## Does a real cluster come through?
+
+Three real servers held 5,000 sensors with every field, keys, kinds, fitted models, moves and removals, behind the release's own simulated gateways. They were stopped within 0.25 s of asking for six splits.
+
+| From | Also | Result |
+|---|---|---|
+| aa481e6 | 97 arms; killed | Whole |
+| aa481e6 | A forced recovery; replicas at different snapshots; upgraded one at a time; SIGTERM | Whole. The release refused the upgraded folder, and left it sound. |
+| 47b4fe5 | A forced recovery; replicas at different snapshots; killed | Whole, but 57 sensors that had just moved lost their readings, which no longer follow a move |
+| aa481e6, with one dock | Snapshots [spoilt by a NaN](bug-first-answer-out-of-service.md) | Healed |
+
+Whole means healthy within 20 s, with the splits finished, the same kinds, keys and settings, every sensor's fields and versions, and no lower `seq`. Every folder then had cluster id 1.
+Replayed from the folders to a common entry, all replicas were equal, but for eight models and one shard's shared weights from 47b4fe5.
+
+The releases' Java clients, in each of their formats, their gateways' protocol and their commands kept working, but for `backup`, and 47b4fe5's `export`, which are [refused](bug-older-command-backup.md).
+Their backups restored whole, by this command and by their own. The `restore` of aa481e6 cannot say that the old cluster has stopped, so it leaves the gateways paused, and does not say so.
+
+Not tried: the releases' JavaScript client, and their reference gateway with real armed devices.
