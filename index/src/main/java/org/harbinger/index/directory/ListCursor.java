@@ -8,9 +8,10 @@ import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.jspecify.annotations.Nullable;
 
-/** A place in the listing of all sensors. Its text names the partition's group, whose row numbers hold for an epoch. */
+/** A place in the listing of all sensors. Its text names the partition's group, whose row numbers hold for one epoch of one cluster. */
 record ListCursor(int partition, int row, long epoch) {
-    private static final Pattern TEXT = Pattern.compile("(\\d{1,18})-(\\d{1,9})(?:-(\\d{1,18}))?");
+    private static final Pattern TEXT =
+            Pattern.compile("(\\d{1,18})-(\\d{1,9})(?:-(\\d{1,18})(?:-(\\p{XDigit}{1,16}))?)?");
 
     /** The start of the share, if {@code text} is null. */
     static ListCursor parse(@Nullable String text, Registry.Share share, Topology topology) {
@@ -22,6 +23,10 @@ record ListCursor(int partition, int row, long epoch) {
         }
         Matcher parts = TEXT.matcher(text);
         if (parts.matches()) {
+            if (parts.group(4) != null && !parts.group(4).equals(clusterOf(topology))) {
+                throw new Refusal(
+                        Refusal.Code.EXPIRED, "cursor", "cursor is another cluster's; start again without it");
+            }
             requireEpoch(parts.group(3) == null ? 0 : Long.parseLong(parts.group(3)), topology);
         }
         GroupEntry group = parts.matches() ? topology.group(Long.parseLong(parts.group(1))) : null;
@@ -35,13 +40,17 @@ record ListCursor(int partition, int row, long epoch) {
     @Nullable
     String next(int rows, int limit, Registry.Share share, Topology topology) {
         requireEpoch(epoch, topology);
-        String ofEpoch = epoch == 0 ? "" : "-" + epoch;
+        String ofEpoch = "-" + epoch + (topology.cluster().getId() == 0 ? "" : "-" + clusterOf(topology));
         List<GroupEntry> groups = topology.directoryGroups();
         if (rows == limit) {
             return groups.get(partition).getId() + "-" + (row + rows) + ofEpoch;
         }
         int following = partition + share.parts();
         return following < groups.size() ? groups.get(following).getId() + "-0" + ofEpoch : null;
+    }
+
+    private static String clusterOf(Topology topology) {
+        return Long.toHexString(topology.cluster().getId());
     }
 
     private static void requireEpoch(long epoch, Topology topology) {
