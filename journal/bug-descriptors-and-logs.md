@@ -12,6 +12,7 @@ connections a minute, and counts the rest. That hang-up is not logged.
 **Test.** `HttpFrontTest` holds the loop while clients come, and `LimitsTest` hangs up 6,000 times; both failed without the fix, the second by a race.
 `WarningsTest` is a unit test; 6,000 gateways were not run again.
 
-**Attempts to break it.** An independent check read the change, and found nothing.
+**Attempts to break it.** An independent check sent 3,000 damaged requests in both versions of HTTP, which logged nothing. With `ulimit -n 1024`, 900 clients left 280 descriptors free, but
+[strangers at the cluster's port](bug-strangers-fill-the-cluster-port.md) took those. That is fixed.
 
 **Cost.** Past 20 a minute an address is not named in the log; `status` still names silent gateways.

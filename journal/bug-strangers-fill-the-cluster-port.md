@@ -4,10 +4,17 @@
 
 **Cause.** At 4,096 connections, the newcomer was the one to be closed.
 
-**Fix.** The oldest unfinished handshake of the host that has most is closed instead. Gateways share the code.
+**Fix.** The oldest unfinished handshake of the host that has most is closed instead, unless no host has two. Hosts take turns at the thread for handshakes. Strangers may take a sixteenth
+of the heap and of the descriptors, and the listener gets only 16 connections ahead of its loops. Gateways share the code.
 
-**Test.** `NetworkTest.silentStrangersMakeRoomForAServerAndNeverDisplaceOne`, which fails without the fix.
+**Test.** `NetworkTest.silentStrangersMakeRoomForAServerAndNeverDisplaceOne`, two more cases there, and `HandshakeQueueTest`. Each fails without its part of the fix. No test lowers the limit on descriptors.
 
-**Checked.** The script that showed it passes on real processes. No independent check has tried to break it.
+**Checked.** The script that showed it passes on real processes. An independent check then had 4,300 strangers speak, at a real server with 512 MB, and broke the first fix three times. The later parts came of that, and have had no attempt of their own.
 
-**Cost.** None. Strangers can still hold 4,096 descriptors, for 10 s each.
+| The strangers | First fix | Now |
+|---|---|---|
+| Send a whole hello, from another host than the server that follows | It had no connection after 4 s | Served in under a second |
+| Send most of a hello of 32 kB | 153 MB of heap | 30 MB |
+| 900 stay silent beside 900 HTTP clients, with `ulimit -n 1024` | No descriptor was left, and writes got no reply in 3 s | 808 in use, and writes succeed |
+
+**Cost.** With 512 MB only 819 handshakes are under way at once, and others must dial again. A flood still delays a server on the flooder's own host, and one from as many hosts as there are places keeps others out.

@@ -82,11 +82,11 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
         ended.whenComplete((_, _) -> endpointBytes.addAndGet(-waitingBytes.getAndSet(UNCOUNTED)));
     }
 
-    /** Takes over a new channel of this connection's loop. */
-    void attach(Channel newChannel, SslContext tls, HandshakeQueue handshakes) {
+    /** Takes over a new channel of this connection's loop. Its handshake has that {@code rank} in the queue. */
+    void attach(Channel newChannel, SslContext tls, HandshakeQueue handshakes, int rank) {
         channel = newChannel;
         newChannel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        SslHandler handshake = tls.newHandler(newChannel.alloc(), handshakes.enter(ended::isDone));
+        SslHandler handshake = tls.newHandler(newChannel.alloc(), handshakes.enter(rank, ended::isDone));
         handshake.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
         newChannel.pipeline().addLast(handshake, codec, this);
         Cancellable ticks = loop.repeat(TimeUnit.MILLISECONDS.toNanos(Liveness.TICK_MILLIS), this::tick);

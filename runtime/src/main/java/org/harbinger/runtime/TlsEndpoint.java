@@ -32,6 +32,11 @@ final class TlsEndpoint implements Endpoint {
     private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** What the longest unfinished handshake makes the JDK keep. */
+    private static final int STRANGER_BYTES = 40 << 10;
+
+    private static final int FEWEST_STRANGERS = 256;
+
     /** Five minutes. The listener waits twice as long, so that it is the dialler who hangs up. */
     private static final int MAX_UNUSED_TICKS = 600;
 
@@ -69,6 +74,7 @@ final class TlsEndpoint implements Endpoint {
                 .group(host.acceptor(), loops)
                 .channel(NettyTransport.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new Turnstile())
                 .childHandler(initializer(this::accept))
                 .bind(wanted.toListenOn(local))
                 .awaitUninterruptibly();
@@ -113,22 +119,27 @@ final class TlsEndpoint implements Endpoint {
         return closed;
     }
 
+    /** They may take a sixteenth of the heap, and of the descriptors. */
+    static long mostStrangers(long heapBytes) {
+        return Math.min(Descriptors.forStrangers(), Math.max(FEWEST_STRANGERS, heapBytes / 16 / STRANGER_BYTES));
+    }
+
     private void accept(Channel channel) {
         TlsConnection connection = new TlsConnection(
                 host.loopOf(channel.eventLoop()), credentials, this::deliver, 2 * MAX_UNUSED_TICKS, waitingBytes);
         Object origin = channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : channel;
         accepted.add(connection);
-        strangers.add(origin, connection);
+        int rank = strangers.add(origin, connection);
         connection.established().thenRun(() -> strangers.remove(origin, connection));
         connection.ended().whenComplete((_, failure) -> {
             accepted.remove(connection);
             strangers.remove(origin, connection);
             LOG.debug("The connection from {} ended", channel.remoteAddress(), failure);
         });
-        connection.attach(channel, credentials.listening(), host.handshakes());
+        connection.attach(channel, credentials.listening(), host.handshakes(), rank);
         if (closed) {
             connection.close();
-        } else if (accepted.size() > maxConnections) {
+        } else if (accepted.size() > maxConnections || strangers.size() > mostStrangers(host.heapBytes())) {
             Objects.requireNonNullElse(strangers.takeLeastLikely(), connection).close();
         }
     }
@@ -175,7 +186,8 @@ final class TlsEndpoint implements Endpoint {
                 .channel(NettyTransport.socketChannel())
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(initializer(channel -> connection.attach(channel, credentials.dialling(), host.handshakes())));
+                .handler(initializer(
+                        channel -> connection.attach(channel, credentials.dialling(), host.handshakes(), 0)));
         CompletableFuture.supplyAsync(() -> HostPort.parse(hostPort).resolve(), host.resolver())
                 .thenAccept(remote -> bootstrap.connect(remote).addListener(attempt -> {
                     if (!attempt.isSuccess()) {

@@ -16,11 +16,24 @@ class HandshakeQueueTest {
     private int steps;
 
     @Test
+    void aFloodFromOneHostDelaysAnotherByOneHandshake() {
+        Strangers<Integer> strangers = new Strangers<>();
+        for (int i = 0; i <= 500; i++) {
+            int connection = i;
+            int rank = strangers.add(connection < 500 ? "flood" : "server", connection);
+            queue.enter(rank, () -> false).execute(() -> finished.add(connection));
+        }
+        thread.forEach(Runnable::run);
+
+        assertThat(finished).startsWith(0, 500, 1, 2);
+    }
+
+    @Test
     void aCrowdThatTimesOutStillFinishesAsManyAsThereWasTimeFor() {
         int stepsBeforeTimeout = 100;
         for (int i = 0; i < 500; i++) {
             int connection = i;
-            Executor handshake = queue.enter(() -> steps >= stepsBeforeTimeout);
+            Executor handshake = queue.enter(0, () -> steps >= stepsBeforeTimeout);
             handshake.execute(() -> {
                 steps++;
                 if (connection > 0) { // The first peer never answers.

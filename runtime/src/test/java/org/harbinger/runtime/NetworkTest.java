@@ -2,10 +2,13 @@ package org.harbinger.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -184,6 +187,52 @@ class NetworkTest {
         }
     }
 
+    /** The server's frame shows that all the strangers before it have been accepted. */
+    @Test
+    void thereAreOnlyAsManyStrangersAsTheHeapAllows() throws Exception {
+        RealHost host = host("ours", Role.SERVER);
+        String server = host.listen(ANY_PORT, atListener).address();
+        long most = Math.min(TlsEndpoint.MAX_CONNECTIONS, TlsEndpoint.mostStrangers(host.heapBytes()));
+        List<Socket> strangers = new ArrayList<>();
+        while (strangers.size() <= most) {
+            strangers.add(new Socket(
+                    InetAddress.getLoopbackAddress(), HostPort.parse(server).port()));
+        }
+        host("ours", Role.SERVER).dial(atDialler).send(server, bytes("vote"));
+        assertThat(atListener.nextText()).isEqualTo("vote");
+
+        strangers.getFirst().setSoTimeout(2_000);
+        assertThatCode(strangers.getFirst().getInputStream()::readAllBytes).doesNotThrowAnyException();
+        for (Socket stranger : strangers) {
+            stranger.close();
+        }
+    }
+
+    @Test
+    void strangersWaitInTheKernelWhileTheLoopIsBusy() throws Exception {
+        RealHost host = host("ours", Role.SERVER);
+        String server = host.listen(ANY_PORT, atListener).address();
+        CompletableFuture<Void> thaw = new CompletableFuture<>();
+        host.loops().getFirst().execute(thaw::join);
+        UnixOperatingSystemMXBean system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        long before = system.getOpenFileDescriptorCount();
+        List<Socket> strangers = new ArrayList<>();
+        while (strangers.size() < 120) {
+            strangers.add(new Socket(
+                    InetAddress.getLoopbackAddress(), HostPort.parse(server).port()));
+        }
+        Thread.sleep(300);
+        long accepted = system.getOpenFileDescriptorCount() - before - strangers.size();
+        thaw.complete(null);
+        host("ours", Role.SERVER).dial(atDialler).send(server, bytes("vote"));
+
+        assertThat(atListener.nextText()).isEqualTo("vote");
+        assertThat(accepted).isLessThan(60);
+        for (Socket stranger : strangers) {
+            stranger.close();
+        }
+    }
+
     @Test
     void aFloodFromOneHostEndsOnlyItsOwnHandshakes() {
         Strangers<String> strangers = new Strangers<>();
@@ -192,6 +241,7 @@ class NetworkTest {
 
         assertThat(List.of(strangers.takeLeastLikely(), strangers.takeLeastLikely()))
                 .containsExactly("a", "b");
+        assertThat(strangers.takeLeastLikely()).isNull();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.harbinger.server.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,7 +18,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -34,6 +32,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.ByteBudget;
+import org.harbinger.runtime.Descriptors;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.Loop;
@@ -128,14 +127,7 @@ public final class HttpFront implements AutoCloseable {
     public int listen(HostPort address, @Nullable SslContext tls) throws IOException {
         long fitInHeap =
                 host.heapBytes() / CONNECTIONS_HEAP_PART / (tls == null ? CONNECTION_BYTES : TLS_CONNECTION_BYTES);
-        return listen(address, tls, (int) Math.min(fitInHeap, connectionLimit()));
-    }
-
-    /** Clients may take three quarters of the process's descriptors. The rest are for the log, snapshots and peers. */
-    private static int connectionLimit() {
-        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? (int) Math.min(MAX_CONNECTIONS, system.getMaxFileDescriptorCount() / 4 * 3)
-                : MAX_CONNECTIONS;
+        return listen(address, tls, (int) Math.min(fitInHeap, Math.min(MAX_CONNECTIONS, Descriptors.forClients())));
     }
 
     int listen(HostPort address, @Nullable SslContext tls, int maxConnections) throws IOException {
