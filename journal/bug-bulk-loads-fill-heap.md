@@ -13,7 +13,8 @@ refused batch again, alone, which `PipelineTest` holds.
 **Test.** `HeldBytesTest` fails with the budget out. `LimitsTest` sends four of the largest loads to a server with 512 MB, and reads 500,000 refusals.
 Both scripts pass at 512 MB.
 
-**Attempts to break it.** An independent check read the change, and found nothing.
+**Attempts to break it.** An independent check sent 14 kinds of largest body, 3 to 12 at once, to a real server with 512 MB. Two models of a kind, each 8 MiB of `{"":{}}`, ended it: their
+trees took far more than their allowance. And a load with names of 40 kB took 58 s. An object may now have 50,000 tokens, and names of 1 KiB (`LimitsTest`, which fails without that).
 
 **Cost.** At 512 MB the largest loads go one at a time, and the rest get 429. A body of several batches is parsed twice. Past some 20,000 different
 reasons in one body, further lines are reported without theirs.

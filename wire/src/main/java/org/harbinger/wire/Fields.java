@@ -10,10 +10,28 @@ import java.util.Map;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The fields of a JSON object that a user sent. Every method refuses a bad one by name. Null counts as absent. */
 public final class Fields {
+    /**
+     * A token can take thirty times its text, and the parser keeps thousands of names for good. The largest look-up has a
+     * fifth of these tokens, and all of a sensor's attributes fit in one such name.
+     */
+    private static final JsonMapper PARSER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(Json.MAX_DEPTH)
+                            .maxTokenCount(50_000)
+                            .maxNameLength(1_024)
+                            .build())
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .build())
+            .build();
+
     private final JsonNode object;
 
     private Fields(JsonNode object) {
@@ -26,7 +44,7 @@ public final class Fields {
 
     public static Fields parse(byte[] json, int from, int to) {
         try {
-            JsonNode node = Json.MAPPER.readTree(json, from, to - from);
+            JsonNode node = PARSER.readTree(json, from, to - from);
             Refusal.require(node.isObject(), "body", "must be a JSON object");
             return new Fields(node);
         } catch (JacksonException e) {

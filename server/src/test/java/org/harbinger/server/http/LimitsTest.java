@@ -299,6 +299,18 @@ class LimitsTest {
         }
     }
 
+    /** As a tree, such a body would take over thirty times its size. The parser keeps the names that it has seen. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void jsonHasOnlySoManyTokensAndSuchLongNames(boolean http2) throws IOException {
+        String path = "/v1/kinds/bike-dock/model";
+        String tiny = "{\"model\":[" + "{\"\":{}},".repeat(1_000_000) + "1]}";
+
+        assertThat(operatorsReply(http2, "PUT", path, tiny)).contains("\"status\":400", "Token count");
+        assertThat(operatorsReply(http2, "PUT", path, "{\"" + "n".repeat(4_000) + "\":1}"))
+                .contains("\"status\":400", "Name length");
+    }
+
     @Test
     void aConnectionTakesOnlySoManyPipelinedRequests() throws IOException {
         String request = "GET /v1/kinds HTTP/1.1\r\n\r\n";
