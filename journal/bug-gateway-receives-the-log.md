@@ -9,6 +9,6 @@ nothing else is closed after 4 s. It is not closed at once, since its peer may b
 
 **Test.** `NetworkTest.aFrameGoesOnlyToTheRoleAndNameThatItIsFor`, which fails without the fix.
 
-**Checked.** The script that showed it passes on real processes. No independent check has tried to break it.
+**Checked.** The script that showed it passes on real processes. An independent check ran it again with a gateway's certificate in the stopped server's name, with the shared one from `init`, and with another server's. None was sent a frame.
 
 **Cost.** None.

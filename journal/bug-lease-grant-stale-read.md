@@ -10,6 +10,7 @@ message to holders, leaves only after the step has published.
 
 **Test.** `PreemptedCommitTest` holds the leader's loop inside the commit while its other threads run. It fails without the fix.
 
-**Checked.** An independent check read the fix and found no hole. It aimed no test at it.
+**Checked.** An independent check held a leader's or a follower's loop at random looks at the clock, on 40 seeds, and meanwhile asked all three servers in any order, some 400 times a seed. No number went back.
+The reproduction with real threads passed for 90 s on a crowded machine. `PreemptedCommitTest` would have passed with no answer seen, and now demands some.
 
 **Cost.** A renewal that falls inside a commit is refused, and reads take rounds until the next one, at most 200 ms later.

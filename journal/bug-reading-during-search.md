@@ -9,6 +9,6 @@ publishes a reading's time after dropping the cached forecast, and `ArmedOdds` i
 
 **Test.** `ReadingDuringSearchTest` fails without the fix.
 
-**Attack.** An independent check read the fix, and found nothing. It ran no test of it.
+**Attack.** An independent check applied readings between the two steps of a `top`. Each row was right, but [the answer came back short](bug-top-comes-back-short.md), which is fixed.
 
 **Cost.** Eight bytes and two reads for each sensor in a scope.

@@ -18,6 +18,7 @@ and could replace the token again. Now only a request for the very token in forc
 
 **Tests.** `RevocationTest` (a late body; a start with an old map) and `PrecedenceTest.shouldCommitNothingUnderATokenThatWasReplacedMeanwhile`. Each fails with its part of the fix taken out. Both scripts pass.
 
-**Attack.** Not yet tried by an independent check.
+**Attack.** An independent check replaced the token 12 times on three real servers, while six clients sent twelve kinds of write with the old one. In two rounds of three a server was paused or killed
+over the replacement. None of the 10,232 requests that were sent afterwards was accepted, and the settings, keys, gateways and kinds stayed as they were. It cut no link.
 
 **Cost.** Sensors and models can no longer be written while the map has no majority. Each write makes two more reads of the map. A server that restarts while the map is down serves 10 s later.

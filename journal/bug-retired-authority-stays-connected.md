@@ -8,6 +8,7 @@
 
 **Test.** `RotationTest.aCertificateFromAnIntermediateUnderTheNewAuthoritysNameIsRefused`, which fails without the fix.
 
-**Checked.** The script that showed it passes, with its mark raised to the servers' new protocol. As first written it is served nothing at all, and so proves nothing. No independent check has tried to break it.
+**Checked.** The script that showed it passes, with its mark raised to the servers' new protocol. As first written it is served nothing at all, and so proves nothing.
+An independent check judged by a real server's receipts instead. It tried that chain, a chain through a gateway's certificate, and open and resumed TLS sessions after `revoke` and after `retire`. None was served; a sound certificate was, also when resumed.
 
 **Cost.** One more signature check for each connection.

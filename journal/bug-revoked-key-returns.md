@@ -11,6 +11,7 @@ The script's third case, a restore, is `restore-revives-key`.
 
 **Tests.** `RevocationTest.shouldNotReviveASecretByAChangeOfQuotaBesideItsRevocation` and `shouldEndASecretUnderAllOfItsNames`. Each fails with its part of the fix taken out. The script's first two cases pass.
 
-**Attack.** Not yet tried by an independent check.
+**Attack.** An independent check revoked a key 12 times on three real servers, while two clients changed its quota at any server, and one server was paused or killed in two rounds of three. Every server
+refused the secret each time. The script's third case still shows: a new cluster cannot know of a revocation that came after its backup, and `restore` names the keys that it takes.
 
 **Cost.** To rename a key, revoke the old name first and then put the new one with the hash; the other order now ends both.
