@@ -1,6 +1,6 @@
 # A change of leader threw away a resting shard's wait
 
-**How it showed.** Burn seed 6000049 failed on e77f0185 with 11.7 contacts a sensor-hour, and so did 13 of the first 60 seeds with restores. In seed 10000029 a sensor that
+**How it showed.** Burn seed 6000049 failed on e77f0185 with 11.7 contacts a sensor-hour, and so did 15 of the first 60 seeds with the new faults. In seed 10000029 a sensor that
 a restore had rested for 260 s went unread for 36 minutes, 24 of them with a healthy cluster.
 
 **Cause.** A new leader goes on from the last tick in the log, and ticks came only with charges and outcomes. While every sensor of a shard waits for its budget there are none, so each
