@@ -45,6 +45,8 @@ const FAULTS = {
   "sends half a reply": (response) => response.end('{"candidates": ['),
   "sends something else": replies({}),
   "has lost a row": replies({ ...answer([dock(1, 9)]), candidates: [] }),
+  "has lost a page's row": replies(answer([dock(1, 9)], { page_rows: 2, next: "/v1/search?cursor=c" })),
+  "has lost a page's link": replies(answer([dock(1, 9)], { page_rows: 1, next: undefined })),
   "sends over 64 MB": replies({ ...answer([]), padding: "x".repeat(65 << 20) }),
   "answers 503": replies({ detail: "no leader" }, 503),
   "answers 429": replies({ detail: "overloaded" }, 429),

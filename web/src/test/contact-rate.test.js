@@ -10,6 +10,7 @@ const overview = (...servers) => ({
   health: "healthy",
   kinds: [],
   silent_gateways: [],
+  paused_gateways: 0,
   sensors: 1,
   poll_s: 60,
   servers: servers.map(([up, query], i) => ({ name: `s${i}`, state: "up", up_ms: up * 1000, contacts: { query } })),

@@ -132,6 +132,8 @@ describe("the map page", { timeout: 300_000 }, () => {
     for (const [from, to, said] of [
       ["gte=5", "gte=five", "gte=five"],
       ["radius=500", "radius=3000", "radius=3000"],
+      ["gte=5", "gte=", "“gte=”"],
+      ["#", "?", "belongs after"],
       ["gte=5", "gt=5", "“gt”"],
       ["lat=", "lat=x", "lat=x"],
       [/lon=[^&]*&/, "", "no “lon”"],
@@ -248,6 +250,14 @@ describe("the map page", { timeout: 300_000 }, () => {
     await page.getByRole("button", { name: "Cluster" }).click();
     await sees("#saved", /\d+% (fewer|more) contacts/);
     await assertAccessible();
+  });
+
+  it("claims no saving while a gateway is paused", async () => {
+    await operate("PUT", "/v1/gateways/idle", { address: "127.0.0.1:1", reads_per_s: 1, paused: true });
+    await sees("#saved-detail", "A gateway is paused");
+    assert.equal(await page.textContent("#saved"), "Not known");
+    await operate("DELETE", "/v1/gateways/idle", {});
+    await sees("#saved", /\d+% (fewer|more) contacts/);
   });
 
   describe("with scripted replies and a clock of its own", () => {

@@ -106,7 +106,7 @@ function parameters(pairs) {
 }
 
 /**
- * JSON has no checksum, so a whole answer of one page is held to its own counts.
+ * JSON has no checksum, so a whole answer of one page is held to its own counts, and one page of several to its rows.
  * @param {Query} query
  * @param {Answer} body
  */
@@ -114,6 +114,11 @@ function requireRows({ mode, cursor, rejected }, body) {
   if (!Array.isArray(body.candidates)) throw new TypeError("the reply is not an answer");
   const { in_scope, rejected: unlikely } = body.counts;
   const rows = body.candidates.length + (rejected === "count" ? unlikely : body.rejected.length);
+  const listed = body.candidates.length + (body.rejected?.length ?? 0);
+  const linked = body.next === null || /[?&]cursor=/.test(body.next);
+  if (body.page_rows !== undefined && (body.page_rows !== listed || !linked)) {
+    throw new TypeError("a page has lost rows, or its link to the next");
+  }
   const onePage = mode !== "count" && cursor === undefined && !body.next;
   if (onePage && body.complete && rows < in_scope) throw new TypeError(`it counts ${in_scope} rows, and has ${rows}`);
   return body;

@@ -58,6 +58,8 @@ export interface Answer {
   complete: boolean;
   missing: [west: number, south: number, east: number, north: number][];
   next: string | null;
+  /** On one page of several: how many rows it lists. */
+  page_rows?: number;
   expected_matches: number;
   sent_at: string;
 }
@@ -97,6 +99,7 @@ export interface Overview {
   kinds: Kind[];
   /** Those with sensors that have stopped answering the servers. */
   silent_gateways: string[];
+  paused_gateways: number;
   /** Estimates for the last minutes, as fractions; null where too little is known. */
   quality?: ({ kind: string; meets_aim: boolean } & Record<
     "missed" | "false" | "poller_missed" | "poller_false" | "unchecked",

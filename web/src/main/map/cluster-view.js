@@ -107,11 +107,12 @@ function serverRow(server) {
  * @param {number} rate contacts a second
  */
 function showSaving(overview, rate) {
-  const { health, sensors, servers, poll_s, silent_gateways } = overview;
+  const { health, sensors, servers, poll_s, silent_gateways, paused_gateways } = overview;
   if (health === "impaired" || servers.some(({ up_ms }) => up_ms === 0)) {
     return showNoSaving("Part of the cluster is not answering, so a low count would be no saving.");
   }
   if (silent_gateways.length > 0) return showNoSaving(`${silenceOf(overview)} A low count would be no saving.`);
+  if (paused_gateways > 0) return showNoSaving("A gateway is paused, so a low count would be no saving.");
   const pollingRate = sensors / poll_s;
   const saved = 100 * (1 - rate / pollingRate);
   const verdict = `${number(Math.floor(Math.abs(saved)))}% ${saved < 0 ? "more" : "fewer"} contacts`;

@@ -93,7 +93,7 @@ export class QueryForm {
     for (const [name, value] of saved) {
       if (!FIELDS.includes(name)) return `The link has “${name}”, which is none of ${FIELDS.join(", ")}.`;
       if (saved.getAll(name).length > 1) return `The link has “${name}” more than once.`;
-      if (field(name).value !== value || !field(name).checkValidity()) {
+      if (value === "" || field(name).value !== value || !field(name).checkValidity()) {
         return `The link has “${name}=${value}”. ${ADVICE[name]}`;
       }
     }

@@ -53,6 +53,9 @@ export class SearchView {
   /** Opens on the question in the address, or else in the midst of the first kind that has sensors. */
   async open() {
     if (questionInAddress().size > 0) return this.#restore();
+    if (new URLSearchParams(location.search).has("kind")) {
+      return this.#stop("No answer", "The link has its search after “?”. It belongs after “#”.");
+    }
     for (const kind of this.#kinds.toSorted((a, b) => Number(b.name === FIRST_KIND) - Number(a.name === FIRST_KIND))) {
       const sample = { kind: kind.name, gte: kind.min, limit: 1000, wait_ms: 0, reject_below: 0 };
       const { candidates } = await this.#connection.call((client) => client.search(sample));

@@ -64,6 +64,8 @@ final class JsonAnswerReader {
         String cursor = null;
         long sentAtMillis = 0;
         boolean hasCandidates = false;
+        boolean hasNext = false;
+        int pageRows = -1;
         in.nextToken();
         for (String name = nextMember(); name != null; name = nextMember()) {
             switch (name) {
@@ -83,10 +85,13 @@ final class JsonAnswerReader {
                         in.nextToken();
                     }
                 }
-                case "next" ->
+                case "next" -> {
+                    hasNext = true;
                     cursor = isNull()
                             ? null
-                            : Url.parse(in.getString()).parameters().optional("cursor");
+                            : required(Url.parse(in.getString()).parameters().optional("cursor"), "cursor");
+                }
+                case "page_rows" -> pageRows = in.getIntValue();
                 case "sent_at" -> sentAtMillis = time();
                 default -> in.skipChildren();
             }
@@ -94,6 +99,7 @@ final class JsonAnswerReader {
         require(in.currentToken() == JsonToken.END_OBJECT && in.nextToken() == null, "it goes on after its end");
         Counts stated = required(counts, "counts");
         require(hasCandidates || stated.inScope() == 0, "'candidates' is missing");
+        require(pageRows < 0 || (pageRows == rows.size() && hasNext), "a page has lost rows, or its link to the next");
         return new Answer(stated, expectedMatches, rows, complete, missing, cursor, sentAtMillis);
     }
 

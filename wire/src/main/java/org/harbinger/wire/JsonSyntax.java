@@ -56,6 +56,7 @@ final class JsonSyntax implements AnswerSyntax {
     private final boolean geo;
     private final Query query;
     private final Projection shown;
+    private int rowCount;
 
     JsonSyntax(Format format, Query query) {
         this.geo = format == Format.GEOJSON;
@@ -73,6 +74,7 @@ final class JsonSyntax implements AnswerSyntax {
 
     @Override
     public void open(Bytes out, int rowCount) {
+        this.rowCount = rowCount;
         out.reserve(OPEN_COLLECTION.length + REJECTED.length);
         out.put(geo ? OPEN_COLLECTION : OPEN);
         if (shown.listsRejected()) {
@@ -212,7 +214,8 @@ final class JsonSyntax implements AnswerSyntax {
                 + ",\"predicted_match\":" + counts.predictedMatch()
                 + ",\"unchecked\":" + counts.unchecked()
                 + ",\"rejected\":" + counts.rejected()
-                + "},\"complete\":" + answer.complete()
+                + "}" + pageRows(answer)
+                + ",\"complete\":" + answer.complete()
                 + ",\"missing\":[" + missing
                 + "],\"next\":" + next(answer)
                 + ",\"expected_matches\":");
@@ -222,6 +225,11 @@ final class JsonSyntax implements AnswerSyntax {
         at = JsonText.fourPlaces(text, at, Math.round(answer.expectedMatches() * 1e3) * 10);
         at = JsonText.time(text, SENT_AT.write(text, at), answer.sentAtMillis());
         out.resize(character(text, character(text, at, '}'), '\n'));
+    }
+
+    /** The counts are those of all pages, so a reader could not tell from them that a page had lost rows. */
+    private String pageRows(Answer answer) {
+        return query.cursor() == null && answer.nextCursor() == null ? "" : ",\"page_rows\":" + rowCount;
     }
 
     /** A percent-encoded address holds nothing that JSON would escape. */

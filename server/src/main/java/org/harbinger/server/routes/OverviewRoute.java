@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Quality;
@@ -33,7 +34,8 @@ public final class OverviewRoute {
             List<ServerOverview> servers,
             List<QualityRoute.Brief> quality,
             List<Kind> kinds,
-            List<String> silentGateways) {}
+            List<String> silentGateways,
+            long pausedGateways) {}
 
     /** {@code contacts} is empty if the server did not answer. */
     record ServerOverview(String name, String state, long upMs, Map<String, Long> contacts) {}
@@ -77,7 +79,8 @@ public final class OverviewRoute {
                 map.kinds().stream()
                         .map(kind -> kind.withMaxAgeSeconds(map.maxAgeSeconds(kind.name())))
                         .toList(),
-                status.silentGateways());
+                status.silentGateways(),
+                map.gateways().stream().filter(Gateway::paused).count());
     }
 
     private static ServerOverview describe(ClusterStatus.ServerStatus server, List<Total> totals) {
