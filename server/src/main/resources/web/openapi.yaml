@@ -538,6 +538,7 @@ components:
         complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer. Later pages of that listing are then incomplete too."}
         missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no current replica answered"}
         next: {type: [string, "null"], description: "The next page's path and query"}
+        page_rows: {type: integer, description: "On one page of several, how many rows it lists"}
         sent_at: {type: string, format: date-time}
     GeoAnswer:
       type: object
@@ -551,6 +552,7 @@ components:
         complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer. Later pages of that listing are then incomplete too."}
         missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no current replica answered"}
         next: {type: [string, "null"], description: "The next page's path and query"}
+        page_rows: {type: integer, description: "On one page of several, how many rows it lists"}
         sent_at: {type: string, format: date-time}
     Feature:
       type: object
@@ -822,6 +824,7 @@ components:
         servers: {type: array, items: {$ref: "#/components/schemas/ServerOverview"}}
         kinds: {type: array, items: {$ref: "#/components/schemas/Kind"}, description: "As this server last heard of them, so they are known without a majority too"}
         silent_gateways: {type: array, items: {type: string}, description: "Those with sensors that have stopped answering the servers"}
+        paused_gateways: {type: integer}
         quality: {type: array, items: {$ref: "#/components/schemas/RecentQuality"}}
     RecentQuality:
       type: object

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -31,6 +32,9 @@ import picocli.CommandLine.Option;
         footer = "  harbinger export --out sensors.csv")
 final class ExportCommand implements Callable<Integer> {
     private static final String GZIP = ".GZ";
+
+    /** These are links to whatever the shell opened, which must not be replaced or emptied. */
+    private static final Set<String> STANDARD_OUTPUT = Set.of("/dev/stdout", "/dev/fd/1", "/proc/self/fd/1");
 
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
@@ -58,7 +62,7 @@ final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (file == null) {
+        if (file == null || STANDARD_OUTPUT.contains(file.toString())) {
             writeTo(new FileOutputStream(FileDescriptor.out)); // System.out would hide a full disk.
         } else if (Files.exists(file) && !Files.isRegularFile(file)) {
             writeTo(Files.newOutputStream(file));

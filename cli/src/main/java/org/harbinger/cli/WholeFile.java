@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.CopyOption;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
 
@@ -31,7 +34,7 @@ final class WholeFile {
         return write(file, "rw-------", content);
     }
 
-    /** Creates or replaces what {@code file} names or links to, and keeps its permissions. */
+    /** Creates or replaces what {@code file} names or links to, and keeps who may read it. */
     static long replace(Path file, Content content) throws IOException {
         Path target = file;
         for (int links = 0; Files.isSymbolicLink(target); links++) {
@@ -54,7 +57,7 @@ final class WholeFile {
         try {
             long sensors = content.writeTo(Files.newOutputStream(draft));
             if (Files.exists(file)) {
-                Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(file));
+                copyAccess(file, draft);
             }
             sync(draft);
             Files.move(draft, file, move);
@@ -62,6 +65,18 @@ final class WholeFile {
             return sensors;
         } finally {
             Files.deleteIfExists(draft);
+        }
+    }
+
+    private static void copyAccess(Path from, Path to) throws IOException {
+        PosixFileAttributes old = Files.readAttributes(from, PosixFileAttributes.class);
+        PosixFileAttributeView fresh = Files.getFileAttributeView(to, PosixFileAttributeView.class);
+        fresh.setPermissions(old.permissions());
+        try {
+            fresh.setGroup(old.group());
+            fresh.setOwner(old.owner());
+        } catch (FileSystemException _) {
+            // Only a member may give a file to a group, and only root to another user.
         }
     }
 

@@ -33,7 +33,18 @@ class AsciiLocaleTest {
         assertThat(launch("import $'K\\366ln.csv'")).contains("not text in this locale's encoding", "exit 2");
     }
 
+    /** As ssh passes on a part of a locale that is not installed. Java then drops all of it. */
+    @Test
+    void aLocaleThatIsPartlyMissingKeepsThemToo() throws IOException {
+        assertThat(launch("LC_ALL= LC_CTYPE=C.UTF-8 LC_TIME=xx_XX.UTF-8", "import $'K\\303\\266ln.csv'"))
+                .contains("no such file or folder: Köln.csv");
+    }
+
     private String launch(String arguments) throws IOException {
+        return launch("", arguments);
+    }
+
+    private String launch(String variables, String arguments) throws IOException {
         Files.createDirectory(release.resolve("bin"));
         for (String script : List.of("harbinger", "find-jdk", "jvm-flags")) {
             Files.copy(Path.of("../bin", script), release.resolve("bin/" + script), StandardCopyOption.COPY_ATTRIBUTES);
@@ -50,7 +61,8 @@ class AsciiLocaleTest {
         Path jar = Files.createDirectory(release.resolve("lib")).resolve("harbinger.jar");
         new JarOutputStream(Files.newOutputStream(jar), manifest).close();
 
-        ProcessBuilder shell = new ProcessBuilder("bash", "-c", "bin/harbinger " + arguments + "; echo exit $?")
+        ProcessBuilder shell = new ProcessBuilder(
+                        "bash", "-c", variables + " bin/harbinger " + arguments + "; echo exit $?")
                 .directory(release.toFile())
                 .redirectErrorStream(true);
         shell.environment().put("LC_ALL", "POSIX");

@@ -33,7 +33,10 @@ class TerminalTest {
                     .join();
             String export = "\"$JAVA\" -Xmx256m " + Main.class.getName() + " export --format csv </dev/null";
             ProcessBuilder shell = new ProcessBuilder(
-                            "script", "-qec", export + " && " + export + " >file", "/dev/null")
+                            "script",
+                            "-qec",
+                            export + " && echo kept >file && " + export + " --out /dev/stdout >>file",
+                            "/dev/null")
                     .directory(folder.toFile())
                     .redirectErrorStream(true);
             shell.environment()
@@ -54,7 +57,9 @@ class TerminalTest {
 
             assertThat(process.onExit().join().exitValue()).as(shown).isZero();
             assertThat(shown).contains("a\\u001b[2J\\u009b2J\\u000db");
-            assertThat(Files.readString(folder.resolve("file"))).contains(NAME);
+            assertThat(Files.readString(folder.resolve("file")))
+                    .startsWith("kept")
+                    .contains(NAME);
         }
     }
 

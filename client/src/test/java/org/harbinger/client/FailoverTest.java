@@ -95,6 +95,18 @@ class FailoverTest {
         }
     }
 
+    /** With one server there is no other to send a late request to, so the count is the same on any machine. */
+    @ParameterizedTest
+    @EnumSource(names = {"INCOMPLETE", "OVERLOADED", "REFUSES"})
+    void anAttemptIsOneRequestOnTheWire(Script script) throws IOException {
+        try (HarbingerClient client = patient(script)) {
+            client.search(QUERY.withWaitMillis(4000))
+                    .exceptionally(refusal -> null)
+                    .join();
+            assertThat(requests()).isOne();
+        }
+    }
+
     @Test
     void whenEveryServerIsStuckMostQueriesAreSentOnlyOnce() throws IOException {
         try (HarbingerClient client = patient(Script.STUCK, Script.STUCK, Script.STUCK, Script.STUCK)) {

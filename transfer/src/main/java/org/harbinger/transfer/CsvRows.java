@@ -237,7 +237,7 @@ final class CsvRows {
         boolean onlyWords = words.size() == width(fields) && words.stream().noneMatch(CsvRows::startsLikeNumber);
         boolean unknownNames = onlyWords
                 && !underHeader
-                && !wanted.required().contains(Column.URL)
+                && Stream.of(Column.URL, Column.POINT).noneMatch(layout.positions()::containsKey)
                 && words.size() >= names.size()
                 && Set.copyOf(words).size() == words.size()
                 && words.stream()

@@ -36,8 +36,10 @@ final class Hemispheres {
             Pattern.compile("(?:long?|lng|longitude)(?:ew|" + SIDE + ")|(?:ew|eastwest)" + SIDE);
 
     /** Columns that count only where they hold a side. A bare direction may be that of a road, and never does. */
-    private static final Pattern PERHAPS_SIDE = Pattern.compile("hem(?:i|isph\\p{L}*)?\\d?|(?:gps)?(?:lat|lon|lng).+"
-            + "|(?:n|s|north|south)(?:or)?(?:n|s|north|south)|(?:e|w|east|west)(?:or)?(?:e|w|east|west)");
+    private static final Pattern PERHAPS_SIDE =
+            Pattern.compile("hem(?:i|isph\\p{L}*)?\\d?|(?:gps)?(?:lat|latitude|long?|lng|longitude)"
+                    + "(?:ref|sign|card\\p{L}*|units?|side|letter|suffix)"
+                    + "|(?:n|s|north|south)(?:or)?(?:n|s|north|south)|(?:e|w|east|west)(?:or)?(?:e|w|east|west)");
 
     private static final Pattern UNNAMED = Pattern.compile("(?:unnamed|column|field)?\\d*");
     private static final Pattern LAT_CELL = Pattern.compile("([NS])(?:ORTH|OUTH|[EW])?");

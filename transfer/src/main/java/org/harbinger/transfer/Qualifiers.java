@@ -151,7 +151,12 @@ record Qualifiers(List<Qualifier> columns, String unit, String hint, String rema
                                         .matcher(name.text() + " " + name.remark())
                                         .results()
                                         .map(MatchResult::group),
-                                Stream.concat(Stream.of(name.remark()), name.words().stream())
+                                Stream.concat(
+                                                Stream.of(name.remark()),
+                                                name.words().stream()
+                                                        .filter(word -> OF_CLOCKS.contains(word)
+                                                                || word.equals(name.words()
+                                                                        .getLast())))
                                         .filter(text -> text.matches("(?!we[s]?t$)\\D.+") && test.test(text))))
                 .findFirst()
                 .orElse("");

@@ -12,7 +12,7 @@ final class Remarks {
 
     /** A word that follows no number: "values in cm" names a unit, and "zero at 350 cm" does not. */
     private static final Pattern WORD =
-            Pattern.compile("(?<!\\d\\h?)(?<![^\\s,;:=|(\\[#_\"])[^\\s,;:=|()\\[\\]#_\"]++");
+            Pattern.compile("(?<!\\d\\h?|hh:|HH:|dd )(?<![^\\s,;:=|(\\[#_\"])[^\\s,;:=|()\\[\\]#_\"]++");
 
     private final Map<String, Long> lines = new LinkedHashMap<>();
 

@@ -53,6 +53,7 @@ class EveryRowCountsTest {
         id,lat,lon,height~a,48.851,2.351,35.125~b,48,2.362,36.125~  | a b | 0 | 2 created
         id,lat,lon~a,1,2~//b,1,2~-- c,1,2~;d,1,2~% e,1,2~           | a   | 4 | commented out
         id,lat,lon~a,1,2~\u00a0#b,1,2~                              | a   | 0 | Skipped 1 lines
+        id,geom~a,POINT (2 1)~b,POINT EMPTY~                        | a   | 1 | must be like POINT
         id,lat,lon~a,1,2~NULL,1,3~N/A,1,4~                          | a   | 2 | a missing value
         x 48.851 2.351~y,Point (2 1)~id,lat,lon~a,1,2~              | a   | 2 | above the header
         Period,2026-12-01,2026-12-31~id,lat,lon~a,1,2~              | a   | 0 | Skipped 1 lines above
@@ -150,6 +151,7 @@ class EveryRowCountsTest {
         id,lat,,lon,~a,37.5,S,122.5,W                        | -37.5 | -122.5
         id,lat,lon,hemisphere,lon_sign~a,37.5,122.5,S,W      | -37.5 | -122.5
         id,lat,lon,ns,direction~a,37.5,122.5,city,W          | 37.5  | 122.5
+        id,lat,lon,latest_wind,long_name~a,37.5,122.5,S,West  | 37.5  | 122.5
         id,lat,lon,lon_dir~a,37.5,-122.5,W                   | 37.5  | -122.5
         id,lat,lon~,°S,degrees_west~a,37.5,122.5             | -37.5 | -122.5
         """)

@@ -103,8 +103,9 @@ class HistoryMeaningTest {
         id,zone,time,tz,value~air,3,2026-07-01 08:00,UTC,1                          | air,T,1
         id,zone,time,value~air,Asia/Tokyo,2026-07-01 17:00,1                        | air,T,1
         {"id":"air","time":"T","value":8,"data":[1,2]}                              | air,T,8
-        `# Zero at 350 cm, dates as YYYY-MM~id,time,value (15-min mean)~river,T,2`   | river,T,2
+        `# Zero at 350 cm, times as YYYY-MM hh:mm~id,time,value (15-min mean)~river,T,2`   | river,T,2
         id,time,value (mNAP),business_unit~river,T,2,C                              | river,T,2
+        id,time,value,type~air,T,8,M                                                | air,T,8
         id,time,value (PM2.5 ug m-3)~air,T,8                                        | air,T,8
         {"data":[{"id":"river","time":"2026-07-01 08:00","value":2}],"timezone":"UTC","unit":"m"} | river,T,2
         id,time (UTC),timezone,value~air,2026-07-01 08:00,America/New_York,1        | air,T,1
@@ -148,7 +149,7 @@ class HistoryMeaningTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"utc_time, 08:00", "Date Time GMT-05:00, 03:00", "time_west, 10:00"})
+    @CsvSource({"utc_time, 08:00", "est_time, 10:00", "Date Time GMT-05:00, 03:00", "time_west, 10:00"})
     void soDoesAZoneInTheTimes(String name, String time) throws IOException {
         Desk desk = desk();
         give(desk, "zone Europe/Paris");

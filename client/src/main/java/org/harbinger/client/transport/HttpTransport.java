@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The system's clocks, and HTTP on one of Netty's event loops. */
 public final class HttpTransport implements Transport {
-    private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+    static final int CONNECT_TIMEOUT_MILLIS = 3_000;
     private static final int LARGEST_READ_BYTES = 256 << 10;
 
     private final EventLoop loop = new MultiThreadIoEventLoopGroup(

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Looks up names away from the event loop, where every request's deadline runs. Each name takes one thread at most. */
@@ -62,7 +64,14 @@ final class Lookups extends AddressResolverGroup<InetSocketAddress> {
                 return;
             }
             Promise<List<InetAddress>> found = underWay.computeIfAbsent(host, this::begin);
+            // The look-up runs on, for a later request to use. This one has sent nothing, and can go elsewhere.
+            Future<?> limit = executor()
+                    .schedule(
+                            () -> result.tryFailure(new UnknownHostException(host + " was not looked up in time")),
+                            HttpTransport.CONNECT_TIMEOUT_MILLIS,
+                            TimeUnit.MILLISECONDS);
             found.addListener(done -> {
+                limit.cancel(false);
                 underWay.remove(host, found);
                 if (done.isSuccess()) {
                     result.trySuccess(pick.apply(found.getNow()));

@@ -9,13 +9,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class SlowLookupTest {
+    /** A look-up that never ends must fail its requests too, since a write moves on only after a failure. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theLoopRunsOnWhileANameIsLookedUp(boolean http2) throws Exception {
+    @CsvSource({"false, true", "true, true", "false, false"})
+    void theLoopRunsOnWhileANameIsLookedUp(boolean http2, boolean ends) throws Exception {
         CompletableFuture<Void> asked = new CompletableFuture<>();
         CompletableFuture<Void> answered = new CompletableFuture<>();
         CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -51,7 +52,9 @@ class SlowLookupTest {
             transport.schedule(0, () -> lookupsAtDeadline.complete(lookups.get()));
             assertThat(lookupsAtDeadline.get()).isOne();
 
-            answered.complete(null);
+            if (ends) {
+                answered.complete(null);
+            }
             assertThat(failure.get()).isInstanceOf(UnknownHostException.class);
         } finally {
             answered.complete(null);
