@@ -28,7 +28,7 @@ final class RestoreRoutes {
 
     List<Route> routes() {
         return List.of(
-                Route.of("PUT /v1/restores/current", OPERATOR, request -> mark(request, true)),
+                Route.of("PUT /v1/restores/current", OPERATOR, this::begin),
                 Route.of("DELETE /v1/restores/current", OPERATOR, request -> mark(request, false)),
                 Route.of(
                         "GET /v1/restores/basis",
@@ -42,6 +42,11 @@ final class RestoreRoutes {
                                 request -> JsonLines.parse(request.body(), RestoreRoutes::backedUp)
                                         .writeTo(request, admin::restoreSensors))
                         .withBodyUpTo(JsonLines.MAX_BYTES));
+    }
+
+    private Map<String, Boolean> begin(Request request) {
+        OlderCommands.refuse(request);
+        return mark(request, true);
     }
 
     private Map<String, Boolean> mark(Request request, boolean underWay) {
@@ -73,6 +78,7 @@ final class RestoreRoutes {
     }
 
     private Map<String, Integer> prepare(Request request) {
+        OlderCommands.refuse(request);
         long highestSeq = request.fields().allowOnly(List.of("highest_seq")).wholeNumber("highest_seq");
         Refusal.require(highestSeq >= 0 && highestSeq < 1L << 52, "highest_seq", "must be from 0 to 2^52");
         request.write(() -> admin.beginRestore(highestSeq));
