@@ -13,4 +13,6 @@ If the mark is lost with the disk, the second cluster is still founded, but [its
 
 **Test.** `CreationTest` for the mark, and `CreateLeftOnTest` for the merge. The second fails 3 of 3 without the fix. On real servers the founder now answers 503 until its cluster is back, and all keep their 120 sensors.
 
+**Checked.** An independent check ran the script again, and started a real folder of aa481e6 with `--create` left on, which got its mark. It aimed no new case at the fix.
+
 **Cost.** To create a lone server's cluster again with the same credentials, delete the mark. The first start without seeds needs a credentials folder that it can write.

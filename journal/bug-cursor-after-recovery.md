@@ -8,4 +8,6 @@
 
 **Test.** `CursorAfterRecoveryTest`, which fails without the fix, and `RecoveryStateTest`.
 
+**Checked.** An independent check read listings page by page, on any server and with pauses of up to 90 s, through 50 random recoveries. Each that ended complete had every unchanged sensor, and none twice.
+
 **Cost.** Listings of intact shards expire too.

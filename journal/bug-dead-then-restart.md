@@ -6,7 +6,7 @@
 
 **Fixes.**
 - A server that gets SIGTERM calls the other voters of its groups. If one is silent it waits, within its usual 3 s, for that voter's removal, and leaders drop after 1.2 s instead of 5 while any voter is stopping.
-- `servers recover --lost` with one lost server of a group first has the gate count it as an empty disk, which is the one bad disk that the gate allows for. Two sound replicas then elect, with both copies and every write. If they are not a sound majority, the group is forced as before.
+- The replication layer can count one lost server as an empty disk, so that two sound replicas elect. `servers recover` does not use that: it forces the group from the more complete of the two, which loses no write either, but spends budgets. That also stays safe if one of the two disks is an old copy.
 
 **Tests.** `DeadThenRestartTest`. Its orderly stops fail 6 of 6 with only that fix taken out. It also shows that the operator's word does not cover a second bad disk.
 

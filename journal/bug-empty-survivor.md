@@ -11,4 +11,6 @@ A server on a new disk also asks for the map again at once if its first call is 
 
 **Test.** `EmptySurvivorTest` and `LoneEmptySurvivorTest`; all four cases fail without the fix.
 
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), in which some survivors are wiped or damaged. No complete answer lacked a sensor.
+
 **Cost.** The operator must abandon a loss even where the emptied shard happened to have no sensors, if the directory was forced too.

@@ -9,4 +9,6 @@ data that an older release's recovery left, the row is raised past the fence and
 
 **Test.** `RecoveredDirectoryTest` and `LostDirectoryTest`; all four cases fail without the fix. `FencedIntentTest` has the older data.
 
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), which loses whole partitions, and then needs every acknowledged write to show, with a higher version. It found nothing here.
+
 **Cost.** Larger versions after a recovery.

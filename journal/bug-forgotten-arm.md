@@ -11,4 +11,6 @@ sensor is like an armed one that keeps silent, whose reads owe at most 520 s, an
 
 **Test.** `ForgottenArmTest`; both cases fail without the fix.
 
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), which turns `reports` on and off around recoveries, and counts contacts, as `RandomRestoresTest` does over whole hours. None passed its budget.
+
 **Cost.** After a recovery or a restore the second read of every sensor waits 650 s in place of 130 s, and so does that of each sensor that is registered later. Entries of older logs are applied as before.

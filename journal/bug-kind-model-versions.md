@@ -13,6 +13,6 @@ A twin: an upload that was held up could reach the next kind of that name. It no
 On another schedule the first test found a fault in `Precedence`: four slow replies running made one of two simultaneous uploads look earlier, and it was refused.
 A writer now asks up to 16 times, and only while a quicker reply could change the verdict. The test is unchanged, and also passed with eleven other seeds.
 
-**Attack.** Not yet tried by an independent check.
+**Checked.** An independent check made three overlapping uploads amid splits, on a network that reorders, 120 times. Every replica of every shard had the same model each time.
 
 **Cost.** None. Shards that differ already agree after the next upload.

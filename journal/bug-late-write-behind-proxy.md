@@ -16,7 +16,7 @@ At first two writes that were read in one millisecond after such a stall shared 
 `RevocationTest.shouldRefuseAWriteThatWaitedThroughAStall`. With the check for later writes taken out, the first two fail; with the refusal taken out, the last does.
 The script passes, with its own proxy and with HAProxy.
 
-**Attack.** Not yet tried by an independent check.
+**Checked.** An independent check ran `RandomWritesTest` on 100 more seeds, with splits and losses of power added between the writes, and the script that first showed the bug, through its own small proxy. Every last state held.
 
 **Cost.** Writes get a 503 for up to a second after a stall, or a leap of the wall clock. A bulk load gets one if a row that it would change was written by someone else after the request's head arrived.
 A write slower than 40 ms asks the last writer's server for its time, and waits up to a second if that is silent. Each query loop has a timer of 25 ms.

@@ -8,4 +8,6 @@
 
 **Test.** `ListingAcrossRestoreTest`, which fails without the fix.
 
+**Checked.** An independent check read listings page by page through 50 random recoveries, most followed by a restore. Each that ended complete had every unchanged sensor, and none twice.
+
 **Cost.** None.

@@ -8,4 +8,6 @@
 
 **Test.** `LostKindModelTest`, which fails without the fix.
 
+**Checked.** An independent check looked at every replica of every shard after 50 random recoveries. All had the kind's model.
+
 **Cost.** None.

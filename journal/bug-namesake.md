@@ -9,4 +9,6 @@
 **Test.** `NamesakeTest`, and `NameHolderTest` for a copied folder, a server that was only cut off, and a folder from before a wipe. Without the fix 5 of 10 and 5 of 6 cases fail.
 On real servers a restarted namesake now costs none of 1,346 sensors. Nor did 70 seeds of three machines with one name, under restarts, moves, wipes and cuts, lose any.
 
+**Checked.** An independent check replaced written-off servers at new addresses, booted the old machines beside them, and restarted any under writes, on 30 seeds. Each ended healthy, with every acknowledged sensor.
+
 **Cost.** A server at a new address waits 3 s, or `dead_after_s` if it has another folder and the old one does not count as down yet.

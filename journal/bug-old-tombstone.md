@@ -8,4 +8,6 @@
 
 **Test.** `OldTombstoneTest` and `RecoveredTombstoneTest`; all three cases fail without the fix.
 
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), which removes and registers docks around recoveries, and counts their contacts, as `RandomRestoresTest` does over whole hours. None passed its budget.
+
 **Cost.** A sensor of an intact shard that is removed and registered again after a recovery also starts spent, once.

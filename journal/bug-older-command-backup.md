@@ -9,4 +9,6 @@ That stops the first release's `backup` and `export`, and aa481e6's `backup`, wh
 
 **Test.** `OlderCommandTest` sends their requests. It fails with only the refusal taken out. The real commands of both releases are refused.
 
+**Checked.** An independent check ran both releases' real commands against an upgraded cluster. Their backups were refused, but their `restore` was not. That of aa481e6 exited with 0 and said nothing of the gateways that came in paused, and by the code it ends a known loss whatever the backup has. A request without a `User-Agent` now begins no restore. `OlderCommandTest.theirRestoresAreRefused` fails without that, and both real commands are refused.
+
 **Cost.** Another program that makes exactly that request must now send a `User-Agent`. The refusal says so.

@@ -9,4 +9,6 @@ named sensors missing says so, exits with 1, and leaves answers incomplete.
 
 **Test.** `PartialBackupTest`, whose two cases fail without the fix, and `RecoveryStateTest`.
 
+**Checked.** An independent check ran real commands during a restore. `backup`, and `export` to a file or the terminal, saved nothing. The `export` of aa481e6 still exits with 0, since its requests are those of any listing. The check also found [a second recovery](bug-second-recovery-forgets-loss.md) and [a restore](bug-recovery-during-restore.md) that hid a loss.
+
 **Cost.** No backup can be taken until the loss is restored or abandoned.

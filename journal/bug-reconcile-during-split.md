@@ -8,4 +8,6 @@
 
 **Test.** `ReconcileDuringSplitTest`; two of its four moments fail without the fix.
 
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), which asks for splits before and during each recovery, and compares the registry with every server's answer afterwards. They always agreed.
+
 **Cost.** A shard that is too large waits for the recovery.

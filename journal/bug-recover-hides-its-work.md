@@ -8,4 +8,6 @@
 
 **Test.** `RecoveryStateTest` interrupts a recovery, and repeats it twice.
 
+**Checked.** An independent check read the reports of some interrupted and repeated runs of `RandomDisastersTest`. A repeat named the groups that the earlier run had forced.
+
 **Cost.** Some 30 bytes in the map for each group of the last recovery.

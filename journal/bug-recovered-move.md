@@ -10,4 +10,6 @@ long before, which a restore would then not have replaced; those are now named a
 
 **Test.** `RecoveredMoveTest`; both cases fail without the fix.
 
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), which loses moves. Every sensor was in a state that it had been given, or was counted as missing. It did not look at models.
+
 **Cost.** Up to 1 MiB in each shard's snapshot, and a few times that of heap, once sensors have moved out of it.

@@ -8,6 +8,6 @@
 
 **Test.** `RecoveredSeatTest` failed before. Its second case opens such a folder.
 
-**Checked.** An independent check read the fix and found no hole. It aimed no test at it.
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), which restarts, drops and recovers survivors a second time. Every group got three copies. No case was aimed at the seat itself.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ We did not reuse the old log in the new seat, as a dropped replica does. A lost 
 **Tests.** `RecoveryKeepsCopiesTest` failed before. Its second case loses the chosen server at every moment of the rebuilding, and fails with only the keeping beside the new replica taken out. `RestartGateTest` expected the old replicas to vanish at once, which was the bug; it now
 checks that they never serve, and that they vanish once the group is rebuilt.
 
-**Checked.** An independent check read the fix and found no hole. It aimed no test at it.
+**Checked.** An independent check lost one of two survivors at a random moment of their recovery or up to 16 s after its start, and recovered again, on 40 seeds. All 120 sensors were left each time.
 
 **Cost.** Four new stored fields. A superseded replica is loaded once more, and holds its heap and disk for some seconds longer.

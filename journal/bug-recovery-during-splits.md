@@ -9,4 +9,6 @@ range, its sealed sensors go to the shard that lacks them, and the ranges are ch
 
 **Test.** `RecoveryDuringSplitsTest`; all three cases fail without the fix.
 
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), in which survivors miss splits and parts of them. No sensor was lost or listed twice, but [a planned split held one recovery up](bug-recovery-waits-for-planned-split.md).
+
 **Cost.** Sensors that are moved this way lose their last reading, and their ledgers count as spent.

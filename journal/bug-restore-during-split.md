@@ -9,4 +9,6 @@ inherit the floor, and take its own command for a repeat.
 
 **Test.** `RestoreDuringSplitTest`; three of its five moments fail without the fix.
 
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), which restores amid splits and faults, and watches each sensor's `seq`. None fell.
+
 **Cost.** A restore waits for splits.

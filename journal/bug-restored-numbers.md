@@ -8,4 +8,6 @@
 
 **Test.** `RestoredNumbersTest`, which fails without the fix.
 
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), which interrupts and repeats restores of one backup, and watches each sensor's `seq`. None fell. It did not try a standby cluster.
+
 **Cost.** A restore that is run again spends every budget again.

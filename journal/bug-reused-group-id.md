@@ -8,4 +8,6 @@
 
 **Test.** `ReusedGroupIdTest`, which fails without the fix.
 
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), which splits in the history that is lost and in the one that goes on, and brings the lost servers back. Every group got three copies.
+
 **Cost.** Ids of 13 digits.

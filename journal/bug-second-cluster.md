@@ -9,4 +9,6 @@ also pauses the backup's gateways that were there already. The gateway protocol 
 
 **Test.** `SecondClusterTest`, whose two cases fail without the fix, and `BackupFilesTest`.
 
+**Checked.** An independent check restored real backups on a spare server. The gateway stayed paused through a second restore, and ran only with `--old-cluster-stopped`. [The older commands](bug-older-command-backup.md) knew nothing of that, and are now refused.
+
 **Cost.** Moving to a new cluster needs the option.

@@ -10,4 +10,6 @@ ledgers count as lost. A lost ledger earns nothing until the recovery ends, howe
 
 **Test.** `WritesDuringRecoveryTest`, `RebuiltDirectoryTest` (8 of 9 cases) and the second case of `RecoveredMoveTest` fail without the fix. `RecoveryStateTest` interrupts one.
 
+**Checked.** An independent check ran `RandomDisastersTest` ([seeds](recovery-as-a-state.md#seeds)), which writes and moves sensors on every server all through each recovery. No acknowledged write was undone, and no sensor was listed twice. A kind's model [was not held back](bug-recovery-during-restore.md).
+
 **Cost.** Requests about sensors wait for the recovery, and get a 503 after 30 s.

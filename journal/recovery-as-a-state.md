@@ -35,5 +35,26 @@ no mark is left. Where a shard and directory rows were lost together nothing nam
 interrupted and overlapping runs. Its first 80 seeds found three faults in this design: a parting that kept a backup out, a sealed copy that blocked its own
 sensor's return, and a refusal that halted the map's leader.
 
-**Cost.** The registry is closed for the whole recovery, also where nothing was stuck: about two seconds, and a pass over all sensors. Versions take eight
+**Cost.** The registry is closed for the whole recovery, also where nothing was stuck: about two seconds then, and a pass over all sensors. With stuck groups it is
+usually 5 to 35 s in the simulation, and [30 s pass first](bug-lost-server-returns.md) if the map has lost two servers. Versions take eight
 bytes a sensor afterwards, in place of one, and change numbers in forced shards too. Group ids have 13 digits.
+
+## Seeds
+
+`RandomRecoveriesTest` has no arms and no restores, and its lost servers return only once all is quiet. `RandomRestoresTest` has four docks, and no writes during a fault.
+`RandomDisastersTest` puts it all together, twice a seed, on three to seven servers:
+
+- **Traffic** never stops: writes, moves, removals, splits, drains, searches, and docks that are armed.
+- **The survivor** lags by up to 50 s, stopped or cut off. Or it is wiped, damaged, or lost too.
+- **Runs** of a recovery or a restore overlap, and any server is stopped, paused or cut off meanwhile.
+- **Lost servers** boot, on their folders or empty, during the recovery, after it, or while every survivor is away.
+
+It judges every complete answer against the acknowledged writes, every `seq` and version, and the docks' contacts. It does not upload models. Of 429 seeds that we counted, 94 had
+named missing sensors, 50 a lost partition, 73 a lost shard, 4 a survivor that was reported as new or damaged, and 390 a restore.
+
+| Test | Seeds | Code | Failed |
+|---|--:|---|---|
+| `RandomRecoveriesTest`, `RandomRestoresTest` | 600 and 150 | e77f0185 | None |
+| `RandomDisastersTest`, without drains or damage | 30 | e77f0185 | [One](bug-lost-server-returns.md), and six by a mistake in the test's own bookkeeping |
+| The same | 725 | With that fixed | None |
+| `RandomDisastersTest` | 676 | a55d57fb, before its rebase | Two for [a draining survivor](bug-draining-survivor.md), two for [one that was not found](bug-survivor-not-found.md) |
