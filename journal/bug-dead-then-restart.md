@@ -6,9 +6,12 @@
 
 **Fixes.**
 - A server that gets SIGTERM calls the other voters of its groups. If one is silent it waits, within its usual 3 s, for that voter's removal, and leaders drop after 1.2 s instead of 5 while any voter is stopping.
-- The replication layer can count one lost server as an empty disk, so that two sound replicas elect. `servers recover` does not use that: it forces the group from the more complete of the two, which loses no write either, but spends budgets. That also stays safe if one of the two disks is an old copy.
+- After a crash, `servers recover --lost` forces the group from the more complete of the two that are left, which loses no write.
 
-**Tests.** `DeadThenRestartTest`. Its orderly stops fail 6 of 6 with only that fix taken out. It also shows that the operator's word does not cover a second bad disk.
+A first fix also let the gate count the lost server as an empty disk, so that the two would elect with no forcing. No command ever called it, and it is deleted with its tests. It would have spared
+the budgets, but if one of the two disks were an old copy, the group would go on with ledgers and numbers turned back, and nobody told. Forcing is safe then too.
+
+**Tests.** `DeadThenRestartTest`. Its orderly stops fail 6 of 6 with only that fix taken out. It also recovers after a crash.
 
 **Checked.** An independent check stopped and restarted a server up to 6 s after another's death, under writes, on 40 seeds. Nothing broke.
 

@@ -2,6 +2,7 @@ package org.harbinger.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,7 +44,7 @@ class DeadThenRestartTest {
 
     @ParameterizedTest
     @CsvSource({"a, b", "c, a", "c, a b"})
-    void theOperatorsWordLetsTheOthersGoOnWithBothCopies(String dead, String restarted) {
+    void aRecoveryFromTheOtherTwoLosesNoWrite(String dead, String restarted) {
         List<String> others =
                 cluster.names.stream().filter(name -> !name.equals(dead)).toList();
         cluster.machine(dead).losePower();
@@ -51,22 +52,9 @@ class DeadThenRestartTest {
         List.of(restarted.split(" ")).forEach(cluster::boot);
         cluster.assertStuck(GROUP);
 
-        cluster.await(cluster.on("b").countAsEmpty(GROUP, others, dead));
+        String survivor = cluster.await(cluster.on("b").recover(GROUP, others, ByteString.EMPTY));
 
-        assertThat(others)
-                .allSatisfy(name -> assertThat(cluster.read(name, GROUP)).isEqualTo(7));
-    }
-
-    @Test
-    void theOperatorsWordDoesNotCoverASecondBadDisk() {
-        cluster.crash("a", "b");
-        cluster.machine("b").disk().wipe();
-        cluster.boot("b");
-        cluster.assertStuck(GROUP);
-
-        cluster.await(cluster.on("c").countAsEmpty(GROUP, List.of("b", "c"), "a"));
-
-        cluster.assertStuck(GROUP);
+        assertThat(cluster.read(survivor, GROUP)).isEqualTo(7);
     }
 
     @Test

@@ -63,15 +63,6 @@ final class Takeover {
                 .thenApply(Survivor::server);
     }
 
-    /** See {@link org.harbinger.cluster.Replicas#countAsEmpty}. A server that is not reached only goes on waiting. */
-    static CompletableFuture<Void> countAsEmpty(LocalServer server, long group, List<String> servers, String lost) {
-        RecoveryRequest word =
-                RecoveryRequest.newBuilder().setGroup(group).setLost(lost).build();
-        return CompletableFuture.allOf(servers.stream()
-                .map(name -> call(server, name, word).handle((_, _) -> name))
-                .toArray(CompletableFuture<?>[]::new));
-    }
-
     private static Survivor choose(long group, List<Survivor> survivors) {
         if (survivors.stream()
                 .anyMatch(survivor -> survivor.answer.getStanding().getVouches())) {
@@ -100,10 +91,6 @@ final class Takeover {
         }
         if (replica == null) {
             throw new ClusterException(Reason.FAILED, "there is no replica of group " + request.getGroup());
-        }
-        if (!request.getLost().isEmpty() && !replica.store.isSuperseded()) {
-            Gate gate = replica.gate;
-            replica.step(() -> gate.countAsEmpty(request.getLost()));
         }
         Envelope answer = replica.envelope()
                 .setGeneration(replica.store.latestKnownGeneration())
