@@ -126,7 +126,7 @@ each small shard's pace holds 512 reads in hand. A storm with a surge was not ru
 ## Tests that changed
 
 The tests of `Trust`, `Upsets`, `Lumpiness`, `Payment` and `ErrorTally` went with them; `MultiplierTest`, `DoubtTest`, `QualityTest` and `EstimateTest` cover what replaced them.
-That the weight of counts falls again is now tested over ten hours, not five, since its window is a day. No test expects audits in an idle town. The test town keeps a ration of 8,
+That the weight of counts falls again is now tested over ten hours, not five, since its window is a day. The test town keeps a ration of 8,
 which its greedy app can exceed by a wide gap.
 
 ## Winning the cost back

@@ -23,7 +23,7 @@ class MultiplierTest {
         Multiplier multiplier = new Multiplier(Constraint.MISSED, Family.TWO_STATE);
         run(multiplier, 36, needed, 0);
 
-        assertThat(run(multiplier, 24, needed, 0)).isBetween(0.87 * ALLOWED, ALLOWED);
+        assertThat(run(multiplier, 24, needed, 0)).isBetween(0.9 * ALLOWED, ALLOWED);
     }
 
     @Test
@@ -33,7 +33,7 @@ class MultiplierTest {
         run(steady, 6, 1, 0);
         run(noisy, 6, 1, 40);
 
-        assertThat(noisy.margin()).isGreaterThan(steady.margin() + 0.02).isLessThan(1);
+        assertThat(noisy.margin()).isGreaterThan(steady.margin() + 0.05).isLessThan(1);
     }
 
     @Test

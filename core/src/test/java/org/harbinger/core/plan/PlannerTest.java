@@ -122,8 +122,11 @@ class PlannerTest {
         List<Contact> contacts = town.pass(24 * HOUR);
 
         assertThat(contacts.stream().map(Contact::slot).distinct()).hasSize(200);
-        assertThat(contacts).filteredOn(c -> c.purpose() != Purpose.SENTINEL).hasSizeLessThan(200 * 4);
-        assertThat(contacts).hasSizeLessThan(200 * 12);
+        assertThat(contacts)
+                .filteredOn(c -> c.purpose() != Purpose.SENTINEL)
+                .anyMatch(c -> c.purpose() == Purpose.AUDIT)
+                .hasSizeLessThan(200 * 4);
+        assertThat(contacts).filteredOn(c -> c.purpose() == Purpose.SENTINEL).hasSizeBetween(200, 200 * 8);
     }
 
     @Test

@@ -35,6 +35,16 @@ class QualityTest {
     }
 
     @Test
+    void theEstimatesAreNearTheTruthWithNoHistoryToo() {
+        double wrong = ask(4 * HOUR);
+
+        Quality.Window day = quality(town.leader).day();
+        assertThat((day.missed() + day.wrong()) / 2).isCloseTo(wrong, withinPercentage(25));
+        assertThat((day.pollerMissed() + day.pollerWrong()) / 2).isCloseTo(60.0 / 1800, withinPercentage(25));
+        assertThat(day.surprise()).isBetween(0.8, 1.2);
+    }
+
+    @Test
     void forecastsThatTurnWrongAreNoticedWithinTenMinutesAndReadsCorrectTheEstimate() {
         town.changeSeconds = 6 * HOUR;
         ask(3 * HOUR);
