@@ -1,6 +1,7 @@
 package org.harbinger.lab.load;
 
 import org.harbinger.api.Answer;
+import org.harbinger.api.Counts;
 import org.harbinger.api.Rows;
 
 /** Keeps an answer as its server sent it, which is what the checker judges. */
@@ -13,12 +14,18 @@ public final class AsSent {
         for (int row = 0; row < answer.rows().size(); row++) {
             rows.add(answer.rows(), row);
         }
-        return withRows(answer, rows);
+        return with(answer, answer.counts(), rows);
     }
 
-    public static Answer withRows(Answer answer, Rows rows) {
+    /** Without rows, and so without counts: a client refuses an answer that counts more rows than it has. */
+    public static Answer emptied(Answer answer) {
+        Rows none = new Rows(0);
+        return with(answer, none.counts(), none);
+    }
+
+    private static Answer with(Answer answer, Counts counts, Rows rows) {
         return new Answer(
-                answer.counts(),
+                counts,
                 answer.expectedMatches(),
                 rows,
                 answer.complete(),

@@ -10,7 +10,6 @@ import java.util.random.RandomGenerator;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
-import org.harbinger.api.Rows;
 import org.harbinger.api.SpareRows;
 import org.harbinger.client.transport.Line;
 import org.harbinger.client.transport.Transport;
@@ -27,12 +26,16 @@ import org.harbinger.wire.Json;
 import org.harbinger.wire.Problem;
 import org.harbinger.wire.SearchUrl;
 import org.harbinger.wire.Url;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Puts the Java client in a simulation. A search travels as its URL, and its answer as the bytes of the servers' own
  * encoder, so only HTTP's framing is left out. An API key is its app's name.
  */
 final class SimTransport implements Transport {
+    private static final Logger LOG = LoggerFactory.getLogger(SimTransport.class);
+
     /** The client gives up long before. */
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -117,7 +120,7 @@ final class SimTransport implements Transport {
     }
 
     private Line.Response encode(Query query, Answer found, long arrivedNanos, ServerClock clock) {
-        Answer answer = withRows ? found : AsSent.withRows(found, new Rows(0));
+        Answer answer = withRows ? found : AsSent.emptied(found);
         AnswerEncoder encoder = new AnswerEncoder(Format.BINARY, query, answer, arrivedNanos);
         encoder.nextPiece(scratch, Integer.MAX_VALUE);
         encoder.appendTail(scratch, clock::expiredThroughNanos, rig.simulation()::nowMillis);
@@ -128,6 +131,7 @@ final class SimTransport implements Transport {
 
     private static Line.Response refuse(Throwable failure) {
         if (!((failure instanceof CompletionException ? failure.getCause() : failure) instanceof Refusal refusal)) {
+            LOG.error("A search failed", failure); // As the HTTP front does.
             throw new CompletionException(failure);
         }
         byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("detail", String.valueOf(refusal.getMessage())));

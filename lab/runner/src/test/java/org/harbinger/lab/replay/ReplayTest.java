@@ -62,6 +62,19 @@ class ReplayTest {
         assertThat(passingReport(2)).isNotEqualTo(first);
     }
 
+    @Test
+    void answersThatNobodyJudgesReachTheirClientsToo() throws IOException {
+        String calm = EVERY_FAULT.substring(0, EVERY_FAULT.indexOf("events:")) + "events: []";
+        Scenario scenario = Scenario.parse(calm.replace("duration: 5m", "duration: 20s"), "the test");
+        World world = World.load(scenario, null);
+        ModelCache models = new ModelCache(world, Timeline.virtual(scenario), Fitter.Effort.QUICK, null);
+
+        Report report = new Replay(world, models, Replay.Setup.production(1, Duration.ofSeconds(5), 0.25)).run();
+
+        assertThat(report.queries().sent()).isGreaterThan(100);
+        assertThat(report.queries().failed()).isZero();
+    }
+
     private String passingReport(long seed) throws IOException {
         Scenario scenario = Scenario.parse(EVERY_FAULT, "the test").overridden(seed, null);
         World world = World.load(scenario, null);
