@@ -17,6 +17,7 @@ import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
 import org.harbinger.lab.score.Slice;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The product's defaults, on a small city of generated traces that they were never tuned on. */
 class SavingTest {
@@ -43,15 +44,23 @@ class SavingTest {
     private static final double SAMPLE = 0.5;
 
     private static Report run(World world) {
+        return run(world, MODELS);
+    }
+
+    private static Report run(World world, ModelCache models) {
         return new Replay(
                         world,
-                        MODELS,
+                        models,
                         Replay.Setup.production(1, Duration.ofHours(1), SAMPLE).sizedFor(world.scenario()))
                 .run();
     }
 
     private static Score poll(World world) {
-        return new Baselines(new Harness(world, SAMPLE), MODELS::models)
+        return poll(world, MODELS);
+    }
+
+    private static Score poll(World world, ModelCache models) {
+        return new Baselines(new Harness(world, SAMPLE), models::models)
                 .poll(KIND)
                 .score();
     }
@@ -89,6 +98,18 @@ class SavingTest {
         assertThat(contacts.mostInAnyHour()).isLessThanOrEqualTo(30);
         assertThat(Gates.slices(Slice.Part.HERD, great.score(), poll(herdOf(1000))))
                 .isNotEmpty()
+                .allMatch(Limit::met);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a herd in a thinly asked town is answered worse than by a poller",
+            withExceptions = AssertionError.class)
+    void aHerdIsAnsweredAsWellAsByAPollerInAnotherTownToo() {
+        World town = World.load(herdOf(1000).scenario().overridden(13L, null), null);
+        ModelCache models = new ModelCache(town, Timeline.virtual(town.scenario()), Fitter.Effort.QUICK, null);
+
+        assertThat(Gates.slices(Slice.Part.HERD, run(town, models).score(), poll(town, models)))
                 .allMatch(Limit::met);
     }
 }
