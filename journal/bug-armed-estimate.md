@@ -8,4 +8,6 @@
 
 **Test.** `ArmedEstimateTest` fails without the fix.
 
+**Checked.** An independent check made 20,000 searches of 20 docks on three simulated servers, amid pauses, restarts and clocks that were wrong at the start, and held each row to the contacts. It compared about 3,000 estimates with searches, and found that they [went by the wrong clock](bug-wrong-clock-leftovers.md).
+
 **Cost.** None.

@@ -8,4 +8,6 @@
 
 **Test.** `FutureModelTest` fails without the fix, and `ModelDateTest` holds the refusal.
 
+**Checked.** An independent check uploaded one through a server whose clock was ahead, [which took it](bug-wrong-clock-leftovers.md).
+
 **Cost.** A history whose last row is 5 to 60 s ahead passes `import`, and is now refused by the server.

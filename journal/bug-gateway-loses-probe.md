@@ -8,6 +8,6 @@
 
 **Test.** `DeviceRadioTest.aRequestThatThrowsStillEnds`, which fails without the fix. A first version shut the event loops down instead, and passed without it.
 
-**Checked.** The script that showed it passes on real processes. An independent check read the fix and found nothing, and ran no test.
+**Checked.** The script that showed it passes on real processes. An independent check sent overlong paths and queries, a fragment and an edge that is no number, and closed the radio under an open probe. Every probe ended.
 
 **Cost.** None.

@@ -8,6 +8,7 @@
 
 **Test.** `MisaddressedGatewayTest`, which fails without the fix.
 
-**Checked.** An independent check read the fix and found nothing, and ran no test.
+**Checked.** An independent check swapped two gateways' addresses. Only one was called silent, since a gateway's answers to the other link's requests counted as its own link's. A nonce now bears its link's mark, and
+`shouldNameBothOfTwoGatewaysWhoseAddressesAreSwapped` fails without that.
 
 **Cost.** None.

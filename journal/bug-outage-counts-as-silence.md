@@ -8,6 +8,6 @@
 
 **Test.** `ArmOutageTest`, and in `GatewayFaultsTest` an outage shorter than `max_age_s`. Both fail without the fix.
 
-**Checked.** An independent check read the fix. It doubts one case, which nobody has run: a gateway that is suspended while the servers are down keeps its boot, so that time counts as heard, within `max_age_s`.
+**Checked.** An independent check ran an outage with the gateway alive, restarted and suspended. The last [counted as heard](bug-sleeping-gateway-counts-as-heard.md).
 
 **Cost.** If a gateway dies or restarts during a failover, its sensors' silence since their last word counts for nothing. A new leader still takes 3 to 4 s to find a gateway silent, and until then replicas go by the log, within `max_age_s`.

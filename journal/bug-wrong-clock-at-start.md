@@ -11,6 +11,6 @@ A lone server, or a majority with one wrong time, cannot tell. The first answer 
 
 **Test.** `WrongClockAtStartTest` fails without the fix.
 
-**Attack.** An independent check read the fix, and found nothing. It ran no test of it.
+**Checked.** An independent check made 20,000 searches of 20 docks on three simulated servers, amid pauses, restarts and clocks that were wrong at the start, and held each row to the contacts. It found [three leftovers](bug-wrong-clock-leftovers.md).
 
 **Cost.** A few calls at each start, and four every 2 s while clocks differ.

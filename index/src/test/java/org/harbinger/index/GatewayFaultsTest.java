@@ -143,6 +143,29 @@ class GatewayFaultsTest {
         assertThat(afterTheCut).isLessThanOrEqualTo(look().probability(0) + 1e-4f);
     }
 
+    /** The gateway keeps its boot, and no leader saw it fall silent. */
+    @Test
+    void shouldDoubtSilenceAfterAGatewaySleptWhileTheServersWereDown() {
+        arm(docks);
+        cluster.demand(sensor);
+        cluster.runSeconds(1);
+        // Or a read would bring a newer word.
+        cluster.await(cluster.registry()
+                .put(new Sensor("d", sensor.kind(), "north", sensor.lat(), sensor.lon(), "", 0, 30, true)
+                        .withReports(true)));
+        cluster.machine("s0").losePower();
+        cluster.gateway("north").suspend();
+        cluster.runSeconds(2_400);
+        cluster.gateway("north").resume();
+        cluster.start("s0");
+        cluster.runSeconds(30);
+
+        float afterTheSleep = look().probability(0);
+        cluster.gateway("south").crash();
+        cluster.await(cluster.registry().put(Sensor.of("d", TestCluster.KIND, "south", 51.5, -0.12)));
+        assertThat(afterTheSleep).isLessThanOrEqualTo(look().probability(0) + 1e-4f);
+    }
+
     private void assertThatACrossingIsNoYoungerAfterHalfAMinute(Runnable resume) {
         dock.set(2);
         cluster.runSeconds(30);

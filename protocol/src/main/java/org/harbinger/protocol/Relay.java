@@ -327,6 +327,7 @@ public final class Relay implements Receiver {
                 .setSettledMs(settle(nowMillis))
                 .setOffered(offered)
                 .setReportsHeard(reportsHeard)
+                .setSleptMs(suspends.sleptMillis())
                 .setCanArm(true)
                 .setDeafUntilMs(deafUntilMillis);
         asker.answered = true;

@@ -32,6 +32,7 @@ import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWriter;
 import org.harbinger.index.map.Precedence;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class Directory implements Registry {
     private static final int SLICE_ROWS_PER_SERVER = 700;
 
     private final Host host;
+    private final ServerClock clock;
     private final MapCache map;
     private final ShardCalls shards;
     private final DirectoryCalls partitions;
@@ -55,8 +57,9 @@ public final class Directory implements Registry {
     private final MapWriter mapWriter;
 
     /** Starts serving the directory's reads, and finishing the intents that others abandon. */
-    public Directory(Host host, Rpc rpc, Replicas replicas, MapCache map, ShardCalls shards) {
+    public Directory(Host host, ServerClock clock, Rpc rpc, Replicas replicas, MapCache map, ShardCalls shards) {
         this.host = host;
+        this.clock = clock;
         this.map = map;
         this.shards = shards;
         this.partitions = new DirectoryCalls(rpc, replicas, map, host.background());
@@ -134,8 +137,7 @@ public final class Directory implements Registry {
         }
         Topology topology = map.topology();
         Kind kind = topology.requireKind(found.row().getHome().getKind());
-        ShardRead.Builder read = ShardRead.newBuilder()
-                .setEstimate(Estimates.ask(id, range, host.clock().wallMillis()));
+        ShardRead.Builder read = ShardRead.newBuilder().setEstimate(Estimates.ask(id, range, clock.wallMillis()));
         return shards.read(
                         topology.shardAt(kind.name(), found.row().getHome().getCell())
                                 .group(),
@@ -301,8 +303,7 @@ public final class Directory implements Registry {
             BulkRows<ModelUpload> bulk = new BulkRows<>(uploads, ModelUpload::id, upload -> {
                 Names.requireId("id", upload.id());
                 requireSize(upload.model(), MAX_MODEL_BYTES);
-                Forecaster.validateModelDate(
-                        upload.model().toByteArray(), host.clock().wallMillis());
+                Forecaster.validateModelDate(upload.model().toByteArray(), clock.wallMillis());
             });
             return Futures.inSlices(bulk.accepted(), sliceRows(), slice -> models.put(slice, patience))
                     .thenApply(done -> report.apply(bulk, done));

@@ -50,9 +50,14 @@ final class GatewayLink {
     /** By then a map that lacks a gateway is not merely stale: the operator has declared the gateway gone. */
     private static final long GONE_MILLIS = 300_000;
 
+    private static final int MARKS = 1 << 16;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final String id;
+    /** In each of its nonces. */
+    private final int mark;
+
     private final long sender;
     private final GatewayPort port;
     private final AtomicLong nonces;
@@ -76,9 +81,10 @@ final class GatewayLink {
     private Request.Builder nextWatch = Request.newBuilder();
     private Report status = Report.getDefaultInstance();
 
-    GatewayLink(String id, long sender, GatewayPort port, AtomicLong nonces, Clock clock, long nowMillis) {
+    GatewayLink(String id, int number, long sender, GatewayPort port, AtomicLong nonces, Clock clock, long nowMillis) {
         this.clock = clock;
         this.id = id;
+        this.mark = number % MARKS;
         this.sender = sender;
         this.port = port;
         this.nonces = nonces;
@@ -232,6 +238,10 @@ final class GatewayLink {
         return nextWatch.getSavedCount() + nextWatch.getDroppedCount() >= MOST_SETTLED_IN_A_WATCH;
     }
 
+    long sleptMillis() {
+        return status.getSleptMs();
+    }
+
     long bootId() {
         return status.getBootId();
     }
@@ -242,7 +252,7 @@ final class GatewayLink {
     }
 
     long lastNonce() {
-        return nonces.get();
+        return nonces.get() * MARKS + MARKS - 1;
     }
 
     /** Asks for the status, unless that was done a moment ago. */
@@ -266,7 +276,7 @@ final class GatewayLink {
         if (unansweredSinceMillis == NEVER) {
             unansweredSinceMillis = nowMillis;
         }
-        sentNonce = nonces.incrementAndGet();
+        sentNonce = nonces.incrementAndGet() * MARKS + mark;
         sentWallMillis = clock.wallMillis();
         port.send(
                 gateway.address(),
@@ -275,6 +285,9 @@ final class GatewayLink {
 
     /** Takes in a report's status, unless a newer one has overtaken it. */
     void hear(Report report, long nowMillis, long wallMillis) {
+        if (report.getNonce() % MARKS != mark) {
+            return; // Another link's address led to this gateway, which says nothing of whether ours does.
+        }
         boolean sameBoot = report.getBootId() == status.getBootId();
         if (sameBoot ? report.getClockMs() < status.getClockMs() : report.getNonce() <= status.getNonce()) {
             return;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One leader's links to gateways, made on first use and kept in step with the map. Only the group's loop may use it. */
 final class GatewayLinks {
+    /** A sensor that reports to a sleeping gateway gives its arm up, once its repeats have gone unheard for about this long. */
+    private static final long LEAST_SLEEP_MILLIS = 30_000;
+
     private final long sender;
     private final GatewayPort port;
     private final Supplier<Topology> topology;
@@ -55,7 +58,9 @@ final class GatewayLinks {
             Condition condition = link.condition(nowMillis);
             long bootId = link.bootId() != 0 ? link.bootId() : known.getBootId();
             boolean rush = link.takeRush() && state.contents().table().mayHave(SensorTable.REPORTING);
-            long armsLostMillis = state.armLosses().lostByMillis(link.id());
+            long sleptMillis = link.bootId() != 0 ? link.sleptMillis() : known.getSleptMs();
+            boolean slept = bootId == known.getBootId() && sleptMillis - known.getSleptMs() >= LEAST_SLEEP_MILLIS;
+            long armsLostMillis = slept ? wallMillis : state.armLosses().lostByMillis(link.id());
             if (condition != null
                     && (rush
                             || armsLostMillis != 0
@@ -69,6 +74,7 @@ final class GatewayLinks {
                         .setAtMs(wallMillis)
                         .setRush(rush)
                         .setArmsLostMs(armsLostMillis)
+                        .setSleptMs(sleptMillis)
                         .build());
             }
         }
@@ -82,7 +88,7 @@ final class GatewayLinks {
     GatewayLink to(String gateway, long nowMillis) {
         return byId.computeIfAbsent(gateway, id -> {
             inbox.expect(id);
-            GatewayLink link = new GatewayLink(id, sender, port, nonces, clock, nowMillis);
+            GatewayLink link = new GatewayLink(id, byId.size(), sender, port, nonces, clock, nowMillis);
             link.configure(topology.get().gateway(id), nowMillis);
             return link;
         });

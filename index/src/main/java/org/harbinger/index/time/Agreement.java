@@ -48,6 +48,8 @@ final class Agreement {
 
     private @Nullable Long agreedLeadMillis;
     private long askedMillis;
+    private long ownLeadMillis;
+    private boolean everHeard;
     private volatile @Nullable Long leadMillis;
 
     Agreement(Clock system, Rpc rpc, Loop loop, RandomGenerator random) {
@@ -55,6 +57,8 @@ final class Agreement {
         this.rpc = rpc;
         this.loop = loop;
         this.random = random;
+        // A replica may catch up and answer well before the first of the regular calls.
+        loop.execute(() -> compare(system.wallMillis()));
     }
 
     /** The others' lead, or null if this server's own time stands. Any thread. */
@@ -78,6 +82,7 @@ final class Agreement {
     /** Call it several times a second. */
     void compare(long ownMillis) {
         long own = ownMillis - monotonicMillis();
+        ownLeadMillis = own;
         if (agreedLeadMillis != null && Math.abs(own - agreedLeadMillis) < APART_MILLIS) {
             return;
         }
@@ -113,6 +118,10 @@ final class Agreement {
             heard.forEach(leads::putLast);
             if (leads.size() > MOST_ASKED) {
                 leads.pollFirstEntry();
+            }
+            if (!everHeard && !heard.isEmpty()) {
+                everHeard = true;
+                compare(ownLeadMillis + monotonicMillis());
             }
         }
     }
