@@ -9,7 +9,10 @@ one, and since that had not stepped, it never asked the others again. With a wal
 **Fix.** After any leap that leaves the two apart, in either direction, the server stays in doubt until another has answered. The same replies then start the agreement afresh, so it goes by the others' time
 from the moment that the doubt ends.
 
-**Test.** `SuspendWithWrongClockTest`: all six cases failed before the fix.
+**What failed first.** Starting afresh threw away what two servers had said earlier. A server that had started ahead, and whose clock was then set while only one other answered, went back to its own wrong time
+(burn seeds 51 and 10500041). It now also steps back to its wall clock when the others are nearer to that.
+
+**Test.** `SuspendWithWrongClockTest`: six cases failed before the fix, and a seventh guards that step.
 
 **Checked.** Nobody else has tried to break it yet.
 

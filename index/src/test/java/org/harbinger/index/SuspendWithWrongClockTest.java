@@ -3,11 +3,30 @@ package org.harbinger.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** One server of three is suspended for two minutes, and its wall clock is wrong as well. */
 class SuspendWithWrongClockTest {
+    /** Setting a clock back may hide a suspend, so the server asks again. */
+    @Test
+    void shouldKeepTheRightTimeIfItsClockIsSetWhileOnlyOneOtherAnswers() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        cluster.machine("s1").crash();
+        cluster.machine("s1").clock().jump(Duration.ofHours(1));
+        cluster.start("s1");
+        cluster.runSeconds(10);
+        cluster.machine("s2").crash();
+
+        cluster.machine("s1").clock().jump(Duration.ofHours(-1));
+        cluster.runSeconds(5);
+
+        assertThat(cluster.node("s1").clock().wallMillis() - cluster.sim.nowMillis())
+                .isBetween(-2_000L, 2_000L);
+    }
+
     @ParameterizedTest
     @CsvSource({"300, false", "86400, false", "-86400, false", "86400, true", "-86400, true", "-60, true"})
     void shouldNeverBeSureOfATimeThatLacksTheSuspend(long jumpSeconds, boolean whileSuspended) {

@@ -123,7 +123,7 @@ public final class ServerClock implements Clock {
                         loop);
     }
 
-    /** Follows a wall clock that is ahead if as many servers are nearer to it as to our civil time. */
+    /** Follows the wall clock if more servers are nearer to it than to our civil time. In a tie the later time stands. */
     private void judge(Map<String, Long> leads, long sleptMillis) {
         long wallMillis = system.wallMillis();
         long steadyMillis = steady.wallMillis();
@@ -131,7 +131,7 @@ public final class ServerClock implements Clock {
                 .map(lead -> lead + agreement.monotonicMillis())
                 .mapToInt(theirs -> Math.abs(theirs - wallMillis) < Math.abs(theirs - steadyMillis) ? 1 : -1)
                 .sum();
-        if (votes >= 0 && wallMillis > steadyMillis) {
+        if (wallMillis > steadyMillis ? votes >= 0 : votes > 0) {
             steady.step();
         }
         agreement.reconsider(leads, steady.wallMillis());
