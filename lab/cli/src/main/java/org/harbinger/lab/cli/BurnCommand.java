@@ -48,10 +48,6 @@ final class BurnCommand implements Callable<Integer> {
         if (threads < 1 || threads > 1_024) {
             throw new IllegalArgumentException("--threads must be from 1 to 1024");
         }
-        if (!traced) {
-            // The servers would log every fault that they are put through.
-            System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
-        }
         boolean passed = new Campaign(spec.commandLine().getOut(), traced).run(chosen, traced ? 1 : threads);
         return passed ? ExitCode.OK : ExitCode.SOFTWARE;
     }

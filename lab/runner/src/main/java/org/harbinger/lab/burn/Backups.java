@@ -88,6 +88,7 @@ final class Backups {
     void restore() {
         if (!restoring && latest != null) {
             restoring = true;
+            replay.judge().restoreBegins();
             restore(latest);
         }
     }

@@ -36,16 +36,19 @@ final class BurnTown {
               mix: {parking-bay: 0.5, bike-dock: 0.5}
             radio: {median_ms: 120, p99_ms: 2500, loss: 0.03, dead_sensors: 0.01, gateway_reads_per_s: 50}
             traffic:
-              queries_per_s: 0.5
+              queries_per_s: 0.625
               clients: 2
               place_skew: 0.5
               queries:
-                - {share: 0.25, kind: bike-dock, radius_m: [2000], min: [0, 5], mode: reliable, confidence: 1}
-                - {share: 0.25, kind: parking-bay, radius_m: [2000], min: [0, 1], mode: reliable, confidence: 1}
-                - {share: 0.15, kind: bike-dock, radius_m: [200, 500], min: [1], mode: top, limit: 5, confidence: 1}
-                - {share: 0.15, kind: parking-bay, min: [0], mode: reliable, limit: 50, wait_ms: 0}
-                - {share: 0.10, kind: bike-dock, radius_m: [200, 2000], min: [0], mode: reliable, limit: 40, wait_ms: 4000}
-                - {share: 0.10, kind: parking-bay, min: [1], mode: count}
+                - {share: 0.20, kind: bike-dock, radius_m: [2000], min: [0, 5], mode: reliable, confidence: 1}
+                - {share: 0.20, kind: parking-bay, radius_m: [2000], min: [0, 1], mode: reliable, confidence: 1}
+                - {share: 0.12, kind: bike-dock, radius_m: [200, 500], min: [1], mode: top, limit: 5, confidence: 1}
+                - {share: 0.12, kind: parking-bay, min: [0], mode: reliable, limit: 50, wait_ms: 0}
+                - {share: 0.08, kind: bike-dock, radius_m: [200, 2000], min: [0], mode: reliable, limit: 40, wait_ms: 4000}
+                - {share: 0.08, kind: parking-bay, min: [1], mode: count}
+                - {share: 0.08, kind: bike-dock, radius_m: [500, 2000], min: [1, 5], mode: reliable, wait_ms: 0}
+                - {share: 0.06, kind: bike-dock, radius_m: [2000], min: [5], mode: reliable, wait_ms: 0, max_age_s: 60}
+                - {share: 0.06, kind: parking-bay, radius_m: [2000], min: [1], mode: reliable, max_age_s: 100}
             events: []
             """;
 

@@ -21,7 +21,7 @@ public final class Campaign {
     private final Map<String, Long> totals = new TreeMap<>();
     private long seeds;
 
-    /** With {@code traced}, it also prints every fault and every step of the operator. */
+    /** With {@code traced}, it also prints every fault and every step of the operator, among the servers' logs. */
     public Campaign(PrintWriter out, boolean traced) {
         this.out = out;
         this.traced = traced;
@@ -32,7 +32,7 @@ public final class Campaign {
         AtomicInteger next = new AtomicInteger();
         Runnable work = () -> {
             for (int at = next.getAndIncrement(); at < chosen.length; at = next.getAndIncrement()) {
-                add(Burn.run(chosen[at], traced ? out::println : _ -> {}));
+                add(Burn.run(chosen[at], traced ? out::println : _ -> {}, traced));
             }
         };
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
@@ -53,6 +53,7 @@ public final class Campaign {
             out.flush();
         }
         count("events", result.events());
+        count("replicas compared", result.replicasCompared());
         count("faults", result.faults());
         count("forced recoveries", result.forcedRecoveries());
         count("seeds that forced one", Math.min(1, result.forcedRecoveries()));

@@ -2,6 +2,8 @@ package org.harbinger.lab.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.harbinger.api.Kind;
+import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.ReadBack;
@@ -10,7 +12,7 @@ import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
 
 /**
- * Checks the five promises on a stream of evidence. Not thread-safe.
+ * Checks the five promises, and the labels, on a stream of evidence. Not thread-safe.
  *
  * <p>Give it each contact before any answer that shows its reading, each write (through the roster) before any
  * exchange that ends after the write began, and exchanges in the order in which they ended.
@@ -23,20 +25,23 @@ public final class Checker {
     private final Budget budget;
     private final Durability durability = new Durability();
     private final Monotonic monotonic;
+    private final Labels labels;
 
     /**
      * Makes a checker for one run.
      *
      * @param recent receives every contact that the checker is given
-     * @param startMillis any time within three weeks of all the evidence
+     * @param kinds as they were declared to a cluster with the default {@code quality_poll_s}
+     * @param historyEndMillis no model's history goes past it; within three weeks of all the evidence
      */
-    public Checker(Roster roster, RecentContacts recent, long startMillis) {
+    public Checker(Roster roster, RecentContacts recent, FaultLog faults, List<Kind> kinds, long historyEndMillis) {
         this.roster = roster;
         readings = new ReadingBook(roster.sensors().count());
         freshness = new Freshness(readings);
         completeness = new Completeness(roster);
         budget = new Budget(roster.sensors(), recent);
-        monotonic = new Monotonic(roster.sensors(), readings, startMillis);
+        monotonic = new Monotonic(roster.sensors(), readings, historyEndMillis);
+        labels = new Labels(roster, readings, faults, kinds, historyEndMillis);
     }
 
     public void contact(LoggedContact contact) {
@@ -50,12 +55,13 @@ public final class Checker {
         byItself(exchange);
     }
 
-    /** The checks that join an answer's readings to the contact log. They look at no other row. */
+    /** The checks that join an answer's rows to the contact log. They may be given only some of the rows. */
     public void againstContacts(QueryRecord exchange) {
         for (ReceivedPage page : exchange.pages()) {
             int[] indexes = roster.resolve(page.answer().rows());
             freshness.check(exchange.request().query().range(), page, indexes);
             monotonic.checkReadings(page, indexes);
+            labels.checkEvidence(exchange.request().query(), page, indexes);
         }
     }
 
@@ -64,11 +70,22 @@ public final class Checker {
         List<int[]> sensors = new ArrayList<>();
         for (ReceivedPage page : exchange.pages()) {
             sensors.add(roster.resolve(page.answer().rows()));
+            labels.checkClaims(exchange.request().query(), page, sensors.getLast());
             if (exchange.request().sampled()) {
                 monotonic.checkOrder(exchange.request().client(), page, sensors.getLast());
             }
         }
         completeness.check(exchange, sensors);
+    }
+
+    /** From now on, answers may show earlier readings under new numbers. */
+    public void restoreBegins() {
+        readings.noteRestore();
+    }
+
+    /** Servers kept a wrong time in this stretch, and may have had no way to tell. */
+    public void clocksWrong(long fromMillis, long toMillis) {
+        labels.noteWrongClocks(fromMillis, toMillis);
     }
 
     public void readBack(ReadBack readBack) {
@@ -82,6 +99,7 @@ public final class Checker {
                 budget.verdict(),
                 durability.verdict(),
                 monotonic.verdict(),
+                labels.verdict(),
                 freshness.lateArrivals(),
                 budget.mostInAnyHour(),
                 budget.pressedSensors());

@@ -3,18 +3,22 @@ package org.harbinger.lab.check;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.lab.evidence.Members;
 import org.harbinger.lab.evidence.QueryRecord;
+import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A reliable answer lists each sensor in scope exactly once, or names the part that is missing. No answer lists a
- * sensor twice or from outside its scope, and totals agree with the scope.
+ * sensor twice or from outside its scope, and totals agree with the scope. An incomplete one may differ from
+ * that only inside the areas that it names.
  */
 final class Completeness {
     /** Totals are shared between queries for up to a second. */
@@ -38,7 +42,10 @@ final class Completeness {
         if (query.mode() == Mode.RELIABLE && exchange.isWhole()) {
             findings.countCase();
         }
-        String fault = query.mode() == Mode.COUNT ? null : faultInRows(exchange, sensors);
+        String fault = faultInMissing(exchange);
+        if (fault == null && query.mode() != Mode.COUNT) {
+            fault = faultInRows(exchange, sensors);
+        }
         if (fault == null && query.mode() != Mode.TOP) {
             fault = faultInTotals(exchange);
         }
@@ -49,23 +56,30 @@ final class Completeness {
         }
     }
 
+    private static @Nullable String faultInMissing(QueryRecord exchange) {
+        for (ReceivedPage page : exchange.pages()) {
+            if (page.answer().complete() != page.answer().missing().isEmpty()) {
+                return page.answer().complete()
+                        ? "the answer calls itself complete, and names a missing area"
+                        : "the answer is incomplete, and names no missing area";
+            }
+        }
+        return null;
+    }
+
     private @Nullable String faultInRows(QueryRecord exchange, List<int[]> sensors) {
         Members members = scope(exchange, 0);
         int[] certain = members.certain();
         allowed.clear();
         listed.clear();
-        for (int[] group : List.of(certain, members.doubtful())) {
-            for (int sensor : group) {
-                allowed.set(sensor);
-            }
-        }
-        BitSet excused = inMissingAreas(exchange);
+        members.all().forEach(allowed::set);
+        BitSet excused = inMissingAreas(exchange, 0);
+        allowed.or(staleMembers(exchange));
         for (int page = 0; page < sensors.size(); page++) {
             int[] rows = sensors.get(page);
             for (int row = 0; row < rows.length; row++) {
                 boolean stranger = rows[row] < 0 || !allowed.get(rows[row]);
-                // An incomplete answer may come from a replica that has not heard of a move or removal.
-                if ((stranger && (rows[row] < 0 || isComplete(exchange))) || listed.get(rows[row])) {
+                if (stranger || listed.get(rows[row])) {
                     String id = exchange.pages().get(page).answer().rows().id(row);
                     return id + (stranger ? " is listed out of scope" : " is listed twice");
                 }
@@ -84,35 +98,46 @@ final class Completeness {
 
     private @Nullable String faultInTotals(QueryRecord exchange) {
         Answer first = exchange.pages().getFirst().answer();
-        if (first.complete() && !first.missing().isEmpty()) {
-            return "the answer calls itself complete, and names a missing area";
-        }
         Counts counts = first.counts();
         if (exchange.request().query().mode() == Mode.RELIABLE && first.nextCursor() == null) {
             Counts ofRows = first.rows().counts();
             return ofRows.equals(counts) ? null : "the totals are " + counts + " and the rows " + ofRows;
         }
         Members members = scope(exchange, COUNT_AGE_MILLIS);
-        int least = members.certain().length;
-        int most = least + members.doubtful().length;
+        BitSet excused = inMissingAreas(exchange, COUNT_AGE_MILLIS);
+        long least = IntStream.of(members.certain())
+                .filter(sensor -> !excused.get(sensor))
+                .count();
+        // A count has no rows by which to tell that a stale copy and a true one are of one sensor.
+        long most = members.all().count() + staleMembers(exchange).cardinality();
         boolean fits = least <= counts.inScope() && counts.inScope() <= most;
-        return fits || !first.complete() ? null : "in_scope is " + counts.inScope() + ", not " + least + " to " + most;
+        return fits ? null : "in_scope is " + counts.inScope() + ", not " + least + " to " + most;
     }
 
-    private BitSet inMissingAreas(QueryRecord exchange) {
+    private BitSet inMissingAreas(QueryRecord exchange, long slackMillis) {
         BitSet inside = new BitSet();
         String kind = exchange.request().query().kind();
-        exchange.pages().stream()
-                .flatMap(page -> page.answer().missing().stream())
-                .distinct()
-                .map(box -> roster.scope(kind, box, exchange.askedMillis(), exchange.endedMillis()))
-                .flatMapToInt(found -> IntStream.concat(IntStream.of(found.certain()), IntStream.of(found.doubtful())))
+        missingAreas(exchange)
+                .map(box -> roster.scope(kind, box, exchange.askedMillis() - slackMillis, exchange.endedMillis()))
+                .flatMapToInt(Members::all)
                 .forEach(inside::set);
         return inside;
     }
 
-    private static boolean isComplete(QueryRecord exchange) {
-        return exchange.pages().stream().allMatch(page -> page.answer().complete());
+    /** Those that a replica of a missing area may hold to be in scope, because it has not heard of a move or removal. */
+    private BitSet staleMembers(QueryRecord exchange) {
+        BitSet stale = new BitSet();
+        Query query = exchange.request().query();
+        missingAreas(exchange)
+                .flatMapToInt(box -> roster.onceInBoth(query.kind(), query.area(), box, exchange.endedMillis()))
+                .forEach(stale::set);
+        return stale;
+    }
+
+    private static Stream<Area.Box> missingAreas(QueryRecord exchange) {
+        return exchange.pages().stream()
+                .flatMap(page -> page.answer().missing().stream())
+                .distinct();
     }
 
     private Members scope(QueryRecord exchange, long slackMillis) {

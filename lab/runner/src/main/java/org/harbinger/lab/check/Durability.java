@@ -4,7 +4,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.lab.evidence.ReadBack;
 import org.jspecify.annotations.Nullable;
 
-/** Every acknowledged registration, removal and model upload is still in force after the run. */
+/** Every acknowledged registration, removal and model upload is still in force, in every field. */
 final class Durability {
     /** About a centimetre: the index may round a place to seven decimals. */
     private static final double ROUNDING_DEGREES = 1e-7;
@@ -32,7 +32,13 @@ final class Durability {
         }
         return saved.kind().equals(found.kind())
                 && saved.gateway().equals(found.gateway())
+                && saved.name().equals(found.name())
                 && saved.capacity() == found.capacity()
+                && saved.readsPerHour() == found.readsPerHour()
+                && saved.paused() == found.paused()
+                && saved.outOfService() == found.outOfService()
+                && saved.reports() == found.reports()
+                && saved.attributes().equals(found.attributes())
                 && Math.abs(saved.lat() - found.lat()) <= ROUNDING_DEGREES
                 && Math.abs(saved.lon() - found.lon()) <= ROUNDING_DEGREES;
     }

@@ -5,20 +5,24 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import org.harbinger.api.Rows;
 import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Sensors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For one client, a sensor's number never falls from one answer to any that was asked for after it arrived. Each
  * number and value shown is in the contact log, and in that log a higher number is a later contact. A repeat keeps its report's number, and an
- * arm may report on after a later probe that the sensor never heard.
+ * arm may report on after a later probe that the sensor never heard, or that came through another gateway.
  */
 final class Monotonic {
     /** One client's marks. A request may overlap the answer that set the highest, so the one before is kept too. */
     private record Marks(Int2LongMap highest, Int2LongMap previous) {}
+
+    private record Former(int sensor, int gateway) {}
 
     private final Findings findings = new Findings();
     private final Sensors sensors;
@@ -27,6 +31,8 @@ final class Monotonic {
     private final Order probes;
     /** The reports, and the probes that their sensors heard. */
     private final Order heard;
+    /** For each sensor that has been heard through several gateways, its last contact through each that it has left. */
+    private final Map<Former, LoggedContact> formers = new HashMap<>();
 
     // There are millions of marks and few distinct numbers, so a mark is a number's index here, and a time.
     private final LongArrayList seqs = LongArrayList.of(0);
@@ -43,37 +49,48 @@ final class Monotonic {
 
     void check(LoggedContact contact) {
         boolean inOrder = contact.isReport() || probes.add(contact);
-        if (inOrder && contact.sort() != LoggedContact.Sort.UNHEARD_PROBE) {
-            heard.add(contact);
+        if (!inOrder || contact.sort() == LoggedContact.Sort.UNHEARD_PROBE) {
+            return;
         }
+        LoggedContact last = heard.lasts[contact.sensor()];
+        if (last != null && last.gateway() != contact.gateway()) {
+            Former way = new Former(contact.sensor(), contact.gateway());
+            LoggedContact lastThatWay = formers.get(way);
+            if (contact.isReport() && contact.seq() < last.seq() && lastThatWay != null) {
+                requireOrder(lastThatWay, contact);
+                formers.put(way, contact);
+                return;
+            }
+            formers.put(new Former(last.sensor(), last.gateway()), last);
+        }
+        heard.add(contact);
+    }
+
+    /** Returns whether the contact's number fits its time. */
+    private boolean requireOrder(LoggedContact last, LoggedContact contact) {
+        long laterByMillis = contact.timeMillis() - last.timeMillis();
+        boolean inOrder = contact.seq() == last.seq()
+                ? contact.isReport() && last.isReport()
+                : Long.signum(contact.seq() - last.seq()) * laterByMillis >= 0;
+        if (!inOrder) {
+            findings.violation(() -> sensors.id(contact.sensor())
+                    + (contact.isReport() ? " sent report #" : " got probe #") + contact.seq() + " at "
+                    + contact.timeMillis() + ", " + laterByMillis + " ms after #" + last.seq());
+        }
+        return inOrder;
     }
 
     /** Each sensor's latest contact of some sorts. */
     private final class Order {
-        private final long[] lastSeqs = new long[sensors.count()];
-        private final long[] lastMillis = new long[sensors.count()];
-        private final BitSet reported = new BitSet();
+        private final @Nullable LoggedContact[] lasts = new LoggedContact[sensors.count()];
 
         /** Returns whether the contact's number fits its time. */
         boolean add(LoggedContact contact) {
-            int sensor = contact.sensor();
-            long lastSeq = lastSeqs[sensor];
-            long laterByMillis = contact.timeMillis() - lastMillis[sensor];
-            boolean inOrder = lastSeq == 0
-                    || (contact.seq() == lastSeq
-                            ? contact.isReport() && reported.get(sensor)
-                            : Long.signum(contact.seq() - lastSeq) * laterByMillis >= 0);
-            if (!inOrder) {
-                findings.violation(() ->
-                        sensors.id(sensor) + (contact.isReport() ? " sent report #" : " got probe #") + contact.seq()
-                                + " at " + contact.timeMillis() + ", " + laterByMillis + " ms after #" + lastSeq);
+            LoggedContact last = lasts[contact.sensor()];
+            if (last == null || contact.timeMillis() >= last.timeMillis()) {
+                lasts[contact.sensor()] = contact;
             }
-            if (laterByMillis >= 0) {
-                lastSeqs[sensor] = contact.seq();
-                lastMillis[sensor] = contact.timeMillis();
-                reported.set(sensor, contact.isReport());
-            }
-            return inOrder;
+            return last == null || requireOrder(last, contact);
         }
     }
 
@@ -82,7 +99,7 @@ final class Monotonic {
         Rows rows = page.answer().rows();
         for (int row = 0; row < indexes.length; row++) {
             if (indexes[row] >= 0 && rows.hasReading(row)) {
-                LoggedContact contact = readings.find(indexes[row], rows.seq(row));
+                LoggedContact contact = readings.behind(indexes[row], rows.seq(row), rows.value(row));
                 if (contact == null || !ReadingBook.agrees(contact, rows.value(row))) {
                     String shown = rows.id(row) + " shows " + rows.reading(row);
                     findings.violation(() -> shown + " at " + page.sentMillis() + ", and the log has " + contact);

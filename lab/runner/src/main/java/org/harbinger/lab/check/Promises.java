@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * The verdicts on the five promises.
+ * The verdicts on the five promises, and on the labels that are not verified.
  *
  * @param lateArrivals verified entries that were fresh when sent, and over five seconds old when they arrived
  * @param pressedSensors how many sensors reached 25 contacts in some hour
@@ -15,6 +15,7 @@ public record Promises(
         Verdict budget,
         Verdict durability,
         Verdict monotonic,
+        Verdict labels,
         long lateArrivals,
         int mostInAnyHour,
         int pressedSensors) {
@@ -27,6 +28,7 @@ public record Promises(
                 budget.plus(other.budget),
                 durability.plus(other.durability),
                 monotonic.plus(other.monotonic),
+                labels.plus(other.labels),
                 lateArrivals + other.lateArrivals,
                 Math.max(mostInAnyHour, other.mostInAnyHour),
                 Math.max(pressedSensors, other.pressedSensors));
@@ -39,6 +41,7 @@ public record Promises(
         verdicts.put("budget", budget);
         verdicts.put("durability", durability);
         verdicts.put("monotonic", monotonic);
+        verdicts.put("labels", labels);
         return verdicts;
     }
 }

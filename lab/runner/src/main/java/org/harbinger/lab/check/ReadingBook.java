@@ -9,9 +9,12 @@ final class ReadingBook {
     /** Two hours of readings at the legal limit. No answer has cause to show one that so many others replaced. */
     private static final int MOST_KEPT = 64;
 
+    private static final long LEAST_RENUMBERING = 1 << 20;
     private static final LoggedContact[] NONE = {};
 
     private final LoggedContact[][] readings;
+
+    private boolean restored;
 
     ReadingBook(int sensorCount) {
         readings = new LoggedContact[sensorCount][];
@@ -32,6 +35,34 @@ final class ReadingBook {
         LoggedContact[] known = readings[sensor];
         for (int at = known.length - 1; at >= 0; at--) {
             if (known[at].seq() == seq) {
+                return known[at];
+            }
+        }
+        return null;
+    }
+
+    void noteRestore() {
+        restored = true;
+    }
+
+    /** What a row's number and value stand for. A restore keeps readings, under numbers far above any that was sent. */
+    @Nullable
+    LoggedContact behind(int sensor, long seq, double value) {
+        LoggedContact exact = find(sensor, seq);
+        return exact != null || !restored
+                ? exact
+                : Arrays.stream(readings[sensor])
+                        .filter(known -> known.seq() + LEAST_RENUMBERING <= seq && agrees(known, value))
+                        .reduce((_, later) -> later)
+                        .orElse(null);
+    }
+
+    /** The last reading that a sensor had taken by some time. */
+    @Nullable
+    LoggedContact newest(int sensor, long byMillis) {
+        LoggedContact[] known = readings[sensor];
+        for (int at = known.length - 1; at >= 0; at--) {
+            if (known[at].timeMillis() <= byMillis) {
                 return known[at];
             }
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
@@ -121,6 +122,11 @@ final class Codec {
             out.writeInt(sensor.capacity());
             out.writeByte(sensor.readsPerHour());
             out.writeBoolean(sensor.paused());
+            out.writeBoolean(sensor.outOfService());
+            out.writeBoolean(sensor.reports());
+            byte[] attributes = Attributes.of(sensor.attributes()).packed();
+            out.writeInt(attributes.length);
+            out.write(attributes);
         }
     }
 
@@ -137,7 +143,16 @@ final class Codec {
                 in.readUTF(),
                 in.readInt(),
                 in.readByte(),
-                in.readBoolean());
+                in.readBoolean(),
+                in.readBoolean(),
+                in.readBoolean(),
+                readAttributes(in));
+    }
+
+    private static Attributes readAttributes(DataInput in) throws IOException {
+        byte[] packed = new byte[in.readInt()];
+        in.readFully(packed);
+        return Attributes.ofPacked(packed);
     }
 
     private static void writeQuery(DataOutput out, Query query) throws IOException {
@@ -148,10 +163,11 @@ final class Codec {
         out.writeInt(query.waitMillis());
         writeDoubles(out, query.confidence(), query.rejectBelow());
         out.writeInt(query.limit());
+        out.writeInt(Objects.requireNonNullElse(query.maxAgeSeconds(), 0));
     }
 
     private static Query readQuery(DataInput in) throws IOException {
-        return new Query(
+        Query query = new Query(
                 in.readUTF(),
                 readArea(in),
                 new Range(in.readDouble(), in.readDouble()),
@@ -161,6 +177,8 @@ final class Codec {
                 in.readDouble(),
                 in.readInt(),
                 null);
+        int maxAgeSeconds = in.readInt();
+        return maxAgeSeconds == 0 ? query : query.withMaxAgeSeconds(maxAgeSeconds);
     }
 
     /** An area is told by how many numbers it has. */
@@ -220,6 +238,7 @@ final class Codec {
             out.write(rows.idUtf8(row));
             out.writeByte(rows.label(row).ordinal());
             out.writeFloat(rows.probability(row));
+            out.writeInt(rows.ageSeconds(row));
             out.writeBoolean(rows.hasReading(row));
             if (rows.hasReading(row)) {
                 out.writeDouble(rows.value(row));
@@ -238,6 +257,7 @@ final class Codec {
             byte[] id = new byte[in.readUnsignedByte()];
             in.readFully(id);
             rows.add(id, LABELS[in.readByte()], in.readFloat());
+            rows.setAgeSeconds(row, in.readInt());
             if (in.readBoolean()) {
                 rows.setReading(row, in.readDouble(), in.readLong(), 0);
             }

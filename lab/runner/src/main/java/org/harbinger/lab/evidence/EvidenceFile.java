@@ -16,7 +16,7 @@ public final class EvidenceFile implements Closeable {
     /** Ends the name of a file of writes and read-backs. */
     public static final String REGISTRY = ".registry.gz";
 
-    static final String FORMAT = "harbinger evidence 1";
+    static final String FORMAT = "harbinger evidence 2";
     static final int OUTCOME = 1;
     static final int EXCHANGE = 2;
     static final int WRITE = 3;

@@ -47,6 +47,11 @@ public final class Members {
         };
     }
 
+    /** The certain and the doubtful. */
+    public IntStream all() {
+        return IntStream.concat(certain.intStream(), doubtful.intStream());
+    }
+
     /** The sensors that an answer may list or not: those on the edge, or with a write concurrent with the query. */
     public int[] doubtful() {
         return doubtful.toIntArray();

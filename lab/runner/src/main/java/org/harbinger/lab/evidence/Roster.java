@@ -10,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Rows;
 
@@ -77,6 +79,37 @@ public final class Roster {
         return members;
     }
 
+    /** The sensors that have been written to, and that by some time had had a place inside both of two areas. */
+    public IntStream onceInBoth(String kind, Area one, Area other, long byMillis) {
+        Predicate<Write> inBoth = write -> !write.removes()
+                && write.beganMillis() <= byMillis
+                && Geometry.metersOutside(one, write.lat(), write.lon()) <= Geometry.EDGE_METERS
+                && Geometry.metersOutside(other, write.lat(), write.lon()) <= Geometry.EDGE_METERS;
+        return historiesOf(kind).entrySet().stream()
+                .filter(history -> history.getValue().stream().anyMatch(inBoth))
+                .mapToInt(Map.Entry::getKey);
+    }
+
+    /** Whether a write to the sensor was under way at any time from one to the other. */
+    public boolean isWrittenTo(int sensor, long fromMillis, long toMillis) {
+        return written.get(sensor)
+                && visible(historyOf(sensor), fromMillis, toMillis).size() > 1;
+    }
+
+    public boolean mayBeOutOfService(int sensor, long fromMillis, long toMillis) {
+        return written.get(sensor)
+                && visible(historyOf(sensor), fromMillis, toMillis).stream().anyMatch(Write::marksOut);
+    }
+
+    public boolean mayBeInService(int sensor, long fromMillis, long toMillis) {
+        return !written.get(sensor)
+                || !visible(historyOf(sensor), fromMillis, toMillis).stream().allMatch(Write::marksOut);
+    }
+
+    private List<Write> historyOf(int sensor) {
+        return historiesOf(sensors.kind(sensor)).getOrDefault(sensor, List.of());
+    }
+
     private void scanUnchanged(Band band, Area area, Members members) {
         double south = -90;
         double north = 90;
@@ -105,21 +138,28 @@ public final class Roster {
     }
 
     /** A query may see any write that began before its end, unless a later one was acknowledged before its start. */
-    private static void test(
-            int sensor, List<Write> history, Area area, long fromMillis, long toMillis, Members members) {
-        double nearest = Double.POSITIVE_INFINITY;
-        double farthest = Double.NEGATIVE_INFINITY;
+    private static List<Write> visible(List<Write> history, long fromMillis, long toMillis) {
+        List<Write> visible = new ArrayList<>(1);
         for (Write write : history.reversed()) {
             if (write.beganMillis() <= toMillis) {
-                double outside = write.removes()
-                        ? Double.POSITIVE_INFINITY
-                        : Geometry.metersOutside(area, write.lat(), write.lon());
-                nearest = Math.min(nearest, outside);
-                farthest = Math.max(farthest, outside);
+                visible.add(write);
             }
             if (write.acknowledgedMillis() < fromMillis) {
                 break;
             }
+        }
+        return visible;
+    }
+
+    private static void test(
+            int sensor, List<Write> history, Area area, long fromMillis, long toMillis, Members members) {
+        double nearest = Double.POSITIVE_INFINITY;
+        double farthest = Double.NEGATIVE_INFINITY;
+        for (Write write : visible(history, fromMillis, toMillis)) {
+            double outside =
+                    write.removes() ? Double.POSITIVE_INFINITY : Geometry.metersOutside(area, write.lat(), write.lon());
+            nearest = Math.min(nearest, outside);
+            farthest = Math.max(farthest, outside);
         }
         classify(sensor, nearest, farthest, members);
     }

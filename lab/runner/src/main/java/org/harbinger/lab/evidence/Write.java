@@ -14,11 +14,17 @@ public record Write(
     public enum Action {
         PUT,
         REMOVE,
-        UPLOAD_MODEL
+        UPLOAD_MODEL,
+        /** A put that marks its sensor as out of service. */
+        PUT_OUT_OF_SERVICE
     }
 
     public boolean removes() {
         return action == Action.REMOVE;
+    }
+
+    boolean marksOut() {
+        return action == Action.PUT_OUT_OF_SERVICE;
     }
 
     public Write acknowledgedAt(long timeMillis) {

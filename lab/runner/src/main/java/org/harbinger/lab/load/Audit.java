@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.harbinger.api.Sensor;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.evidence.ReadBack;
@@ -20,10 +21,17 @@ public final class Audit {
     private record Expected(City.@Nullable Spot spot, int models) {}
 
     private final World world;
+    private final Map<Integer, Sensor> edited;
     private final Map<Integer, Expected> changed = new HashMap<>();
 
     /** {@code writes} are the run's acknowledged ones, in order. The city was loaded whole before them. */
     public Audit(World world, List<Write> writes) {
+        this(world, writes, Map.of());
+    }
+
+    /** {@code edited} has the last put of each sensor that was given other fields than the city's. */
+    public Audit(World world, List<Write> writes, Map<Integer, Sensor> edited) {
+        this.edited = edited;
         this.world = world;
         for (Write write : writes) {
             City.Spot spot = new City.Spot(write.lat(), write.lon(), write.gateway());
@@ -31,7 +39,7 @@ public final class Audit {
             changed.put(
                     write.sensor(),
                     switch (write.action()) {
-                        case PUT -> new Expected(spot, models);
+                        case PUT, PUT_OUT_OF_SERVICE -> new Expected(spot, models);
                         case REMOVE -> new Expected(null, 0);
                         case UPLOAD_MODEL -> new Expected(spot, models + 1);
                     });
@@ -68,7 +76,7 @@ public final class Audit {
             Held held = byId.get(id);
             witness.readBack(new ReadBack(
                     id,
-                    spot == null ? null : CityLoader.registration(world, sensor, spot),
+                    spot == null ? null : edited.getOrDefault(sensor, CityLoader.registration(world, sensor, spot)),
                     held == null ? null : held.sensor(),
                     expected.models(),
                     held == null ? 0 : held.modelVersion()));

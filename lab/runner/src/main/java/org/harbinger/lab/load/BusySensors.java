@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Query;
+import org.harbinger.field.scenario.Event;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.evidence.CitySensors;
 import org.harbinger.lab.evidence.Roster;
@@ -11,7 +12,7 @@ import org.harbinger.lab.traffic.Slot;
 import org.harbinger.lab.traffic.Traffic;
 
 /** Picks sensors that the traffic asks about most, each once: for query after query, the nearest one not yet picked. */
-final class BusySensors {
+public final class BusySensors {
     private static final int TRIES = 20;
     private static final long FAR_MILLIS = 1_000_000_000;
 
@@ -24,6 +25,14 @@ final class BusySensors {
         sensorCount = world.city().initialSensors();
         roster = new Roster(new CitySensors(world.city()));
         traffic = new Traffic(world.scenario(), world.city(), 0, FAR_MILLIS, 0, Slot.ONLY);
+    }
+
+    /** The next so many, or all that are left, after those that the scenario's events write to. */
+    public static int[] besideEvents(World world, int count) {
+        BusySensors busy = new BusySensors(world);
+        world.scenario().events(Event.Move.class).forEach(move -> busy.pick(move.sensors()));
+        world.scenario().events(Event.Reregister.class).forEach(again -> busy.pick(again.sensors()));
+        return busy.pick(Math.min(count, busy.sensorCount - busy.picked.cardinality()));
     }
 
     int[] pick(int count) {

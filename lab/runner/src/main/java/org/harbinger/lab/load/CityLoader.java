@@ -143,11 +143,11 @@ public final class CityLoader {
         return false;
     }
 
-    static City.Spot home(City city, int sensor) {
+    public static City.Spot home(City city, int sensor) {
         return new City.Spot(city.lat(sensor), city.lon(sensor), city.gateway(sensor));
     }
 
-    static Sensor registration(World world, int sensor, City.Spot spot) {
+    public static Sensor registration(World world, int sensor, City.Spot spot) {
         City city = world.city();
         return new Sensor(
                         city.id(sensor),

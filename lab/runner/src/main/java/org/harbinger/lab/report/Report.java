@@ -56,7 +56,7 @@ public record Report(
             case "freshness" ->
                 anyLine(line ->
                         !line.mode().equals("count") && line.waitMillis().orElse(1) > 0);
-            case "monotonic" -> anyLine(line -> !line.mode().equals("count"));
+            case "monotonic", "labels" -> anyLine(line -> !line.mode().equals("count"));
             default -> true;
         };
     }

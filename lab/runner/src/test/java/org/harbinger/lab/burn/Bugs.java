@@ -1,5 +1,6 @@
 package org.harbinger.lab.burn;
 
+import com.google.protobuf.ByteString;
 import io.microraft.impl.state.RaftState;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
@@ -8,16 +9,24 @@ import java.lang.reflect.Method;
 import java.util.IdentityHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Rows;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.api.failover.Call;
 import org.harbinger.api.failover.Caller;
 import org.harbinger.api.failover.Link;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.ReadPoint;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.core.advice.Advice;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.StoredSensor;
 import org.harbinger.lab.burn.BuggyBuild.Replaces;
 import org.harbinger.runtime.AppendFile;
 import org.jspecify.annotations.Nullable;
@@ -158,5 +167,110 @@ public final class Bugs {
         }
 
         private StaleRead() {}
+    }
+
+    /** A shard does not keep a sensor's attributes. */
+    public static final class AttributesDropped {
+
+        @Replaces(call = "Registration.getAttributes", in = "index.shard.ShardState")
+        public static ByteString attributes(Registration row) {
+            return ByteString.EMPTY;
+        }
+
+        private AttributesDropped() {}
+    }
+
+    /** Every sensor is read as if it allowed 30 contacts an hour. */
+    public static final class OwnBudgetIgnored {
+
+        @Replaces(call = "SensorTable.readsPerHour", in = "index.shard.ArmBudgets")
+        public static int readsPerHour(SensorTable table, int slot) {
+            return 30;
+        }
+
+        private OwnBudgetIgnored() {}
+    }
+
+    /** A query's own {@code max_age_s} is passed over. */
+    public static final class MaxAgeIgnored {
+
+        @Replaces(call = "Query.maxAgeSeconds", in = "core.search.EvidenceAge")
+        public static @Nullable Integer maxAgeSeconds(Query query) {
+            return null;
+        }
+
+        private MaxAgeIgnored() {}
+    }
+
+    /** Evidence is shown as half as old as it is. */
+    public static final class AgeHalved {
+
+        @Replaces(call = "Rows.setForecast", in = "core.table.RowReader")
+        public static void setForecast(Rows rows, int row, float probability, int ageSeconds) {
+            rows.setForecast(row, probability, ageSeconds > 0 ? ageSeconds / 2 : ageSeconds);
+        }
+
+        private AgeHalved() {}
+    }
+
+    /** A forecast is held to the wrong side of a reading of a moment ago. */
+    public static final class ReadingDefied {
+
+        @Replaces(call = "Range.contains", in = "core.search.ServiceOdds")
+        public static boolean contains(Range range, double value) {
+            return !range.contains(value);
+        }
+
+        private ReadingDefied() {}
+    }
+
+    /** Applying an answer dates it by something that is not in the log. */
+    public static final class DatedByEachReplica {
+        private static int calls;
+
+        @Replaces(call = "OpenCharge.getChargedAtMs", in = "index.shard.Readings")
+        public static long chargedAt(OpenCharge charge) {
+            return charge.getChargedAtMs() + calls++ % 7;
+        }
+
+        private DatedByEachReplica() {}
+    }
+
+    /** A snapshot holds when each reading was sent, and a restore forgets that. */
+    public static final class TickNotRestored {
+
+        @Replaces(call = "StoredSensor.getSentTickMs", in = "index.shard.ShardImage")
+        public static long sentTick(StoredSensor row) {
+            return 0;
+        }
+
+        private TickNotRestored() {}
+    }
+
+    /** A request between servers for the time meets a bug once, and its caller tries again. */
+    public static final class ServiceThrows {
+        private static int calls;
+
+        @Replaces(call = "Rpc$Handler.handle", in = "cluster.rpc.NetworkRpc")
+        public static CompletableFuture<ByteString> handle(Rpc.Handler handler, String from, ByteString request) {
+            if (handler.getClass().getName().contains("ServerClock") && ++calls == 1) {
+                throw new IllegalStateException("planted");
+            }
+            return handler.handle(from, request);
+        }
+
+        private ServiceThrows() {}
+    }
+
+    /** One of a planner's sums overflows, once. */
+    public static final class PriceNotFinite {
+        private static int calls;
+
+        @Replaces(call = "Advice.requireFinite", in = "core.plan.Prices")
+        public static void requireFinite(double number) {
+            Advice.requireFinite(++calls == 20 ? Double.NaN : number);
+        }
+
+        private PriceNotFinite() {}
     }
 }

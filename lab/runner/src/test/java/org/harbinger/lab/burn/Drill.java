@@ -3,6 +3,7 @@ package org.harbinger.lab.burn;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -15,7 +16,7 @@ import org.harbinger.lab.replay.Rig;
 import org.harbinger.lab.replay.SimServer;
 import org.harbinger.sim.SimDisk;
 
-/** Short scripted runs, each aimed at one weak spot. Each gives the violations of every promise. */
+/** Short scripted runs, each aimed at one weak spot. Each gives the violations of every promise and oracle. */
 public enum Drill implements Supplier<Map<String, Long>> {
     /** No faults: queries press on readings as they age, and on the edges between shards. */
     CALM(Duration.ofMinutes(1), new Event.Surge(0, 20, 60_000)),
@@ -41,6 +42,17 @@ public enum Drill implements Supplier<Map<String, Long>> {
     /** Sensors at their limit move and register again, in the middle of a budget's hour. */
     MOVES_AT_THE_LIMIT(
             Duration.ofMinutes(60), new Event.Move(600_000, 50, 60_000), new Event.Reregister(700_000, 50, 60_000)),
+
+    /** A few sensors have their fields changed again and again, and then rest while they are asked about. */
+    EDITS(Duration.ofMinutes(10)) {
+        @Override
+        void perform(Rig rig, Editor editor) {
+            for (int edit = 0; edit < 100; edit++) {
+                editor.edit();
+                letPass(rig, 1);
+            }
+        }
+    },
 
     /** Every sensor is armed, and is both read and made to cross as often as can be. */
     ARMED_AT_THE_LIMIT(Duration.ofMinutes(60)) {
@@ -154,15 +166,19 @@ public enum Drill implements Supplier<Map<String, Long>> {
     public Map<String, Long> get() {
         Replay replay = BurnTown.replay(
                 dress(BurnTown.scenario(1, duration.toMillis()).withEvents(events)), servers(), TAIL_BYTES);
-        replay.setUp();
-        CompletableFuture<List<Write>> writes = replay.play(null);
-        perform(replay.rig());
-        Map<String, Long> violations = new TreeMap<>();
-        replay.audit(replay.client().await(writes))
-                .promises()
-                .byName()
-                .forEach((promise, verdict) -> violations.put(promise, verdict.violations()));
-        return violations;
+        try (Oracles oracles = new Oracles(replay, new SplittableRandom(1), () -> false, true)) {
+            replay.setUp();
+            CompletableFuture<List<Write>> writes = replay.play(null);
+            perform(replay.rig(), oracles.editor());
+            Map<String, Long> violations = new TreeMap<>(Map.of("replicas", 0L, "log", 0L));
+            oracles.audit(replay.client().await(writes))
+                    .promises()
+                    .byName()
+                    .forEach((promise, verdict) -> violations.put(promise, verdict.violations()));
+            oracles.failures()
+                    .forEach(failure -> violations.merge(failure.substring(0, failure.indexOf(':')), 1L, Long::sum));
+            return violations;
+        }
     }
 
     int servers() {
@@ -175,6 +191,10 @@ public enum Drill implements Supplier<Map<String, Long>> {
 
     /** Injects the drill's faults, letting time pass between them. */
     void perform(Rig rig) {}
+
+    void perform(Rig rig, Editor editor) {
+        perform(rig);
+    }
 
     static void letPass(Rig rig, int seconds) {
         rig.simulation().runFor(Duration.ofSeconds(seconds));

@@ -24,14 +24,23 @@ class PlantedBugTest {
                 arguments(Bugs.AcknowledgedBeforeTheSync.class, Drill.BLACKOUT, "durability"),
                 arguments(Bugs.NoRestartGate.class, Drill.OLD_DISK_BESIDE_A_LAGGARD, "durability"),
                 arguments(Bugs.EndlessLease.class, Drill.CUT_OFF, "monotonic"),
-                arguments(Bugs.StaleRead.class, Drill.CUT_OFF, "monotonic"));
+                arguments(Bugs.StaleRead.class, Drill.CUT_OFF, "monotonic"),
+                arguments(Bugs.AttributesDropped.class, Drill.EDITS, "durability"),
+                arguments(Bugs.OwnBudgetIgnored.class, Drill.EDITS, "budget"),
+                arguments(Bugs.MaxAgeIgnored.class, Drill.EDITS, "labels"),
+                arguments(Bugs.AgeHalved.class, Drill.CALM, "labels"),
+                arguments(Bugs.ReadingDefied.class, Drill.CALM, "labels"),
+                arguments(Bugs.DatedByEachReplica.class, Drill.CALM, "replicas"),
+                arguments(Bugs.TickNotRestored.class, Drill.CALM, "replicas"),
+                arguments(Bugs.ServiceThrows.class, Drill.CALM, "log"),
+                arguments(Bugs.PriceNotFinite.class, Drill.CALM, "log"));
     }
 
     @ParameterizedTest
     @EnumSource
     void theProductKeepsEveryPromise(Drill drill) {
         assertThat(drill.get())
-                .hasSize(5)
+                .hasSize(8)
                 .allSatisfy((promise, violations) ->
                         assertThat(violations).as(promise).isZero());
     }

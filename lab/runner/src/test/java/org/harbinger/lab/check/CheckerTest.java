@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.lab.evidence.Street.*;
 
 import java.util.List;
+import java.util.Map;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.ReadBack;
@@ -28,7 +32,8 @@ class CheckerTest {
     private static final Query THREE = first(3, Mode.RELIABLE);
 
     private final Roster roster = new Roster(new Street());
-    private final Checker checker = new Checker(roster, new RecentContacts(11), 0);
+    private final FaultLog faults = new FaultLog();
+    private final Checker checker = new Checker(roster, new RecentContacts(11), faults, Kind.BUILT_IN, 0);
 
     private void read(long timeMillis, long seq, double value) {
         checker.contact(new LoggedContact(timeMillis, 0, 0, seq, value, true));
@@ -49,6 +54,38 @@ class CheckerTest {
             contact(5000, 3, LoggedContact.Sort.REPORT);
             checker.exchange(exchange(ONE, 6000, Street.showing(0, 3, 7)));
             assertKept();
+        }
+
+        /** Its old gateway was down, so the new one read it plainly and could not cancel the arm. */
+        @Test
+        void acceptsAnArmThatOutlivesAProbeThroughAnotherGateway() {
+            armAndThenProbeThrough(1);
+            contact(4000, 3, LoggedContact.Sort.REPORT);
+            assertKept();
+            contact(5000, 2, LoggedContact.Sort.REPORT);
+            assertBroken(checker.promises().monotonic(), "sent report #2");
+        }
+
+        @Test
+        void catchesAnArmThatOutlivesAProbeThroughItsOwnGateway() {
+            armAndThenProbeThrough(0);
+            contact(4000, 3, LoggedContact.Sort.REPORT);
+            assertBroken(checker.promises().monotonic(), "sent report #3");
+        }
+
+        @Test
+        void catchesAnOldArmsReportThatIsShownAfterTheNewGatewaysReading() {
+            armAndThenProbeThrough(1);
+            contact(4000, 3, LoggedContact.Sort.REPORT);
+            checker.exchange(exchange(ONE, 5000, showing(0, 65, 7)));
+            checker.exchange(exchange(ONE, 6000, showing(0, 3, 7)));
+            assertBroken(checker.promises().monotonic(), "from #65 back to #3");
+        }
+
+        private void armAndThenProbeThrough(int gateway) {
+            contact(1000, 1, LoggedContact.Sort.PROBE);
+            contact(2000, 2, LoggedContact.Sort.REPORT);
+            checker.contact(new LoggedContact(3000, gateway, 0, 65, 7, true));
         }
 
         @Test
@@ -161,8 +198,48 @@ class CheckerTest {
             assertBroken(checker.promises().completeness(), "d1 is missing");
         }
 
+        @Test
+        void letsARemovedSensorLingerOnlyInsideTheMissingAreas() {
+            roster.record(new Write(Write.Action.REMOVE, 1, 0.001, 0, 0, -20, -10));
+            checker.exchange(incomplete(List.of(around(1)), predicted(0), predicted(1), predicted(2)));
+            assertKept();
+            checker.exchange(incomplete(List.of(around(2)), predicted(0), predicted(1), predicted(2)));
+            assertBroken(checker.promises().completeness(), "d1 is listed out of scope");
+        }
+
+        @Test
+        void catchesASensorThatWasNeverInScopeInsideAMissingArea() {
+            checker.exchange(incomplete(List.of(around(3)), predicted(0), predicted(1), predicted(2), predicted(3)));
+            assertBroken(checker.promises().completeness(), "d3 is listed out of scope");
+        }
+
+        @Test
+        void catchesAnIncompleteAnswerThatNamesNoArea() {
+            checker.exchange(incomplete(List.of(), predicted(0), predicted(1), predicted(2)));
+            assertBroken(checker.promises().completeness(), "names no missing area");
+        }
+
+        @Test
+        void letsAnIncompleteCountLackOnlyWhatIsInsideTheMissingAreas() {
+            for (int inScope : new int[] {2, 3, 1}) {
+                assertKept();
+                Answer answer =
+                        new Answer(new Counts(0, inScope, 0, 0), 1, new Rows(0), false, List.of(around(1)), null, 0);
+                checker.exchange(QueryRecord.of(request(0, first(3, Mode.COUNT)), 0, answer, 10));
+            }
+            assertBroken(checker.promises().completeness(), "in_scope is 1, not 2 to 3");
+        }
+
+        private static Area.Box around(int dock) {
+            return new Area.Box(-1, 0.001 * dock - 0.0005, 1, 0.001 * dock + 0.0005);
+        }
+
         private static QueryRecord onlyTheFirst(List<Area.Box> missing) {
-            Rows rows = answer(false, predicted(0)).rows();
+            return incomplete(missing, predicted(0));
+        }
+
+        private static QueryRecord incomplete(List<Area.Box> missing, Row... listed) {
+            Rows rows = answer(false, listed).rows();
             return QueryRecord.of(
                     request(0, THREE), 0, new Answer(rows.counts(), 1, rows, false, missing, null, 0), 10);
         }
@@ -217,6 +294,120 @@ class CheckerTest {
         }
     }
 
+    /** The dock read 7 after two hours, and the range is five or more. */
+    @Nested
+    class OfLabels {
+        private static final long READ = 7_200_000;
+        private static final Row SEVEN = showing(0, 1, 7);
+
+        OfLabels() {
+            read(READ, 1, 7);
+        }
+
+        private void answerAfter(int seconds, Query query, Row row) {
+            checker.exchange(exchange(query, READ + 1000L * seconds, row));
+        }
+
+        private void assertLie(String how) {
+            assertBroken(checker.promises().labels(), how);
+        }
+
+        @Test
+        void acceptsSureLabelsUpToTheAgeLimit() {
+            answerAfter(100, ONE.withMaxAgeSeconds(100), SEVEN.aged(100));
+            answerAfter(3_600, ONE, SEVEN.aged(3_600));
+            answerAfter(3_600, ONE, rejected(0));
+            answerAfter(9_000, ONE, SEVEN.aged(9_000).as(Label.UNCHECKED, 0.99));
+            assertKept();
+            assertThat(checker.promises().labels().checked()).isEqualTo(4);
+        }
+
+        @Test
+        void catchesAPredictedMatchUnderTheConfidence() {
+            answerAfter(100, ONE, SEVEN.aged(100).as(Label.PREDICTED_MATCH, 0.89));
+            assertLie("its probability does not allow");
+        }
+
+        @Test
+        void catchesARejectionThatIsNotUnlikely() {
+            answerAfter(100, ONE, rejected(0).as(Label.REJECTED, 0.11));
+            assertLie("its probability does not allow");
+        }
+
+        @Test
+        void catchesAPredictedMatchThatOwnsToBeingTooOld() {
+            answerAfter(101, ONE.withMaxAgeSeconds(100), SEVEN.aged(101));
+            assertLie("no evidence within max_age_s");
+        }
+
+        @Test
+        void catchesARejectionPastTheKindsLimitThoughLaterProbesWereLost() {
+            checker.contact(new LoggedContact(READ + 3_000_000, 0, 0, 2, Double.NaN, false));
+            answerAfter(3_610, ONE, rejected(0));
+            assertLie("past max_age_s");
+        }
+
+        @Test
+        void catchesAnAgeThatIsTooYoung() {
+            answerAfter(100, ONE, SEVEN.aged(90));
+            assertLie("its last word is 100000 ms old");
+        }
+
+        @Test
+        void excusesAnAgeOnlyWhileClocksAreWrongOrIfTheyDatedItsReading() {
+            checker.clocksWrong(READ + 90_000, READ + 110_000);
+            read(READ + 100_000, 2, 8);
+            answerAfter(100, ONE, SEVEN.aged(0));
+            answerAfter(200, ONE, showing(0, 2, 8).aged(0));
+            assertKept();
+            answerAfter(200, ONE, SEVEN.aged(150));
+            assertLie("its last word is 200000 ms old");
+        }
+
+        @Test
+        void catchesAnOldReadingUnderTheAgeOfALaterOne() {
+            read(READ + 50_000, 2, 8);
+            answerAfter(100, ONE, SEVEN.aged(50));
+            assertLie("its last word is 100000 ms old");
+        }
+
+        @Test
+        void catchesAnAgeThatIsTooGreatUnlessAFaultExplainsIt() {
+            faults.add(new FaultLog.Entry("suspend", "any", READ + 90_000, READ + 110_000));
+            answerAfter(100, ONE, SEVEN.aged(300));
+            assertKept();
+            answerAfter(200, ONE, SEVEN.aged(300));
+            assertLie("is only 200010 ms old");
+        }
+
+        @Test
+        void catchesAForecastThatLeansAgainstAFreshReading() {
+            answerAfter(4, ONE, SEVEN.aged(4).as(Label.UNCHECKED, 0.51));
+            answerAfter(5, ONE, SEVEN.aged(5).as(Label.UNCHECKED, 0.4));
+            assertKept();
+            answerAfter(4, ONE, SEVEN.aged(4).as(Label.UNCHECKED, 0.4));
+            assertLie("against its own reading");
+        }
+
+        @Test
+        void catchesARejectionAgainstAReadingThatWasShownAMomentAgo() {
+            answerAfter(1, ONE, SEVEN.aged(1));
+            answerAfter(30, ONE, rejected(0));
+            assertKept();
+            answerAfter(10, ONE, rejected(0));
+            assertLie("against a reading of 7.0");
+        }
+
+        @Test
+        void takesTheOperatorsWordThatASensorIsOutOfService() {
+            roster.record(new Write(Write.Action.PUT_OUT_OF_SERVICE, 0, 0, 0, 0, READ + 10, READ + 20));
+            answerAfter(9_000, ONE, rejected(0).as(Label.REJECTED, 0));
+            assertKept();
+            answerAfter(100, ONE, SEVEN.aged(100));
+            assertLie("out of service");
+        }
+    }
+
     @Nested
     class OfBudget {
         @Test
@@ -248,6 +439,20 @@ class CheckerTest {
             checker.readBack(new ReadBack("d1", null, null, 0, 0));
             assertKept();
             assertThat(checker.promises().durability().checked()).isEqualTo(3);
+        }
+
+        @Test
+        void catchesAnyFieldThatDiffers() {
+            List<Sensor> others = List.of(
+                    new Sensor("d0", "bike-dock", "g0", 1, 2, "named", 0, 30, false),
+                    new Sensor("d0", "bike-dock", "g0", 1, 2, "", 9, 30, false),
+                    new Sensor("d0", "bike-dock", "g0", 1, 2, "", 0, 29, false),
+                    new Sensor("d0", "bike-dock", "g0", 1, 2, "", 0, 30, true),
+                    new Sensor("d0", "bike-dock", "g0", 1, 2, "", 0, 30, false, true, false, Map.of()),
+                    SAVED.withReports(true),
+                    SAVED.withAttributes(Map.of("covered", "yes")));
+            others.forEach(other -> checker.readBack(new ReadBack("d0", SAVED, other, 0, 0)));
+            assertThat(checker.promises().durability().violations()).isEqualTo(others.size());
         }
 
         @Test
@@ -296,6 +501,17 @@ class CheckerTest {
         void catchesAValueUnderAnotherReadingsNumber() {
             checker.exchange(exchange(ONE, 1000, showing(0, 3, 7)));
             assertBroken(checker.promises().monotonic(), "the log has");
+        }
+
+        @Test
+        void letsOnlyARestoreGiveATrueReadingANewNumber() {
+            checker.exchange(exchange(ONE, 1000, showing(0, 1L << 30, 8)));
+            assertBroken(checker.promises().monotonic(), "the log has null");
+            checker.restoreBegins();
+            checker.exchange(exchange(ONE, 2000, showing(0, 1L << 30, 8)));
+            assertThat(checker.promises().monotonic().violations()).isEqualTo(1);
+            checker.exchange(exchange(ONE, 3000, showing(0, 1L << 31, 6)));
+            assertThat(checker.promises().monotonic().violations()).isEqualTo(2);
         }
 
         @Test

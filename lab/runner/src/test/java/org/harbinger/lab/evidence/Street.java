@@ -16,7 +16,26 @@ public final class Street implements Sensors {
     public static final Range AT_LEAST_5 = Range.atLeast(5);
 
     /** One row of an answer. A {@code seq} of 0 means no reading. */
-    public record Row(int sensor, Label label, double probability, long seq, double value, long verifiedUntilMillis) {}
+    public record Row(
+            int sensor,
+            Label label,
+            double probability,
+            long seq,
+            double value,
+            long verifiedUntilMillis,
+            int ageSeconds) {
+        public Row(int sensor, Label label, double probability, long seq, double value, long verifiedUntilMillis) {
+            this(sensor, label, probability, seq, value, verifiedUntilMillis, 0);
+        }
+
+        public Row aged(int seconds) {
+            return new Row(sensor, label, probability, seq, value, verifiedUntilMillis, seconds);
+        }
+
+        public Row as(Label other, double chance) {
+            return new Row(sensor, other, chance, seq, value, verifiedUntilMillis, ageSeconds);
+        }
+    }
 
     public static Row predicted(int sensor) {
         return new Row(sensor, Label.PREDICTED_MATCH, 0.95, 0, 0, 0);
@@ -53,6 +72,7 @@ public final class Street implements Sensors {
             int at = rows.add(
                     ("d" + row.sensor()).getBytes(StandardCharsets.UTF_8), row.label(), (float) row.probability());
             rows.setReading(at, row.value(), row.seq(), 0);
+            rows.setAgeSeconds(at, row.label() == Label.REJECTED ? Rows.NO_AGE : row.ageSeconds());
             rows.setVerifiedUntilNanos(at, row.verifiedUntilMillis() * 1_000_000);
         }
         return new Answer(rows.counts(), 0, rows, complete, List.of(), null, 0);

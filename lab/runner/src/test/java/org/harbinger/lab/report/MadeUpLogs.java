@@ -108,6 +108,7 @@ final class MadeUpLogs {
                 int row =
                         rows.add(id, millis - readMillis < 4000 ? Label.VERIFIED_MATCH : Label.PREDICTED_MATCH, 0.95f);
                 rows.setReading(row, value, FIRST_SEQ + readMillis, 0);
+                rows.setAgeSeconds(row, (int) ((millis - readMillis) / 1000));
             } else if (query.mode() != Mode.TOP) {
                 rows.add(id, Label.REJECTED, 0.05f);
             }

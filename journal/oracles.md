@@ -1,0 +1,39 @@
+# Letting the burn see more kinds of bug
+
+Thousands of seeds had passed on a release with over a hundred bugs, because nothing looked at labels, at replicas' state, at most fields or at the logs.
+
+| Oracle | How | Its planted bugs |
+|---|---|---|
+| Labels and `age_s` | A sixth verdict of the checker, so trials and replays have it too | `MaxAgeIgnored`, `AgeHalved`, `ReadingDefied`, and lies in `CheckerTest` |
+| Incomplete answers | A sensor that has left may be listed only if it once stood inside `missing`, and a count may be off only by those there | Lies in `CheckerTest` |
+| Every field | `Editor` rewrites twelve sensors at both ends of each fault, and reads each back before, after and in each calm | `AttributesDropped`, `OwnBudgetIgnored` |
+| Replicas and snapshots | `ReplicaCheck`, every 40 s | `DatedByEachReplica`, `TickNotRestored` |
+| Logs and advice | `LogWatch` | `ServiceThrows`, `PriceNotFinite` |
+| Servers' time | `ClockCheck` | None; lies in `CheckerTest` cover what it excuses |
+
+## Choices
+
+- **Replicas are sampled, and not compared at each entry.** A snapshot of a shard holds its kind's network, so one for each of a seed's tens of thousands of entries would cost more than the seed. Sampling
+  took 7% of one profiled seed. A difference that a later reading overwrites within 40 s can be missed.
+- **Snapshots are restored into a spare server** in a simulation of its own, through `StateMachine` alone. The product gained only `IndexNode.groups` and `Group.appliedIndex`.
+- **The log is read from the standard error stream.** A logging provider of the lab's own would have had to be chosen before the first logger, and would not reach the private class loader of a planted bug.
+  Only every power of two of advice's resets is logged, so `Advice` also keeps each thread's last.
+- **The town's queries grew by a quarter,** with default confidence and with `max_age_s`, since `confidence=1` yields no predicted match. The old lines keep their rates. The old faults' plans are the same.
+
+## What is excused
+
+- Ages, while a server that could not have known keeps a wrong time: one of fewer than three, or one that started wrong. Seeds showed a lone server understating ages by 6 s after a start 5.5 s ahead, and by minutes
+  with the only other server down. Nothing tells such a server the time.
+- The one report, with its repeats, by which an armed sensor learns that its arm was dropped. In seed 10500032 a budget was lowered to 1, and the hour held that report and the probe that cancelled the arm.
+  Reports are the sensor's own act, under terms that it had taken before.
+
+## Seed 7100016
+
+It broke the monotonic check on 2e00d0d, and does so again on that commit. An armed dock moved to another gateway while its old one was down. The new gateway read it plainly as #192, as the design says, and 192 s later its old arm
+sent report #129 to the old gateway. No answer showed that report, and no client saw a number fall. The check was wrong: it took any probe that a sensor heard for the end of its arm.
+
+It now orders a report to a former gateway against that gateway's own last contact. A report that outlives a probe through its own gateway still fails, and so does an answer that shows the old report after the newer reading.
+
+## What they found
+
+`bug-suspended-leader-dates-report.md` and `bug-suspend-under-wrong-clock.md`. The read-backs also met `bug-request-during-write-off.md`.
