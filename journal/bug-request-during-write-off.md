@@ -10,4 +10,7 @@ find no such kind, or take a page for the last.
 
 **Test.** `RequestDuringWriteOffTest` fails without the fix, with that exception.
 
+**Checked.** An independent check met the same exception in burn seed 10500032. It then sent 1,000 reads, puts, listings, model reads and searches to a returning server, across the moment at which that forgot its map. Before the fix dozens failed
+with the exception; with it each was answered or refused.
+
 **Cost.** None.

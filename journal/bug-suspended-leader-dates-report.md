@@ -7,8 +7,10 @@ leader's time was in doubt were dropped, which hid most cases, but not one that 
 
 **Fix.** `Transit` goes by civil time, which follows a suspend and ignores a jump of the wall clock.
 
-**Test.** `GatewayFaultsTest.shouldNotDateAReportByWhenASuspendedServerReadIt`, which gave 12 s for 33 before the fix.
+**Its twin.** Seeds 7300004 and 7300028 then showed a suspended gateway whose radio passed a report on up to 8 s after waking. A relay added the stall only to reports of its first 2 s. It now does for 12 s, which covers the slowest radio.
+
+**Test.** `GatewayFaultsTest.shouldNotDateAReportByWhenASuspendedServerReadIt`, which gave 12 s for 33 before the fix. `RelayArmsTest` for the twin, which failed before its fix.
 
 **Checked.** Nobody else has tried to break it yet.
 
-**Cost.** None measured. If civil time steps ahead to agree with the other servers', reports count as older until the gateway next answers a request, about 2 s later.
+**Cost.** For 12 s after a gateway's stall, new reports count as older by its length. If civil time steps ahead to agree with the other servers', reports count as older until the gateway next answers a request, about 2 s later.

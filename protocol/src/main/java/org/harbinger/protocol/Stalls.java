@@ -6,8 +6,8 @@ final class Stalls {
     static final long PERIOD_MILLIS = 2_000;
 
     private static final long LEAST_STALL_MILLIS = 3_000;
-    /** What waited has been read by then. */
-    private static final long CATCH_UP_MILLIS = 2_000;
+    /** What waited has been read by then, even from the slowest radio, if that was suspended too. */
+    private static final long CATCH_UP_MILLIS = 12_000;
 
     private long awakeMillis;
     private long stalledMillis;

@@ -102,9 +102,13 @@ final class RelayArmsTest implements Radio, Peer {
         report(102, 7);
         assertThat(watch("docks", 0, 9).getFirst().getDoubtMs()).isBetween(30_000, 33_000);
 
+        simulation.runFor(Duration.ofSeconds(9)); // A radio that stood still too may be this slow to pass one on.
+        report(103, 3);
+        assertThat(watch("docks", 0, 9).getFirst().getDoubtMs()).isBetween(39_000, 43_000);
+
         simulation.runFor(Duration.ofSeconds(5));
         repeatSpanMillis = 45_000;
-        report(103, 3);
+        report(104, 7);
         assertThat(watch("docks", 0, 9).getFirst().getDoubtMs()).isEqualTo(45_000);
     }
 

@@ -3,10 +3,17 @@ package org.harbinger.core.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import org.harbinger.api.Area;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.table.SensorTable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A dock was read at 12, and its forecast is sure of 25. */
 class ServiceOddsTest implements ShardSearch.Odds {
@@ -36,6 +43,24 @@ class ServiceOddsTest implements ShardSearch.Odds {
                 .isGreaterThan(0.1f);
         assertThat(search.probability(slot, Range.atLeast(20), READ_MILLIS + 60_000))
                 .isEqualTo(0.99f);
+    }
+
+    /** A server whose wall clock has just leapt, or is behind the one that dated the reading, still has the leader's tick. */
+    @ParameterizedTest
+    @CsvSource({"86400000, 3, 0.49", "-86400000, 3, 0.49", "-86400000, 15, 0.89"})
+    void aWrongWallClockMakesNoForecastSureAgainstAReading(long errorMillis, int ageSeconds, float most) {
+        table.setReading(slot, 12, 1, READ_MILLIS, 100);
+        table.publish();
+        Query query = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(20), Mode.RELIABLE);
+        Vouch vouch = new Vouch(100 + 1000L * ageSeconds, 1, 0);
+        Scope scope = new Scope();
+        search.scope(query, READ_MILLIS + errorMillis, vouch, scope);
+
+        Rows rows = search.label(query, scope, vouch);
+
+        assertThat(rows.label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(rows.probability(0)).isEqualTo(most);
+        assertThat(rows.ageSeconds(0)).isEqualTo(ageSeconds);
     }
 
     @Test
