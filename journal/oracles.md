@@ -19,13 +19,14 @@ Thousands of seeds had passed on a release with over a hundred bugs, because not
 - **The log is read from the standard error stream.** A logging provider of the lab's own would have had to be chosen before the first logger, and would not reach the private class loader of a planted bug.
   Only every power of two of advice's resets is logged, so `Advice` also keeps each thread's last.
 - **The town's queries grew by a quarter,** with default confidence and with `max_age_s`, since `confidence=1` yields no predicted match. The old lines keep their rates. The old faults' plans are the same.
+- **At first the log's planted bug went uncaught,** because the lab's tests had no logger. They have one now.
 
 ## What is excused
 
 - Ages, while a server that could not have known keeps a wrong time: one of fewer than three, or one that started wrong. Seeds showed a lone server understating ages by 6 s after a start 5.5 s ahead, and by minutes
   with the only other server down. Nothing tells such a server the time.
-- The one report, with its repeats, by which an armed sensor learns that its arm was dropped. In seed 10500032 a budget was lowered to 1, and the hour held that report and the probe that cancelled the arm.
-  Reports are the sensor's own act, under terms that it had taken before.
+- An armed sensor's reports between the lowering of its budget and the next probe that it hears, against the new budget only. With a budget lowered to 1, seed 10500032 had the report by which the sensor learnt that its
+  arm was dropped, and then the cancel. In seed 10600052 its gateway was cut off, and it made two. It was keeping to terms that it had taken before, and nothing could reach it sooner.
 
 ## Seed 7100016
 
@@ -36,4 +37,4 @@ It now orders a report to a former gateway against that gateway's own last conta
 
 ## What they found
 
-`bug-suspended-leader-dates-report.md` and `bug-suspend-under-wrong-clock.md`. The read-backs also met `bug-request-during-write-off.md`.
+`bug-suspended-leader-dates-report.md`, `bug-suspend-under-wrong-clock.md` and `bug-leap-defies-fresh-reading.md`. The read-backs also met `bug-request-during-write-off.md`.

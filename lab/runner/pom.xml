@@ -49,6 +49,11 @@
       <artifactId>error_prone_annotations</artifactId>
       <version>2.53.0</version>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -43,9 +43,7 @@ final class Editor {
         boolean registered = true;
         boolean writing;
         int moves;
-        /** The first report since the save, unless a probe came before; 0 while there has been neither. */
-        long lastWordOfOldArm;
-
+        boolean probedSinceSaved;
         CompletableFuture<?> work = CompletableFuture.allOf();
 
         Subject(World world, int number) {
@@ -115,18 +113,16 @@ final class Editor {
     }
 
     /**
-     * A read that was charged before a pause may follow it. A sensor learns that its arm was dropped only by making a report,
-     * so nothing can keep that one inside a lowered budget.
+     * A read that was charged before a pause may follow it. An armed sensor keeps to its old terms until it is told
+     * otherwise, so its reports count only from the next probe that it hears.
      */
     void check(LoggedContact contact) {
         Subject subject = subjects.get(contact.sensor());
         if (subject == null || subject.writing) {
             return;
         }
-        if (subject.lastWordOfOldArm == 0 && contact.sort() != LoggedContact.Sort.UNHEARD_PROBE) {
-            subject.lastWordOfOldArm = contact.isReport() ? contact.seq() : -1;
-        }
-        if (contact.seq() == subject.lastWordOfOldArm) {
+        subject.probedSinceSaved |= contact.sort() == LoggedContact.Sort.PROBE;
+        if (contact.isReport() && !subject.probedSinceSaved) {
             return;
         }
         Deque<Long> recent = subject.contactsSinceSaved;
@@ -198,7 +194,7 @@ final class Editor {
         return Retry.untilDone(cluster, call).thenRun(() -> {
             subject.writing = false;
             subject.contactsSinceSaved.clear();
-            subject.lastWordOfOldArm = 0;
+            subject.probedSinceSaved = false;
             writes.add(write.acknowledgedAt(cluster.clock().wallMillis()));
             replay.judge().write(writes.getLast());
         });

@@ -166,7 +166,7 @@ public enum Drill implements Supplier<Map<String, Long>> {
     public Map<String, Long> get() {
         Replay replay = BurnTown.replay(
                 dress(BurnTown.scenario(1, duration.toMillis()).withEvents(events)), servers(), TAIL_BYTES);
-        try (Oracles oracles = new Oracles(replay, new SplittableRandom(1), () -> false, true)) {
+        try (Oracles oracles = new Oracles(replay, new SplittableRandom(1), () -> false, false)) {
             replay.setUp();
             CompletableFuture<List<Write>> writes = replay.play(null);
             perform(replay.rig(), oracles.editor());
