@@ -9,6 +9,6 @@
 **Test.** `UnsyncedCheckpointTest` fails with only the fix taken out. As first written it timed out when a schedule let the snapshot begin before it started to watch. Such a seed now goes on to the same check, and at least 15 of the 20 must hit the moment.
 
 **Checked.** An independent check killed a lone server and cut its power at random, just after writes to its disk and again and again within its starts. None of 800 seeds lost a write.
-With only the fix taken out, 9 of the first 200 fail.
+With only the fix taken out, 9 of the first 200 fail. Another killed one 500 times just after its files had grown, and took the power within 64 ms of the next start; it lost no sensor.
 
 **Cost.** None.

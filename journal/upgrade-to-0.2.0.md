@@ -12,7 +12,7 @@ Each release recorded its shards' commands, results and snapshots: in its own bu
 | 47b4fe5 | 197,000 | 4,600 | None in registrations, ledgers or charges' numbers. Readings after a move or an [impossible value](bug-impossible-reading-differs.md), with their misses; and models. |
 
 The comparison at the upgrade brings readings together. Models from 47b4fe5's last entries stay slightly apart, since that release's learner is gone, as they did at an upgrade to aa481e6.
-Replicas may then state slightly different chances. `ReleasedLogTest` keeps three of the random seeds for each release; it fails if the older rules for answers are taken out.
+Replicas may then state slightly different chances. `ReleasedLogTest` keeps a few of the random seeds; it fails if the older rules for answers are taken out.
 The directory's and the map's changes were read, and are inert without their new fields.
 
 ## Does a real cluster come through?
@@ -30,6 +30,6 @@ Whole means healthy within 20 s, with the splits finished, the same kinds, keys 
 Replayed from the folders to a common entry, all replicas were equal, but for eight models and one shard's shared weights from 47b4fe5.
 
 The releases' Java clients, in each of their formats, their gateways' protocol and their commands kept working, but for `backup`, and 47b4fe5's `export`, which are [refused](bug-older-command-backup.md).
-Their backups restored whole, by this command and by their own. The `restore` of aa481e6 cannot say that the old cluster has stopped, so it leaves the gateways paused, and does not say so.
+Their backups restored whole. The `restore` of aa481e6 left the gateways paused without saying so, and the older commands' `restore` has been refused since.
 
 Not tried: the releases' JavaScript client, and their reference gateway with real armed devices.

@@ -39,6 +39,11 @@ public final class Readings {
         long takenMillis = askedMillis - (fresh ? 0 : close.getAgeMs());
         double value = fresh || isDated(close) ? valueOf(state, slot, close) : Double.NaN;
         boolean news = fresh || takenMillis > table.takenAtMillis(slot) || isMisdated(table, slot, close, askedMillis);
+        if (Double.isNaN(value) && news && wasTakenByFirstRelease(state, close)) {
+            state.forgetReadings(slot);
+            table.setMisses(slot, 0);
+            return;
+        }
         if (Double.isNaN(value) || (!news && isReleased(close))) {
             contents.planner().onOutcome(slot, Double.NaN, askedMillis);
             miss(state, slot, close, takenMillis);
@@ -92,6 +97,17 @@ public final class Readings {
 
     private static boolean isReleased(Close close) {
         return close.getRules() < RULES;
+    }
+
+    /**
+     * 47b4fe5 took any value in the kind's range, so apps have seen its number, and its snapshot opens with no reading. Every
+     * later release logs news of its gateways, which is how their entries are told apart.
+     */
+    private static boolean wasTakenByFirstRelease(ShardState state, Close close) {
+        return isReleased(close)
+                && state.gateways.isEmpty()
+                && (close.getEnding() == Ending.ENDING_READING || isDated(close))
+                && state.contents.kind().accepts(close.getValue());
     }
 
     /** Whether the sensor's last reading was dated by a clock that has since been set back. */

@@ -10,12 +10,16 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.Open;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.StoredSensor;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,6 +50,24 @@ class ReleasedLogTest {
                 family,
                 (replayed, released) -> assertThat(withoutEvidence(replayed))
                         .containsExactlyInAnyOrderElementsOf(withoutEvidence(released)));
+    }
+
+    /** That release took counts far over a dock's capacity, and apps have seen their numbers. */
+    @Test
+    void shouldShowNoReadingFromBeforeOneThatIsNowImpossible() throws IOException {
+        replay("47b4fe5", "capacities", (replayed, released) -> {
+            assertThat(readings(released).size()).isLessThan(liveRows(released).size());
+            assertThat(readings(released)).containsAllEntriesOf(readings(replayed));
+            assertThat(readings(replayed)).isNotEmpty();
+        });
+    }
+
+    private static Map<String, LastReading> readings(ShardImage image) {
+        return liveRows(image).stream()
+                .map(StoredSensor::getRegistration)
+                .filter(row -> row.getCarried().hasReading())
+                .collect(Collectors.toMap(
+                        Registration::getId, row -> row.getCarried().getReading()));
     }
 
     private static void replay(String release, String family, BiConsumer<ShardImage, ShardImage> check)
