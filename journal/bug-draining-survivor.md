@@ -8,6 +8,6 @@
 
 **Test.** `RecoveryStateTest.shouldGoOnFromASurvivorThatWasBeingDrained`, which fails without the fix. Both seeds now pass.
 
-**Checked.** Not yet tried by an independent check.
+**Checked.** In an independent check's [40 seeds of two recoveries](bug-second-recovery-forgets-loss.md), each survivor was being drained with a chance of two in three. Every recovery finished at its first run.
 
 **Cost.** The operator must drain that server again.

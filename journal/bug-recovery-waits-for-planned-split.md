@@ -8,6 +8,6 @@
 
 **Test.** `RecoveryStateTest.shouldNotWaitForASplitThatWasPlannedJustBeforeItBegan`, which fails without the fix.
 
-**Checked.** Not yet tried by an independent check.
+**Checked.** In half of an independent check's [40 seeds of two recoveries](bug-second-recovery-forgets-loss.md), splits were asked for up to 30 ms before the loss. Every recovery finished at its first run. It did not aim at the late plan itself.
 
 **Cost.** None.

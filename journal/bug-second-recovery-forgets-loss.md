@@ -8,6 +8,6 @@
 
 **Test.** `RecoveryStateTest.shouldStillOwnUpToMissingSensorsOnceTheRowsThatNamedThemAreLost`, which fails without the fix.
 
-**Checked.** Not yet tried by an independent check.
+**Checked.** An independent check ran 40 seeds of two recoveries in a row on four to eight servers; 26 lost several sensors. No answer was complete while any was missing, nor after a restore that lacked one.
 
 **Cost.** A second recovery that forces the directory makes the loss one without names, even if every mark survived.

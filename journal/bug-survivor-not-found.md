@@ -9,6 +9,6 @@ So it did with a survivor that had been replaced before the loss.
 
 **Test.** `RecoveryStateTest.shouldGoOnFromASurvivorThatIsNoLongerAmongItsGroupsMembers`, which fails without the fix. Both seeds now pass.
 
-**Checked.** Not yet tried by an independent check.
+**Checked.** In some of an independent check's [40 seeds of two recoveries](bug-second-recovery-forgets-loss.md), a server that had been replaced came back just as others were lost. Every recovery finished at its first run.
 
 **Cost.** One more change of the map in a recovery.
