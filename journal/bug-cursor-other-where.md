@@ -8,6 +8,6 @@
 
 **Test.** `CursorWithAnotherFilterTest` fails without the fix.
 
-**Attempts to break it.** An independent check read the change, and found nothing.
+**Attempts to break it.** An independent check added filters to later pages of a circle and of a whole kind, and each got a 400. A cursor was still accepted by [another cluster](bug-foreign-cursor.md), which is fixed.
 
 **Cost.** A filtered listing that spans the upgrade must start again.

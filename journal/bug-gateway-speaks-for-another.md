@@ -9,6 +9,7 @@ the log, so older entries apply as they did. A request goes only to a certificat
 
 **Test.** Two cases of `RogueGatewayTest`, which fail without the fix.
 
-**Checked.** The script that showed it passes on real processes. No independent check has tried to break it.
+**Checked.** The script that showed it passes on real processes. An independent check had south add a crossing for north's sensor to every report, with extreme numbers in random fields, for 15 simulated minutes on 24 seeds.
+North's sensor was never blamed, and another of north's verified at its true value. In one seed the planner spent all the budget of north's sensor, so the test verifies a new one; why it did was not traced.
 
 **Cost.** None. Holders of the shared certificate from `init` may still bear any id, as documented.

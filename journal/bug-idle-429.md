@@ -10,6 +10,6 @@ shards at once as half of its share could hold, and gives back what an earlier l
 
 **Test.** `WideSearchOnAnIdleServerTest` fails without the fix, and the script passes. `SmallHeapListingTest` leaves a search room for four pages.
 
-**Attempts to break it.** An independent check read the change, and found nothing.
+**Attempts to break it.** An independent check asked each of four real servers with 560 MB for pages and `top` of 10,000 rows with nearly the longest ids and attributes, over eight shards. All 48 answers were whole.
 
 **Cost.** On a small heap, a large page over many shards takes several round trips.

@@ -13,6 +13,7 @@ The entry is a `Distrust` with the highest map version, which no earlier log hol
 `KindsTest.shouldNeverBothDeleteAKindAndAcknowledgeASensorOfIt` always started the deletion first, so the registration won only about five of its 40 rounds, and on one schedule none, which failed the test.
 It keeps those rounds and every assertion, and has 40 more in which the registration starts first. An independent check has yet to review that change.
 
-**Attack.** Not yet tried by an independent check.
+**Attack.** An independent check paused, suspended or cut off a random server while the kind was deleted and put again, 96 times on 12 seeds. Every complete answer of that server had the new sensor, and its removals
+held. Four removals that it was asked for within a second of its return got a 503 that called the new shard stuck, and succeeded a second later. That was not traced.
 
 **Cost.** A deletion takes one more entry in the map, and one in each shard. Searches of a doomed kind are incomplete until it is deleted or put again.

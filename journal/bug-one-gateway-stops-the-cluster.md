@@ -9,6 +9,7 @@
 
 **Test.** `RogueGatewayTest` (the flood) and `NetworkTest` (the frame) fail without the fix. `ReportInboxTest` checks the two new bounds.
 
-**Checked.** The script that showed it passes on real processes. No independent check has tried to break it.
+**Checked.** The script that showed it passes on real processes. An independent check put extreme numbers in random fields of a gateway's status, outcomes and crossings on 24 seeds, and sent a mebibyte of nested groups.
+No server halted, also when one replayed its log. `RogueGatewayTest` keeps the nesting and three seeds.
 
 **Cost.** A vendor's gateway that sends a frame over 1 MiB, about 5,000 crossings with the longest ids, is now hung up on.

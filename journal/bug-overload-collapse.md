@@ -17,6 +17,7 @@ These are single runs on a crowded machine, where that core answered about 3,000
 
 **Test.** `FairQueueTest` models a look of a second, and fails without the fix.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check flooded a real server with one loop for queries in six ways, for 12 s each: small and large searches, look-ups and 401s on up to 30,000 streams, and pipelined
+searches and health checks. Status, writes and health checks all succeeded within 0.6 s, and an app with a key within 3.2 s. The small searches got 8,026 answers. HTTPS was not flooded.
 
 **Cost.** None found. Refusing and accepting still take most of a flooded core, and new connections share the operator's loop.

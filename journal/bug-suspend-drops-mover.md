@@ -9,6 +9,7 @@
 **Test.** `SuspendDuringMoveTest`. The reproduction needed a part to be kept through a wait, and none is any more, so it passes for that reason too. A
 second case delays one shard's request instead, and fails with only this fix out.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check suspended a random server for 0.3 to 12 s amid searches in all modes, while eight sensors moved, 360 times on 12 seeds. Each of about 3,000 complete answers had all eight once.
+Before that, `top` had [missed movers](bug-top-comes-back-short.md) with no suspend at all.
 
 **Cost.** None.

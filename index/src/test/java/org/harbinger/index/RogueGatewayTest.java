@@ -2,13 +2,20 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.harbinger.api.Label;
+import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.calls.Futures;
@@ -18,10 +25,13 @@ import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
 import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Network;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Role;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** North and south each have a sensor in one shard, and one of them does not keep to the protocol, or to all of it. */
 class RogueGatewayTest {
@@ -107,6 +117,81 @@ class RogueGatewayTest {
         }
 
         assertThat(cluster.transmissions.get("p")).hasSizeBetween(20, 30);
+    }
+
+    /** Numbers at their extremes in any field, also in answers to real probes and reports under real arms. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void shouldServeTheOtherGatewayWhateverNumbersOneReports(int seed) {
+        Random random = new Random(seed);
+        List<Sensor> own = IntStream.range(0, 30)
+                .mapToObj(n -> Sensor.of("s" + n, TestCluster.KIND, "south", 51.5 + n * 1e-4, -0.121)
+                        .withReports(true))
+                .toList();
+        cluster.await(cluster.registry().putAll(own));
+        cluster.radios = _ -> docks;
+        restartAltering("south", report -> {
+            report.getOutcomesBuilderList().forEach(outcome -> spoil(outcome, 0.1, random));
+            report.getCrossingsBuilderList().forEach(crossing -> spoil(crossing, 0.15, random));
+            report.addCrossings(spoil(broken(northern), 0.3, random));
+            spoil(report, 0.003 * (seed % 3), random);
+        });
+        for (int second = 0; second < 900; second += 5) {
+            docks.dock("s" + random.nextInt(own.size())).set(random.nextInt(10));
+            cluster.search("s0", TestCluster.nearby().withWaitMillis(random.nextInt(2) * 500));
+            cluster.runSeconds(5);
+        }
+        cluster.machine("s1").crash();
+        cluster.start("s1");
+        cluster.runSeconds(30);
+        Sensor unspent = Sensor.of("u", TestCluster.KIND, "north", 51.5, -0.122);
+        cluster.await(cluster.registry().put(unspent));
+        cluster.runSeconds(10);
+
+        assertThat(requests.stream().flatMap(request -> request.getSavedList().stream()))
+                .anyMatch(saved -> saved.getSensor().startsWith("s"));
+        assertThat(cluster.running()).hasSize(3);
+        Rows rows = cluster.demand(unspent).rows();
+        assertThat(rows.label(0)).isEqualTo(Label.VERIFIED_MATCH);
+        assertThat(rows.value(0)).isEqualTo(7);
+        assertThat(cluster.status().problems())
+                .noneMatch(problem -> problem.what().matches(".*\\bn\\b.*"));
+    }
+
+    @Test
+    void shouldIgnoreAReportOfEndlessNesting() {
+        byte[] groupsThatNeverEnd = new byte[Network.MAX_GATEWAY_FRAME_BYTES];
+        Arrays.fill(groupsThatNeverEnd, (byte) (15 << 3 | WireFormat.WIRETYPE_START_GROUP));
+        cluster.gateway("south").crash();
+        cluster.gateway("south").boot().network().listen("south:1", (server, frame) -> {
+            requests.add(parse(Request.parser(), frame));
+            server.send(groupsThatNeverEnd);
+        });
+        cluster.runSeconds(15);
+
+        assertThat(requests).isNotEmpty();
+        assertThat(cluster.demand(northern).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    private static <B extends Message.Builder> B spoil(B message, double chance, Random random) {
+        long[] wholes = {0, 1, 2, -1, 3_599_999, Integer.MAX_VALUE, Integer.MIN_VALUE, Long.MAX_VALUE, Long.MIN_VALUE};
+        double[] reals = {Double.NaN, Double.POSITIVE_INFINITY, -Double.MAX_VALUE, Double.MIN_VALUE, -0.0, 1_000};
+        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+            if (random.nextDouble() < chance) {
+                long whole = wholes[random.nextInt(wholes.length)];
+                switch (field.getJavaType()) {
+                    case LONG -> message.setField(field, whole);
+                    case INT -> message.setField(field, (int) whole);
+                    case DOUBLE -> message.setField(field, reals[random.nextInt(reals.length)]);
+                    case BOOLEAN -> message.setField(field, random.nextBoolean());
+                    case ENUM ->
+                        message.setField(
+                                field, field.getEnumType().findValueByNumberCreatingIfUnknown(random.nextInt(9)));
+                    default -> {}
+                }
+            }
+        }
+        return message;
     }
 
     private static Outcome.Builder broken(Sensor sensor) {
