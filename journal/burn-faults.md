@@ -1,0 +1,41 @@
+# The burn's further faults
+
+**The problem.** Thousands of seeds passed on a release with over a hundred bugs. Many lay behind faults that no seed drew, or in clusters smaller than five.
+
+**Old seeds keep their plans.** A further kind changes what every seed draws, so `lab/failed-seeds.txt` would have named other faults than those that failed. Seeds from 10,000,000 on
+are *wide*: they draw from all kinds, for 1, 2, 3 (three times as often), 4, 5 or 6 servers. Their command lines are written once, so seeds go stale, and `--create` is left on. Half have zones.
+
+| Kind | What it does | What the cluster must do |
+|---|---|---|
+| `STOP` | SIGTERM: stops listening, hands over, exits | |
+| `FAILING_SYNCS`, `HUNG_DISK`, `NO_ROOM_FOR_SNAPSHOTS` | For up to three minutes | |
+| `UNREADABLE_DISK` | Reads fail from some point of one file, after a loss of power | Repair it, as a loss of data |
+| `LASTING_DISK` | One disk of three or more is full, failing, hung or refuses snapshots through the next one to three episodes. It is then mended or replaced. | Lead every group between those episodes, with all the copies that the others can hold, and answer whole |
+| `THIN_LINK` | One machine or each sends 2 to 500 kB a second, and loses what would queue for 10 s | |
+| `HANG_UPS` | Further queries are cancelled after 0.1 ms to 1 s. So are half of the seed's writes, which are repeated elsewhere. | |
+| `NEW_ADDRESS` | A server starts on its folder at a new address, or one that another has left | Be found with no other command line changed |
+| `NAMESAKE` | An empty machine at a new address takes a name. Half of the time the old one boots again. | |
+| `LOST_RETURNS` | A lost server starts on its folder, and apps ask it: before a recovery, just after one, or once removed | Take it back. The operator empties only a removed one. |
+| `WIPED_FOUNDER` | All lose power, and the founder starts first on a new disk | Found no second cluster |
+| `WRONG_CLOCK_AT_START` | A server or gateway starts up to 30 days off, and is corrected with or without a restart | |
+| `RESTORE` | A backup amid faults and writes, and its restore into the same cluster | |
+| `DISASTER` | Two or more servers are lost at once, or all. The operator recovers or creates a new cluster, and restores. | Keep every promise |
+
+**A disaster needs no excuse.** Losing a majority may lose writes, and a checker that allowed that would allow a bug too. So a disaster strikes only after a backup that has every write, with nothing but splits, moves of replicas
+and reads in between. All five promises are then checked as usual. `RandomRecoveriesTest` has the recoveries that do lose writes.
+
+**Left out.** A lone server loses its disk only in a disaster. The steps of `backup`, `restore` and a seedless `--create` are the lab's copy of the commands', not their code. A proxy that hides a hang-up needs the HTTP front, and is in
+`RandomWritesTest`. No lost server starts while a recovery runs, which the manual forbids, or after its cluster was given up.
+
+**One check was replaced.** Sensors had to average 15 contacts an hour, less 260 s for each recovery. Since [a lost ledger counts as armed](bug-forgotten-arm.md), a recovery or a restore costs 780 s, and sound runs with several fell short.
+The average now allows that, and is unchanged for a seed with none. Besides, no sensor that answers may wait over 780 s of health, which nothing checked before. On 60 seeds with
+[the bug](bug-idle-shard-time.md) that the old rule found, each of the two rules failed 15.
+
+## Runs
+
+| Code | Seeds | Result |
+|---|---|---|
+| e77f0185 | 6000001 to 6000120, old faults | 119 passed. 6000049: [idle shard time](bug-idle-shard-time.md). |
+| e77f0185 with the new faults | 10000001 to 10000060 | 24 passed. 15 had too few contacts, as above. 10000011: [a leader without snapshots](bug-leader-without-snapshots.md). Five had a server that never joined, since the operator emptied it and left it stale seeds. In those with a restore the checker did not yet know that a restored reading gets a new number. |
+| The same, with those fixes | The same 60 | 10000017: [a request during a write-off](bug-request-during-write-off.md). 10000049: the operator replaced no server of a cluster that had grown to three. Restored numbers as before. |
+| 402abf57, with those fixes | 10000061 to 10000260 | 86 passed, and 114 failed only on the checker of numbers, whose examples were all restored ones |
