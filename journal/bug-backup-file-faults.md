@@ -8,4 +8,6 @@
 
 **Test.** `BackupFilesTest`. The sync of the folder has no test.
 
+**Attempts to break it.** An independent check exported through dangling, relative and looping links, to a folder, a full device and `.GZ`, and under SIGTERM and SIGHUP. Those held. But `--out /dev/stdout` replaced the file that the shell was appending to, and a replaced file lost its owner and group. Both are mended, and `TerminalTest` and `WholeFileTest` fail without that. Another exported to a pipe, backed up over a file and into no folder, and restored files that were cut short, absent, or had a bad or repeated line. Each did the right thing, and left no draft. Neither tested the syncing.
+
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Test.** `CommentsTest`, which failed 4 of 4 before, and `EveryRowCountsTest`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check imported 29 other files. Rows behind `//`, `--`, `;` or `%` were registered, and are now refused; an export guards text that starts so. Two indented comments with quotes swallowed the row between them, and a commented header in another order swapped the places below it; both files are now refused. Comments in JSON Lines are counted, and may start with `#`. `EveryRowCountsTest` has the cases. Its case of a later `#id,lon,lat` expected the swap to be ignored, and now expects the refusal.
 
 **Cost.** An unquoted id such as `#7` in the first column is now a comment. The summary says so.

@@ -10,6 +10,6 @@
 
 **Test.** `HistoryAgeTest`, which failed 2 of 2 before, and `SamplingTest`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check imported six logs into a real server, with a dead bay whose last rows were blank, fault codes or in conflict, with one that came back, and with `--retrain`. Each sensor's age was that of its own last reading.
 
 **Cost.** After an import, a live sensor that has not changed for its kind's `max_age_s` is unchecked until it is read: one contact each, at most.

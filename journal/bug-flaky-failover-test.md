@@ -6,6 +6,6 @@
 
 **Fix.** The test was wrong. Its three counts, with the same queries and numbers, are now in `VirtualTimeTest`. The cases on real sockets keep their other assertions.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check found the replacement as strict about the failover rules: with the three rules loosened in `Call`, all three moved cases failed. It was less strict in one way, since it counts above the transport: with the fall-back to HTTP/1.1 made to send twice, they passed, though one other case of `FailoverTest` failed. `anAttemptIsOneRequestOnTheWire` now counts the same three faults on a real socket, with one server so that time plays no part, and fails on that change. With it, the replacement is as strict.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Test.** `JsonFractionsTest`, which failed 2 of 2 before, `EveryRowCountsTest` and `HistoryMeaningTest`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check imported 18 other files. Times held. A number inside a list of objects still got an exponent, as did an attribute in a CSV cell of JSON or in a request's body. These are mended, with cases in `EveryRowCountsTest`. `-0.0` becomes `0.0`.
 
 **Cost.** An attribute written `7.0` is now `7.0`, as from CSV, where it was `7`.

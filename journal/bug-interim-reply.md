@@ -10,6 +10,6 @@
 
 **Test.** `InterimReplyTest`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check put a proxy before a real cluster. It sent 100, 102, 103 and 199, alone and in series, and with a length, chunking or `Connection: close`. The Java client gave each of 144 searches its own answer. Node's `fetch` fails a request on an unasked 100 or on that close, and gave no wrong one. HTTP/2 was not tried.
 
 **Cost.** None.

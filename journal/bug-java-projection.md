@@ -10,6 +10,6 @@
 
 **Test.** `ProjectedLabelsTest`, and new cases in `AnswerCodecTest` and `VirtualTimeTest`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check asked a real cluster for all 1,024 sets of fields in each of the three forms, and compared places, names, attributes and labels. All held. A program compiled against aa481e6 ran its searches and 16 other calls with either release's client. Only the cost below showed.
 
 **Cost.** A reader of version 1 that asks for `format=binary` with `name` or `attributes`, and so never got them, now refuses the answer. A program that used `withFields` to shrink answers gets larger ones until it calls `only`.

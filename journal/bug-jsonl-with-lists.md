@@ -10,6 +10,6 @@
 
 **Test.** `JsonLinesWithListsTest`, which failed 3 of 3 before, and `EveryRowCountsTest`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check imported 26 other files. Records that were printed over several lines, or whose first was damaged or over 64 KB, still gave their lists' items as sensors. Such a file is now refused, with the advice to make one array of it. Records in a list of another name were dropped unnamed, and are now counted as skipped. `EveryRowCountsTest` has the cases.
 
 **Cost.** Importing the export of an empty cluster now fails.

@@ -10,6 +10,6 @@
 
 **Test.** `page.test.js`, "names what is wrong in an edited link", in Chromium.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check opened 32 edited links in Chromium. Two kinds still became another search: an empty value, as in `gte=`, and a search after `?` in place of `#`. Both are now named; `page.test.js` has the cases.
 
 **Cost.** None.

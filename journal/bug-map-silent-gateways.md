@@ -10,6 +10,6 @@
 
 **Test.** `page.test.js`, "names silent gateways, and claims no saving", in Chromium with a scripted overview.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check stopped the gateways' process under Chromium, and the page named them within 8 s. But with every gateway paused by the operator it said "100% fewer contacts". The overview now has `paused_gateways`, and the page then shows no saving; `page.test.js` has the case.
 
 **Cost.** Apps can see the ids of silent gateways.

@@ -10,6 +10,6 @@
 
 **Test.** Four cases of `page.test.js`, in Chromium; two use a clock of the test's own.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check paused the page's only server under Chromium. Ages ran on. The strip kept its figures until its request ran out, and said "Unknown" within 9 s; the answer came down within 12 s.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Test.** `page.test.js`, "opens on the last server of three", in Chromium.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check paused, and then killed, two of three real servers, and reloaded in Chromium with and without a search in the link. The page opened, and said that the cluster was impaired and the answer incomplete.
 
 **Cost.** About 150 bytes for each kind in an overview.

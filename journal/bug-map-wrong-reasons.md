@@ -10,6 +10,6 @@
 
 **Test.** `page.test.js`, "gives true reasons for what is not verified", in Chromium.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check read the reasons in Chromium with the gateways stopped, with two servers paused, and as verifications lapsed. Each was true.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Test.** `MissingFeatureIdTest`, which failed 2 of 2 before, and `EveryRowCountsTest`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check imported 18 other files. If `station_id` was null in every feature, row numbers still stood in; those rows are now refused. So are ids such as `NULL` and `#N/A`, which were registered. `EveryRowCountsTest` has the cases.
 
 **Cost.** GeoJSON whose ids are the features' own is parsed twice as often. Not timed.

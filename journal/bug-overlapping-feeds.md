@@ -10,6 +10,6 @@
 
 **Test.** `EveryRowCountsTest.anotherFeedOfTheSameTownDoesNotReplaceTheFirst`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check imported seven pairs of feeds. One with no names, one with a single id in common, and one of which exactly half differed still replaced sensors. Now capacity stands in for a missing name, half is enough, and so is one id if a file of three rows or more has no other in common. `EveryRowCountsTest` has the first two.
 
 **Cost.** A file that really changes two of the three for most of its sensors needs `--allow-replace`.

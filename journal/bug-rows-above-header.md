@@ -10,6 +10,6 @@
 
 **Test.** `RowsAboveHeaderTest`, which failed 2 of 2 before, and `EveryRowCountsTest`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check imported 19 other files. Every line was counted, but some rows as titles. A place in lower-case WKT or between spaces now makes a refused row, and a title with two dates no longer does. A second header with no known name let its rows load by the first; that file is now refused. `EveryRowCountsTest` has the cases. A row above the header that has no place at all still counts as a title.
 
 **Cost.** A title with two bare numbers makes the exit code 3, until it starts with `#`.

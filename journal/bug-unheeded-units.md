@@ -10,6 +10,8 @@
 
 **Test.** `UnheededUnitsTest`, which failed 6 of 6 before, and 13 new cases of `HistoryMeaningTest`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check imported 134 other histories into a real server. Over 40 taught a wrong value: a factor in the brackets (`0.01 m`), a unit as the first word of a name, in a column with a foreign name, in a parameter's text, in a second row under the header, in a title, nested in a JSON envelope, or stated for only some rows. Fourteen good ones were newly refused, such as `(mNAP)`, `(15 min)` and JSON with its unit after its list. These are now read or refused with advice, and are in `HistoryMeaningTest`. Finding a unit after the list takes one more pass over a JSON document.
+
+**What remains.** The names `level_cm_per_gauge` and `level_cm2026` are not understood, and so count as stating no unit.
 
 **Cost.** A header such as `value (site 4)` now needs `--convert`.
