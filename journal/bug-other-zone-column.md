@@ -10,8 +10,6 @@
 
 **Test.** `OtherZonesTest`, which failed 3 of 3 before, and `HistoryMeaningTest`.
 
-**Attempts to break it.** An independent check imported 49 other histories into a real server. No tariff zone or gauge's offset shifted a time. But a site's `timezone` came before the header `time (UTC)`, and `utc_time`, `GMT-05:00` or `(CST)` in a header, a zone in a row of units, and `utc_offset_hours` were passed over. `time_west` was taken for Lisbon, and `3.30` for 3.3 hours. These are mended, with cases in `HistoryMeaningTest`. `Z`, `utc` and `+0100` under a bare name load again.
-
-**What remains.** Of two columns that are both surely zones, the first counts, even if they disagree.
+**Attempts to break it.** An independent check imported 49 other histories into a real server. No tariff zone or gauge's offset shifted a time. But a site's `timezone` came before the header `time (UTC)`, and `utc_time`, `GMT-05:00` or `(CST)` in a header, a zone in a row of units, and `utc_offset_hours` were passed over. `time_west` was taken for Lisbon, and `3.30` for 3.3 hours. These are mended, with cases in `HistoryMeaningTest`. `Z`, `utc` and `+0100` under a bare name load again. Two columns whose offsets disagree refuse the file; beside a region such as `Europe/Paris`, the first counts.
 
 **Cost.** A column `offset` of bare hours must be renamed, to `utc_offset` for one.

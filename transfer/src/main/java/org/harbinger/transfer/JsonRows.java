@@ -269,6 +269,7 @@ final class JsonRows {
     }
 
     private void take(long line, @Nullable JsonNode record) {
+        paging.noteRecord(record == null ? MissingNode.getInstance() : record);
         if (record == null || !record.isObject()) {
             rows.accept(new Row(line, Map.of(), false, Refusal.invalid("row", "is not a JSON object")));
             return;

@@ -85,7 +85,14 @@ final class Meanings {
         for (Qualifier column : said.columns()) {
             String text = row.others().get(column.index());
             if (column.says() == Says.ZONE && !Numbers.isBlank(text)) {
-                return new Times.Stated(text, column.name(), true);
+                if (zone.text().isEmpty() || !zone.ofClocks()) {
+                    zone = new Times.Stated(text, column.name(), true);
+                } else if (times.contradict(zone.text(), text)) {
+                    throw new BadFile(
+                            row.line(),
+                            "the zones in " + zone.column() + " and " + column.name()
+                                    + " disagree; give --ignore-column for one");
+                }
             } else if (column.says() == Says.PERHAPS_ZONE
                     && !Numbers.isBlank(text)
                     && zone.text().isEmpty()) {

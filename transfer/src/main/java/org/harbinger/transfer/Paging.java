@@ -1,7 +1,9 @@
 package org.harbinger.transfer;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,6 +31,15 @@ final class Paging {
     private static final Set<String> NO = Set.of("", "false", "no", "none", "null", "0", "-1");
 
     private final Set<String> pagesNamed = new HashSet<>();
+    private final Set<Object> firstRecords = new HashSet<>();
+
+    /** By the total that a document states, the records of those that hold all of it. */
+    private final Map<Long, Long> recordsOfWholes = new HashMap<>();
+
+    private long repeatedRecords;
+    private boolean repeating;
+    private long recordsHere;
+    private long totalHere;
     private long documents;
     private long pages;
     private long total;
@@ -47,9 +58,29 @@ final class Paging {
 
     /** Only the last document's word on the next page counts, and the first one's on the previous. */
     void beginDocument() {
+        endDocument();
         documents++;
         more = null;
         next = null;
+    }
+
+    /** A download that ignores its page number repeats one page, which must not count twice. */
+    void noteRecord(Object record) {
+        if (recordsHere++ == 0) {
+            repeating = !firstRecords.add(record);
+        }
+    }
+
+    private void endDocument() {
+        if (repeating) {
+            repeatedRecords += recordsHere;
+            documents--;
+        } else if (totalIsSure && totalHere == recordsHere) {
+            recordsOfWholes.merge(totalHere, recordsHere, Long::sum);
+        }
+        repeating = false;
+        recordsHere = 0;
+        totalHere = 0;
     }
 
     /** Takes in one value that a JSON document has beside its records. */
@@ -88,8 +119,13 @@ final class Paging {
         }
     }
 
-    /** Refuses a file of so many {@code records} that is only a part. */
-    void requireWhole(long records) {
+    /** Refuses a file of so many {@code rows} that is only a part. Those of another, whole listing make up for nothing. */
+    void requireWhole(long rows) {
+        endDocument();
+        recordsOfWholes.remove(total);
+        long records = rows
+                - repeatedRecords
+                - recordsOfWholes.values().stream().mapToLong(Long::longValue).sum();
         String advice = "; fetch the rest, or give --allow-partial to load this part";
         long pagesHeld = Math.max(documents, pagesNamed.size());
         String link = next != null ? next : offset > 1 && limit > 0 ? "offset=" + offset : previous;
@@ -104,6 +140,7 @@ final class Paging {
     }
 
     private void noteTotal(long records, boolean sure) {
+        totalHere = sure ? records : totalHere;
         if (records > 0 && records >= total) {
             totalIsSure = sure || (totalIsSure && records == total);
             total = records;

@@ -132,6 +132,13 @@ public final class Times {
         return zoneColumns;
     }
 
+    /** Whether two texts are offsets, and differ. */
+    boolean contradict(String one, String other) {
+        return zones.parse(one) instanceof ZoneOffset first
+                && zones.parse(other) instanceof ZoneOffset second
+                && !first.equals(second);
+    }
+
     boolean isZone(String text) {
         return zones.parse(text) != null;
     }

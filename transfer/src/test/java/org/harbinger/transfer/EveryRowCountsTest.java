@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each row of a file is taken as it is meant, refused, or skipped by name. In the tables, ~ ends a line and ' is ". */
 class EveryRowCountsTest {
@@ -98,6 +99,13 @@ class EveryRowCountsTest {
         assertThat(load(file.substring(0, file.length() - 1) + "~").summary()).contains("1 updated");
     }
 
+    /** These bytes are also a whole file that lacks its last line break. */
+    @Test
+    @ExpectedToFail
+    void aNewSensorWhoseLastCellIsCutToAUsualOneIsRefused() throws IOException {
+        assertThat(load("id,lat,lon,capacity~a,1,2,8~b,1,3,3").refused()).isOne();
+    }
+
     @Test
     void theHeaderMayFollowManyComments() throws IOException {
         assertThat(load("# a site~".repeat(300) + "id,lat,lon~a,1,2").accepted())
@@ -115,6 +123,8 @@ class EveryRowCountsTest {
         {~'id':'a','lat':1,'lon':2,'sensors':[{'id':'x','lat':1,'lon':2}]}~{'sensors':[]} | series of records
         {'id':'z','sensors':[{'id':'x','lat':1,'lon':2}]}~{'id':'a','lat':1,'lon':2}      | series of records
         `# Page 1 of 3~id,lat,lon~a,1,2`                | 1 of 3 pages
+        {'total':2,'data':[{'id':'a','lat':1,'lon':2}]}~{'total':2,'data':[{'id':'a','lat':1,'lon':2}]} | 1 of 2 records
+        {'total':2,'data':[{'id':'a','lat':1,'lon':2}]}~{'total':1,'data':[{'id':'b','lat':1,'lon':2}]} | 1 of 2 records
         Showing 1 of 1,250~id,lat,lon~a,1,2             | 1 of 1250 records
         id,lat,lon~                                     | no rows
         id,lat,lon~#7,1,2                               | in quotes

@@ -127,6 +127,7 @@ class HistoryMeaningTest {
         id,time,value,zone~air,2026-07-01 08:00,7,3 | zone Europe/London | --ignore-column 'zone'
         id,time,value,zone~air,2026-07-01 08:00,7,Z | zone Europe/Paris  | --ignore-column 'zone'
         id,time,value,unit~river,T,341,cm~river,2026-07-01T09:00Z,34, | convert cm=0.01 | has no unit
+        id,time,value,tz,utc_offset~air,2026-07-01 08:00,7,UTC,-5 | zone UTC | disagree
         id,time,value,tz~air,2026-07-01 08:00,7,5.30 | zone UTC          | is unknown
         id,time,value                               | zone UTC           | no rows
         """)
