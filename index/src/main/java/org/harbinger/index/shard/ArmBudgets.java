@@ -140,6 +140,18 @@ public final class ArmBudgets {
         }
     }
 
+    /** Nothing tells a report that is not taken from a repeat of it, so the bucket counts as empty, however often it comes. */
+    static void reportedInVain(ShardState state, int slot, String gateway) {
+        SensorTable table = state.table;
+        if (state.owns(slot)
+                && isOverBudget(state, slot)
+                && table.gatewayId(slot).equals(gateway)) {
+            int budget = table.readsPerHour(slot);
+            long emptyMillis = Ledger.spentMillis(budget) - Ledger.afterContact(0, 0, budget);
+            table.setFullAtMillis(slot, Math.max(table.fullAtMillis(slot), state.time.getTickMs() + emptyMillis));
+        }
+    }
+
     /** Takes the leader's word on an arm. News that names no gateway says that nothing can have armed the sensor. */
     static void follow(ShardState state, ArmNews news) {
         int slot = state.table.slotOf(news.getId());

@@ -77,6 +77,7 @@ public final class Arming {
             return Fate.DEFERRED;
         }
         if (slot == SensorTable.NO_SLOT || table.cell(slot) != crossing.getCell()) {
+            ArmBudgets.reportedInVain(state, slot, crossing.getGateway());
             return Fate.ORPHANED;
         }
         if (table.has(slot, SensorTable.FROZEN | SensorTable.CHARGED)) {
@@ -90,6 +91,7 @@ public final class Arming {
                 || !table.has(slot, SensorTable.REPORTING)
                 || !table.gatewayId(slot).equals(crossing.getGateway())
                 || report.getSeq() > table.lastSeq(slot) + Terms.MOST_REPORTS) {
+            ArmBudgets.reportedInVain(state, slot, crossing.getGateway());
             return Fate.ORPHANED;
         }
         if (report.getSeq() <= table.seq(slot)) {
