@@ -9,4 +9,6 @@ undecided one lies between its decided parts and its decided whole.
 
 **Test.** `ArmedChancesTest`, `ArmedImpossibleRangeTest` and the nested ranges in `ArmedOddsTest` fail without the fix.
 
+**Checked.** An independent check asked about 3,000 nested ranges of armed docks. None was NaN. A few were out of order, and so are [plain forecasts from the cache](bug-cached-ranges-disagree.md); it did not show that the cache explains them all.
+
 **Cost.** Up to five more cached forecasts for an armed sensor, where the range is two-sided or undecided.

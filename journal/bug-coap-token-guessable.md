@@ -9,7 +9,8 @@ and the second the keyed token. A report under any unknown token is rejected, wh
 
 **Test.** Two cases of `ObserveTest`, which fail without the fix.
 
-**Checked.** No independent check has tried to break it.
+**Checked.** An independent check sent answers and notifications under the old hash, an empty token and a shortened one, under the right token from another port, and with a wrong message id. None was taken.
+A replaced key [no longer costs the budget](bug-gateway-endpoint-change.md).
 
-**Cost.** After a gateway's restart, arming a device again takes three reads. Replacing the gateway's key changes its tokens at the next restart. An arm under the former key then ends only by the rejection of its next
-report, which no budget holds if the sensor has had its whole budget back by then. CoAP is not encrypted, so whoever can read the radio still sees the token.
+**Cost.** After a gateway's restart, arming a device again takes three reads. Replacing the gateway's key changes its tokens at the next restart. An arm under the former key is then abandoned.
+ CoAP is not encrypted, so whoever can read the radio still sees the token.

@@ -9,4 +9,6 @@ ended, which failed `PlannerTest`; so once several have returned together, the r
 
 **Test.** `SilentRetryTest` fails without the fix.
 
+**Checked.** An independent check listed 45 gauges every minute for eight hours, and lost runs of packets. The oldest evidence was 844 s after two losses, 946 s after three, 1,117 s after four and 1,404 s after five, where the kind allows 900.
+
 **Cost.** Up to three more tries in each outage. Renewals rise by 7% for rivers, and under 1% for bays.

@@ -22,6 +22,8 @@ An arm is abandoned after three failed cancels, or once its gateway has been del
 **Test.** `GatewayChangeBudgetTest`, which fails without the fix, and `FormerGatewayTest` for a former gateway that is cut off, deleted or out of reach.
 
 **Checked.** An independent check moved, removed and switched a busy dock at random, amid restarts and cuts, for five hours on each of 16 seeds. No hour had over 30 contacts. `WanderingArmTest` keeps two of those seeds.
+Another ran 12 docks for five hours on each of 12 seeds, on a radio that lost up to half, and added restores and pauses. No hour was over. On real processes, a silent sensor that changed gateway
+again after an abandoned arm was presumed to hold one from its last gateway, and got three more cancels through that. This errs toward fewer contacts, and was left.
 
 **Cost.** One read for each armed sensor that changes gateway, and about nine minutes with no other read if the cancel needs all three tries. An abandoned arm takes 5 reads an hour for good. An arm that was
 already astray before the upgrade is not known, and ends at its gateway within its life.

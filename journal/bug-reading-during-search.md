@@ -10,5 +10,6 @@ publishes a reading's time after dropping the cached forecast, and `ArmedOdds` i
 **Test.** `ReadingDuringSearchTest` fails without the fix.
 
 **Attack.** An independent check applied readings between the two steps of a `top`. Each row was right, but [the answer came back short](bug-top-comes-back-short.md), which is fixed.
+Another had one thread apply 384,000 readings and reports, each against the last, while a second made 150,000 searches. No sure label was on the wrong side, or without a probability.
 
 **Cost.** Eight bytes and two reads for each sensor in a scope.

@@ -13,6 +13,6 @@ We read RFC 7252, 4.1 to 4.5, in its own text. Of RFC 7641 we could get only 4.1
 
 **Test.** Two cases of `ObserveTest`, one against libcoap. Both fail without the fix.
 
-**Checked.** The script that showed it passes on real processes. No independent check has tried to break it.
+**Checked.** The script that showed it passes on real processes, also when an independent check ran it again. That check could not get the whole of RFC 7641 either, and tried no other firmware.
 
 **Cost.** Each change of terms leaves the device unarmed until its next read ([figures](bug-stock-gap-too-short.md)).

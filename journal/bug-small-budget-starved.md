@@ -8,4 +8,6 @@
 
 **Test.** `SmallBudgetRenewalTest` fails without the fix.
 
+**Checked.** An independent check listed 45 gauges every minute for eight hours, with each budget from 1 to 30. From 5 up no evidence was older than 830 s. Below that it was as old as the ledger requires.
+
 **Cost.** None.

@@ -9,5 +9,6 @@
 **Test.** `VerifiedTakenAtTest`, which fails without the fix.
 
 **Checked.** An independent check made 20,000 searches of 20 docks on three simulated servers, amid pauses, restarts and clocks that were wrong at the start, and held each row to the contacts. None of about 6,000 verified rows was over 5 s old, by its contact or by its own dates.
+With suspends of a second too, servers' clocks came to differ, and a few rows were dated up to 7 s back. By their contacts they were fresh.
 
 **Cost.** None.
