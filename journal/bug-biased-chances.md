@@ -17,8 +17,15 @@ The first three had a slower rate of learning. The last two were run only once, 
 
 **Still open.** The network still learns from early readings as if values jumped, so on a noiseless ramp that is read every minute or two it states 0.55 where 0.70
 is seen (0.29 and 0.58 before). Mending that changes what replicas learn, and kinds' trained models. In small river storms, which pass the gate, forecasts on readings
-of 20 to 120 s lag a fall by 0.09 to 0.16, and older ones by under 0.08. Looking 8 s ahead, and correcting young forecasts in full, did not help. `harbinger quality` is unchanged.
+of 20 to 120 s lag a fall by 0.09 to 0.16, and older ones by under 0.08. Looking 8 s ahead, and correcting young forecasts in full, did not help.
 
-**Test.** `OnsetTest`: one case, whose ratio was 0.51 without the fix, passes, and the other is expected to fail. No test shows the rivers' lag.
+A second attempt had the network learn from an early reading under an even mixture of the three ways. On five new seeds of `OnsetTest` the mean gap fell from 0.13 to 0.07, and on its own seed to 0.08, where 0.06 is asked.
+Learning nothing from early readings overstated by 0.11. Neither passes the test, and both change what replicas learn, so neither was kept.
+
+**`harbinger quality`** is unchanged, since its thresholds are not the cause. In a river hour that missed 60% of a few matches, its estimate of them was below 0, as far as we can tell because no reading met the change.
+Over five runs none of 528 hourly estimates reached 0.9 of its allowance, so leaving out the term for luck would not have warned. In a half-armed day it estimated 0.58% of rivers' matches missed, and 1.09% were.
+It also has no line for the least-asked places.
+
+**Test.** `OnsetTest`: one case, whose ratio was 0.51 without the fix, passes, and the other is expected to fail. No test shows the rivers' lag, or a warning that is missed.
 
 **Cost.** An unsure continuous forecast is made up to eight times in its first two minutes, with three curves each time.

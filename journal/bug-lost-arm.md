@@ -16,4 +16,5 @@
 | Before | 0.49 | 1.51 | 1.39 | 1.20 | 0.76 |
 | After | 0.64 | 2.10 | 2.78 | 4.62 | 1.29 |
 
-That misses the armed day's target of 1.0.
+At full size two new seeds made 1.27 and 1.28, where the release had 0.69 to 0.75 on five others, and rivers went from 1.23 to 4.63. Both pass every gate, and miss the armed day's target of 1.0.
+In both, the longest that a jump was claimed wrongly was within its kind's `max_age_s`.

@@ -1,19 +1,21 @@
 package org.harbinger.core.forecast;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erratic docks with no history, whose readings keep changing the shard's model, while apps ask about several edges. */
 class CachedRangesTest {
     private final Town town = new Town(Kind.BIKE_DOCK, 20);
 
     @Test
-    @ExpectedToFail(value = "each edge's forecast is cached for up to four minutes, from its own moment", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "each edge's forecast is cached for up to four minutes, from its own moment",
+            withExceptions = AssertionError.class)
     void aRangeIsNoLessLikelyThanAPartOfItThoughTheyWereCachedAtDifferentTimes() {
         assertThat(worstReversal()).isLessThan(0.01f);
     }
