@@ -9,6 +9,6 @@
 **Tests.** `SurveysTest` counts the bytes when all of 34 servers ask: 1.58 MB without the pooling, against a limit of 0.5 MB. `BalancerTest` counts what a quiet round on 900 servers allocates: without the fix, nearly ten times as much with one or two zones as with three.
 The pacing has no test of its own.
 
-**Checked.** An independent check read the fix and found no hole. It aimed no test at it.
+**Checked.** An independent check read the fix and found no hole. It aimed no test at it. [600 simulated servers](thousand-machines.md) ran with it, but computing takes no time there, and they had no zones.
 
 **Cost.** When a thousand servers ask at once, the last waits about 4 s.

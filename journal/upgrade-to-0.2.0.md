@@ -24,10 +24,11 @@ Three real servers held 5,000 sensors with every field, keys, kinds, fitted mode
 | aa481e6 | 97 arms; killed | Whole |
 | aa481e6 | A forced recovery; replicas at different snapshots; upgraded one at a time; SIGTERM | Whole. The release refused the upgraded folder, and left it sound. |
 | 47b4fe5 | A forced recovery; replicas at different snapshots; killed | Whole, but 57 sensors that had just moved lost their readings, which no longer follow a move |
+| Each, again after the last fixes | Replicas at different snapshots; killed | The same |
 | aa481e6, with one dock | Snapshots [spoilt by a NaN](bug-first-answer-out-of-service.md) | Healed |
 
 Whole means healthy within 20 s, with the splits finished, the same kinds, keys and settings, every sensor's fields and versions, and no lower `seq`. Every folder then had cluster id 1.
-Replayed from the folders to a common entry, all replicas were equal, but for eight models and one shard's shared weights from 47b4fe5.
+Replayed from the folders to a common entry, all replicas were equal, but for up to eight models and some shared weights from 47b4fe5.
 
 The releases' Java clients, in each of their formats, their gateways' protocol and their commands kept working, but for `backup`, and 47b4fe5's `export`, which are [refused](bug-older-command-backup.md).
 Their backups restored whole. The `restore` of aa481e6 left the gateways paused without saying so, and the older commands' `restore` has been refused since.
