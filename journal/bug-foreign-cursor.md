@@ -9,6 +9,6 @@ kind was deleted and put again, and in the listing of the registry. There the cu
 
 **Test.** `ForeignCursorTest`; all four cases fail without the fix.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check gave one real cluster the cursors of another with the same sensors, from two searches and from the registry. Each got 410, and 200 at home.
 
 **Cost.** About 15 more characters in a cursor. Those of earlier releases lack the fields, and are taken as before.

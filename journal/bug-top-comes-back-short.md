@@ -15,6 +15,6 @@ A split cannot do it: the parent drops its half before the map says so, and name
 
 **Tests.** `WritesDuringTopTest` and `TopDuringMovesTest`. All seven cases fail without their fix.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check split a kind on one real server, and moved a sensor 357 times among three corners of it, with new attributes each time. All 5,845 answers of `top` meanwhile were complete and had it once. No readings arrived, so the first cause was not tried.
 
 **Cost.** A `top` whose look overlaps a move into its circle takes another look.
