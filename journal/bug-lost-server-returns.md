@@ -19,7 +19,7 @@ old copy, and having dropped the survivor they passed the restart gate without i
 | They did not wait for a server that was written off, though its folder can be the survivor of a second recovery. | They wait for it too. |
 
 **Test.** `ReturningLostServerTest` has the first three reproductions as they were written, and one case for each of the above, which fails with only its fix taken out. With only the writing off
-taken out, the case that looks for the old files fails; the first three then still pass, by the other parts. On real servers, the script that first showed it ends with 220 of 220 sensors on each.
+taken out, the case that looks for the old files fails; the first three then still pass, by the other parts. On real servers, the script that first showed it ends with 220 of 220 sensors on each, also with the wait.
 
 **Checked.** `RandomDisastersTest` boots lost servers during a recovery, after it, and while every survivor is away, and disturbs any server meanwhile: [the counts](recovery-as-a-state.md#seeds).
 A simulated folder made of the files that were set aside opened, and after a recovery of its own had the write that the cluster had lost.

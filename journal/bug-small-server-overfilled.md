@@ -12,6 +12,6 @@ still fill a server, but by one replica at most.
 
 **Left.** Replicas are still evened out by sensors and not by heap, and none is moved off a server for being full. So new sensors fill the smallest heap first.
 
-**Attempts to break it.** None yet by an independent check.
+**Attempts to break it.** An independent check added one to three small servers of random sizes at once, and restarted or paused servers during the moves, on 12 seeds. None ended full.
 
 **Cost.** A few bytes for each replica in a heartbeat.
