@@ -58,3 +58,11 @@ named missing sensors, 50 a lost partition, 73 a lost shard, 4 a survivor that w
 | `RandomDisastersTest`, without drains or damage | 30 | e77f0185 | [One](bug-lost-server-returns.md), and six by a mistake in the test's own bookkeeping |
 | The same | 725 | With that fixed | None |
 | `RandomDisastersTest` | 676 | a55d57fb, before its rebase | Two for [a draining survivor](bug-draining-survivor.md), two for [one that was not found](bug-survivor-not-found.md) |
+| The same, on new seeds from 40000, 50000 and 60000 | 643 | 4acad6b5, before its rebase | None |
+| From 70000, 80000 and 90000 | 1,400 | 4acad6b5 | 90373, by the test's own mistake |
+| From 110000 | 243 | 636254f8 | None |
+| `RandomRecoveriesTest`, `RandomRestoresTest`, from 200000 | 60 and 150 | 4acad6b5, before its rebase | None |
+
+In seed 90373 the map had just moved off a drained server, whose cached map still named it. The test took that for a copy, and lost all three true ones. The recovery then said
+that no replica of the map was left, as the manual has it. The test now asks the replicas themselves before it loses a third server; its checks are unchanged, and that seed passes.
+An earlier start of the 676 was given up after some 60 seeds, since the test compared while its own writes were still under way.

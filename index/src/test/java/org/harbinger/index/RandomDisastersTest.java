@@ -101,11 +101,15 @@ class RandomDisastersTest {
         if (!cutOff && !map.membersOf(Topology.MAP_GROUP).contains(behind) && random.nextInt(3) == 0) {
             spoil(behind);
         }
+        List<String> keepingMap = cluster.running().stream()
+                .filter(this::votesInEveryCopyOfTheMap)
+                .toList();
         holders.subList(1, holders.size()).forEach(this::lose);
         cluster.sim.network().heal();
         // Without any copy of the map, only a new cluster helps.
         boolean mapIsElsewhere = cluster.running().stream()
                 .anyMatch(server -> !server.equals(behind)
+                        && keepingMap.contains(server)
                         && cluster.node(server)
                                 .topology()
                                 .membersOf(Topology.MAP_GROUP)
@@ -123,6 +127,14 @@ class RandomDisastersTest {
         }
         traffic.run(random.nextInt(any(List.of(3_000, 40_000))));
         traffic.atRisk = false;
+    }
+
+    /** A server's cached map can still name it when the map has just moved on, and its replica is about to be deleted. */
+    private boolean votesInEveryCopyOfTheMap(String server) {
+        return cluster.running().stream()
+                .flatMap(holder -> ShardReplicas.groups(cluster, holder).stream())
+                .filter(group -> group.id() == Topology.MAP_GROUP && group.isSound())
+                .allMatch(group -> group.status().voters().contains(server));
     }
 
     /** Starts a server on a damaged or empty disk, and gives it too little time to catch up. */
