@@ -11,4 +11,6 @@ recovery [began to wait 650 s](bug-forgotten-arm.md).
 
 **Test.** `IdleShardTimeTest` fails without the fix. Seed 6000049 then has 16.0 contacts, and passes its old limit of 12.2. In those 60 seeds the longest wait fell from 1,462 s of health to 626 s.
 
+**Checked.** An independent check ran 160 burn seeds, 120 of them with the wider faults, with the budgets of twelve sensors changing. No contact came too soon, and no sensor waited too long.
+
 **Cost.** An entry of a few bytes every 10 s, in a shard that has lately read a sensor and is idle. A scan of its ledgers each second, once they owe nothing.

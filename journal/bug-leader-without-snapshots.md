@@ -11,4 +11,6 @@ then had two copies for the 11 minutes until its disk was replaced, although a t
 
 **Test.** `StoppedDiskTest.aLeaderThatCannotWriteTheSnapshotForANewcomerHandsOver` fails without the fix. The seed no longer shows it.
 
+**Checked.** An independent check read the fix, and ran 120 burn seeds with the wider faults, none of which stayed short of copies. It aimed no test at the fix.
+
 **Cost.** Where every voter's disk refuses snapshots, the lead moves every 5 s while a newcomer waits.

@@ -9,6 +9,6 @@ disagree. A fresh reading made the forecast trusted, and the limit did not apply
 
 **Test.** `ServiceOddsTest.aWrongWallClockMakesNoForecastSureAgainstAReading`: all three cases were `predicted-match` before the fix.
 
-**Checked.** Nobody else has tried to break it yet.
+**Checked.** An independent check ran 40 burn seeds dense in suspends and wrong clocks. None showed this again.
 
 **Cost.** One comparison a row, not measured.

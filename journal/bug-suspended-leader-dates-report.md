@@ -11,6 +11,7 @@ leader's time was in doubt were dropped, which hid most cases, but not one that 
 
 **Test.** `GatewayFaultsTest.shouldNotDateAReportByWhenASuspendedServerReadIt`, which gave 12 s for 33 before the fix. `RelayArmsTest` for the twin, which failed before its fix.
 
-**Checked.** Nobody else has tried to break it yet.
+**Checked.** An independent check made 10,000 searches of 20 docks, half of them armed, on three servers and four seeds, through about 160 suspends of 1 s to 4,000 s with a report in each, and restarts with wrong clocks.
+No sure label was past `max_age_s`. Some ages were about 2.5 s too young, which was not traced.
 
 **Cost.** For 12 s after a gateway's stall, new reports count as older by its length. If civil time steps ahead to agree with the other servers', reports count as older until the gateway next answers a request, about 2 s later.

@@ -34,6 +34,7 @@ It broke the monotonic check on 2e00d0d, and does so again on that commit. An ar
 sent report #129 to the old gateway. No answer showed that report, and no client saw a number fall. The check was wrong: it took any probe that a sensor heard for the end of its arm.
 
 It now orders a report to a former gateway against that gateway's own last contact. A report that outlives a probe through its own gateway still fails, and so does an answer that shows the old report after the newer reading.
+An independent check read the change, and found it as strict on what clients see.
 
 ## What they found
 

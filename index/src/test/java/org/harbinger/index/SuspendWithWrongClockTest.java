@@ -27,6 +27,18 @@ class SuspendWithWrongClockTest {
                 .isBetween(-2_000L, 2_000L);
     }
 
+    @Test
+    void shouldTakeNoEvidenceForRecentWhileAStepBackMayHideASuspend() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        cluster.machine("s1").suspend();
+        cluster.machine("s1").clock().jump(Duration.ofDays(-1));
+        cluster.runSeconds(120);
+        cluster.machine("s1").resume();
+
+        assertThat(cluster.node("s1").clock().wallMillis()).isGreaterThanOrEqualTo(cluster.sim.nowMillis());
+    }
+
     @ParameterizedTest
     @CsvSource({"300, false", "86400, false", "-86400, false", "86400, true", "-86400, true", "-60, true"})
     void shouldNeverBeSureOfATimeThatLacksTheSuspend(long jumpSeconds, boolean whileSuspended) {

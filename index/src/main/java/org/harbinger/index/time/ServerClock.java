@@ -25,6 +25,9 @@ public final class ServerClock implements Clock {
     private static final long LOOK_PERIOD_NANOS = 200_000_000;
     private static final long LEAST_LEAP_MILLIS = Agreement.APART_MILLIS;
 
+    /** A step back can hide a suspend of any length. Until others have answered, it is taken to have been this long. */
+    private static final long LONGEST_HIDDEN_MILLIS = 30 * 86_400_000L;
+
     private final Clock system;
     private final Loop loop;
     private final Agreement agreement;
@@ -60,6 +63,11 @@ public final class ServerClock implements Clock {
 
     @Override
     public long wallMillis() {
+        boolean mayHideASuspend = isInDoubt() && system.wallMillis() - steady.wallMillis() <= -LEAST_LEAP_MILLIS;
+        return likeliestMillis() + (mayHideASuspend ? LONGEST_HIDDEN_MILLIS : 0);
+    }
+
+    private long likeliestMillis() {
         Long leadMillis = agreement.leadMillis();
         if (leadMillis == null) {
             return ownMillis();

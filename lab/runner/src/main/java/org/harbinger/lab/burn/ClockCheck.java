@@ -12,7 +12,8 @@ import org.harbinger.lab.replay.SimServer;
 
 /**
  * Tells the checker when servers keep a wrong time that they may have no way to detect, and so misjudge ages. That takes a
- * server which started with a wrong wall clock, or a wrong one among fewer than three. In a calm, three must put it right.
+ * server which started with a wrong wall clock, or a wrong one among fewer than three. In a calm, three must put it right
+ * unless half of them were misled.
  */
 final class ClockCheck {
     static final Duration PERIOD = Duration.ofMillis(50);
@@ -41,7 +42,7 @@ final class ClockCheck {
                 .filter(server -> server.life() != null && !server.machine().isPaused())
                 .toList();
         boolean few = running.size() < ENOUGH_TO_TELL;
-        boolean misled = false;
+        int misled = 0;
         long worstMillis = 0;
         for (SimServer server : running) {
             SimServer.Life life = Objects.requireNonNull(server.life());
@@ -50,14 +51,14 @@ final class ClockCheck {
             boolean wallIsWrong = Math.abs(life.host().clock().wallMillis() - nowMillis) >= APART_MILLIS;
             Seen now = new Seen(life, (before != null && !isNew && before.misled()) || (wallIsWrong && (isNew || few)));
             seen.put(server.name(), now);
-            misled |= now.misled();
+            misled += now.misled() ? 1 : 0;
             ServerClock clock = life.node().clock();
             worstMillis = Math.max(worstMillis, clock.isInDoubt() ? 0 : Math.abs(clock.wallMillis() - nowMillis));
         }
-        if (misled && worstMillis >= APART_MILLIS) {
+        if (misled > 0 && worstMillis >= APART_MILLIS) {
             replay.judge().clocksWrong(nowMillis - PERIOD.toMillis(), nowMillis + PERIOD.toMillis());
         }
-        if (calm && !few && worstMillis > MOST_ERROR_MILLIS && errors.isEmpty()) {
+        if (calm && !few && 2 * misled < running.size() && worstMillis > MOST_ERROR_MILLIS && errors.isEmpty()) {
             errors.add("clocks: at " + nowMillis + ", in a calm, a server's time is " + worstMillis + " ms off");
         }
     }
