@@ -7,24 +7,37 @@ record all that they send and get back while servers are killed, paused, cut off
 
 ## The runs
 
-Every run is here. Each had six cores of a 32-core machine, which did other work at a load average of up to 135. "Idle" is the mean share of those six.
+Every run is here. Each had six cores of a 32-core machine, which did other work at a load average of up to 161. "Idle" is the mean share of those six.
 The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,restore,mix:290`.
 
 | Run | Commit | Seed | Servers | Plan | Minutes | Idle | Faults | Writes | Contacts | Broken |
 |--:|---|--:|--:|---|--:|--:|--:|--:|--:|---|
 | 0 | aa481e6 | 2701 | 5 | Default | 41 | 30 to 50% | | | | 21 promises, below |
 | 1 | e77f0185 | 6101 | 5 | Default | 30 | 35% | 340 | 33,272 | 44,210 | P27 (1), P54 (1). P36 (872) before its check was replaced. |
+| 2 | e77f0185 | 6102 | 3 | `calm:1700,each,calm:1700` | 66 | **5%** | 24 | 54,822 | 144,697 | P29 (4), P36 (4; 4,360 before), P52 (2,123) |
 | 3 | 402abf57 | 6103 | 5 | `recovery,shard-loss,recovery,mix:60,restore,recovery,shard-loss,recovery,mix:60` | 12 | 40% | 53 | 12,939 | 9,306 | None |
+| 4 | 11c2773e | 6104 | 3 | `mix:330,leases:60,recovery,mix:120,restore,mix:200` | 17 | 43% | 272 | 21,894 | 21,712 | P28 (35), P29 (4) |
+| 5 | 4acad6b5 | 6105 | 5 | `each,mix:240,recovery,shard-loss,mix:200,restore,mix:60` | 24 | 30% | 212 | 26,325 | 43,920 | P29 (1), P54 (1), P77 (4). P22 (4) before its check was mended. |
+
+**Since run 0, no run has lost an acknowledged write or broken one of the five promises.**
+
+Run 2 is the first to test the hourly budget (P3). It had 13,274 cases: 801 sensors reached exactly 30 contacts in an hour, and none 31.
+It shared its cores with other work, so its time bounds say little.
+
+`lease-place-check.py`, a separate script that looks for a read under a lease that overlooks a reading, ran for 60 s on 4acad6b5: in 382,966 looks and 809 readings, no number went back.
 
 Run 0 is of the release. Its record is lost, so only its verdict is known, and it was not traced again. It broke P2 (128), P4 (403), P9 (9), P10 (2), P11 (45),
 P13 (23), P15 (37), P17 (4), P20 (1,962), P24 (1), P27 (3), P40 (2), P43 (154), P44 (7), P46 (292), P52 (21), P54 (1), P61 (1), P63 (24), P64 (1) and P69 (2).
-P17 was new: `top` was short of rows in a complete answer.
+P17 was new: `top` was [short of rows](bug-top-comes-back-short.md) in a complete answer.
 
 | Run | Not exercised, besides P31, P41, P49, P65 to P68 and P72 |
 |--:|---|
 | 0 | P3 |
 | 1 | P3, P52 |
+| 2 | P38, P53, P59, P61 to P64, P78 |
 | 3 | P3, P26, P34, P38, P52 to P54, P57 to P60, P78 |
+| 4 | P3, P26, P34, P38, P52 to P54, P58 to P60, P62, P78 |
+| 5 | P3 |
 
 P52 has cases only if a cluster is not yet healthy 10 s after all its servers listen again.
 
@@ -32,10 +45,32 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 
 | Run | Promise | Seen | Traced to |
 |--:|---|---|---|
-| 1 | P54 | A server was killed 2 s after another's death. Seven groups had no leader until the first returned. | The known issue: see [the restart gate](restart-gate.md). |
-| 1 | P27 | A search with `wait_ms=1000` on a server that was cut off took 11.4 s. Many others there ended 8.4 s past their wait. | **A bug.** The relay and each look at the shards had a time limit of their own, and those added up. |
-| 1 | P28 | 28 of 39,353 pages outside faults got a 503, which is within the check's 0.1%. | **A bug.** A cursor from a recovered cluster had a higher epoch than the new cluster that was restored from it. Every server took itself to be lagging, for good. It should get a 410. |
-| 1 | P36 | 872 reads went through a gateway that the sensor had left. | A deliberate change: a former gateway cancels its arm, and a cancel is a read. The check was replaced, as below. |
+| 1, 5 | P54 | A server was killed within seconds of another's death. Some groups had no leader until the first returned. | The known issue: see [the restart gate](restart-gate.md). |
+| 1 | P27 | A search with `wait_ms=1000` on a server that was cut off took 11.4 s. Many others there ended 8.4 s past their wait. | **[A bug](bug-search-waits-at-each-look.md), fixed before run 5.** The relay and each look at the shards had a time limit of their own, and those added up. |
+| 1, 4 | P28 | Outside faults, 28 of 39,353 pages got a 503, which is within the check's 0.1%; then 35 of 16,224, which is not. | **[A bug](bug-foreign-cursor.md), fixed before run 6.** A cursor from a recovered cluster had a higher epoch than the new cluster that was restored from it. Every server took itself to be lagging, for good. It should get a 410. |
+| 1, 2 | P36 | 872 and 4,356 reads went through a gateway that the sensor had left. | A deliberate change: a former gateway cancels its arm, and a cancel is a read. The check was replaced, as below. |
+| 2 | P36 | One dead sensor was read four times through former gateways at which it never had `reports`. | **Open, and deliberate.** After an arm is abandoned, the present gateway is presumed to hold one. So a silent sensor that moves again pays [more cancels](bug-old-gateway-arm-budget.md). No budget was broken. The check still counts it. |
+| 2, 4, 5 | P29 | Nine pages of 20,961 were incomplete, 5 to 6.7 s after a cut or a kill. Each run's fell within 0.3 s. | **Open, not traced.** In runs 2 and 5 that was the moment at which groups dropped the silent server; in run 5 two replicas had also just moved, and the cores were 39% idle. In runs 2 and 4 they were under 7% idle. A simulation of 25,200 searches across such a drop did not repeat it. |
+| 2 | P28, P26 | One page of 343,684 was incomplete, which is within the 0.1%. | Not traced. The cores were 9% idle. |
+| 2 | P52 | After the last kill of all, answers were incomplete for 79 s. | Most likely a lack of CPU: no core was idle, and the servers needed 22 to 26 s only to listen. No other run broke it. |
+| 5 | P77 | Four sensors were read again after 4.9 s. | Most likely a lack of CPU, just after the start, with the cores 0 to 16% idle. All four first reads left one gateway in the same millisecond, and a reading's age counts from before its probe was sent. |
+| 5 | P22 | Four restored readings were not found in the contact log. | A fault of the check: they were there, as repeats of lost reports. |
+
+## What earlier checks saw once
+
+These are the worst figures of runs 1 to 5.
+
+| Seen on aa481e6, on starved cores | Now | Verdict |
+|---|---|---|
+| Requests with no reply in 39 s | None of 212,326; the slowest took 17 s | Not repeated. Searches had the bug under P27 above. |
+| Writes refused after over 2 s, while groups wait | None of 1,739; the slowest took 0.7 s | Not repeated |
+| The Java client past its 5 s | None of 126,489 by over the check's slack of 1 s; the most was 0.5 s | Not repeated |
+| A SIGTERM of 14.8 s | None of 30 over 8 s; the slowest took 6.4 s | Not repeated |
+| Healing of 15 to 146 s after a kill of all | From the restart, answers were whole after 7 to 22 s and the cluster healthy after 9 to 29 s; once 79 and 85 s, with no core idle | It follows the CPU, as far as these runs show. None had idle cores while five servers started. |
+| Incomplete pages with no fault | One, besides the cursors' 503s | Not traced |
+| Incomplete pages with up to 10% of packets lost | None of 2,599 | Not repeated |
+| A rejection at exactly `reject_below` | None in 23.9 million rows | Not repeated, and not traced |
+| 18 s of incomplete answers after a pause, at 20,000 queries a second | Once each of three lone pauses of 11 s had ended, no first page was incomplete | Says nothing of that load: these runs ask for about 90 pages a second. |
 
 ## Changes to the driver
 
@@ -44,6 +79,7 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | A restore into a new cluster has `--old-cluster-stopped`. | Without it the gateways stay paused. |
 | After a recovery that names missing sensors, the operator runs `restore --abandon`. So too after a restore that added all it had, and names sensors newer than its backup. | Answers now stay incomplete until then. P61, P62 and P64 still judge what is gone. |
 | P36 lets a read go through a former gateway, if the sensor had `reports` there or its ledger may have been lost. Two new checks hold that to three reads, none of which is ever shown. | The list's "reads go through the registered gateway" cannot hold together with P3: only the old gateway can end its arm. Paused and removed sensors still may not be read. |
+| P22 dates a repeated report from its first try also when a restore has numbered it anew. | It already did so elsewhere. The value and the window are as before. |
 | The planted lie for P19 avoids searches with `reject_below=0`. | On run 1 it picked a fresh miss, which such a search rightly calls a predicted match. So it changed nothing, and went unnoticed. |
 
 The new P36 took three tries, each judged on run 1's record: the first forgot cancels within 5 s of the move, and the second those after a restore.
@@ -51,14 +87,14 @@ On that record the checker caught 123 of 125 planted lies, those for the new che
 
 ## Promises that the check never exercises
 
-Each test named here was read, not only found by name.
+Each test method named here was read. Of a class named alone, one case was.
 
 | Promise | Covered by | Not covered by these |
 |---|---|---|
 | P31, estimates and honest chances | `RegistryTest.shouldEstimateASensorAsASearchDoesAndSayWhenItIsInDoubt`, `LearningTest.anEstimatesIntervalHoldsTheValueAsOftenAsItSays`, `EstimateTest.theEstimateIsWithinAFifthOfTheScore`, `QualityTest.forecastsThatTurnWrongAreNoticedWithinTenMinutesAndReadsCorrectTheEstimate` | That `estimate` contacts nobody: no test was found that asserts it. |
 | P41, rations | `RationingTest.aGreedyAppCostsItsRationAndAnotherKeepsAnswersAsGoodAsAPollers`, `AllowanceTest` | Real processes |
 | P49, import | `SensorImportTest`: `damageAfterManyBatchesChangesNothing`, `aRerunKeepsALoweredBudgetAndAPause`, `aRerunFinishesAnInterruptedImport` | They use a stand-in for the registry, so not a rerun's effect on real ledgers and models. |
-| P65, upgrades | `ReleasedDataTest` and `ReleasedClusterTest`, on folders of both releases | Old gateways and apps; one server at a time |
+| P65, upgrades | `ReleasedDataTest` and `ReleasedClusterTest`, on folders of both releases | Old gateways and apps, and one server at a time: see [the upgrade's check](upgrade-to-0.2.0.md) |
 | P66, clocks | `SuspendTest`: `aSuspendOfEveryServerVoidsFreshnessAndMovesCivilTime`, `suspectedSuspendsRefillNoLedger` | Real clocks |
 | P67, full disks and heaps | `StorageTest.fullDisksRefuseWritesAndLoseNothing`, `HeapGuardTest`, `OutageTest`: `shouldAskForSpaceAndNotForRecoveryWhenDisksAreFull`, `shouldWarnAndThenRefuseSensorsBeforeTheHeapRunsOut` | A real full disk |
 | P68, overload | `FairQueueTest.aFloodKeepsTheLoopBusyAndItsWaitsShortAndCostsAnotherAppNothing`, `HttpFrontTest.servesTheOperatorAndHealthChecksWhileEveryQueryLoopIsStuck` | A whole server under a real flood, which `lab/overload` measures |
