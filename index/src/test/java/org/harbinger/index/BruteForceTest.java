@@ -10,19 +10,23 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
+import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.protocol.Radio;
@@ -35,8 +39,9 @@ class BruteForceTest {
     private static final int SENSORS = 240;
     private static final int QUERIES = 150;
 
-    /** {@code trusted} is whether its forecast may be gone by. */
-    private record Known(Sensor sensor, float probability, boolean fresh, boolean verified, boolean trusted) {}
+    /** {@code trusted} is whether its forecast may be gone by, and {@code spent} whether a budget forbids a read. */
+    private record Known(
+            Sensor sensor, float probability, boolean fresh, boolean verified, boolean trusted, boolean spent) {}
 
     /** For {@code top}, only the sensors that it lists, and in order. */
     private record Expected(List<String> ids, List<Label> labels) {}
@@ -49,6 +54,15 @@ class BruteForceTest {
 
     @Property(seed = "27", tries = 4, shrinking = ShrinkingMode.OFF)
     void topCountsAndListingsAgreeWithAPlainScan(@ForAll long seed) {
+        judgeAll(seed, this::query);
+    }
+
+    @Property(seed = "28", tries = 4, shrinking = ShrinkingMode.OFF)
+    void soDoThoseThatWaitForVerifiedMatchesOrTakeOnlyTheNewestReadings(@ForAll long seed) {
+        judgeAll(seed, () -> readFor(strictQuery()));
+    }
+
+    private void judgeAll(long seed, Supplier<Query> queries) {
         cluster = new TestCluster(seed, 3);
         random = new Random(seed);
         sensors = IntStream.range(0, SENSORS).mapToObj(this::sensor).toList();
@@ -59,7 +73,7 @@ class BruteForceTest {
             cluster.reply = Radio.Reply.fresh(random.nextInt(12));
             cluster.demand(sensors.get(random.nextInt(SENSORS)));
             cluster.sim.runFor(Duration.ofMillis(random.nextInt(2_000)));
-            judged += judge(query()) ? 1 : 0;
+            judged += judge(queries.get()) ? 1 : 0;
         }
         assertThat(judged).isGreaterThan(QUERIES / 2);
     }
@@ -67,7 +81,16 @@ class BruteForceTest {
     /** Some share a place, and some are paused, and so never read. */
     private Sensor sensor(int n) {
         Sensor placed = TestCluster.sensor("d" + n, n % 10 == 0 ? new Random(0) : random);
-        return new Sensor(placed.id(), KIND, placed.gateway(), placed.lat(), placed.lon(), "", 0, 30, n % 7 == 0)
+        return new Sensor(
+                        placed.id(),
+                        KIND,
+                        placed.gateway(),
+                        placed.lat(),
+                        placed.lon(),
+                        n % 2 == 0 ? "" : "Dock " + n,
+                        0,
+                        30,
+                        n % 7 == 0)
                 .withAttributes(Map.of("third", "" + n % 3, "eleventh", "" + n % 11));
     }
 
@@ -86,11 +109,58 @@ class BruteForceTest {
         double confidence = oneOf(0.9, 1.0, 0.01 + random.nextDouble(0.99));
         return Query.of(KIND, area, range, oneOf(Mode.TOP, Mode.TOP, Mode.RELIABLE, Mode.COUNT))
                 .withThresholds(confidence, oneOf(0.0, confidence, random.nextDouble(confidence)))
-                // With a wait, a query for verified matches goes by what it could read, which a scan cannot know.
+                // Those for verified matches that wait are drawn by strictQuery.
                 .withWaitMillis(confidence == 1 ? 0 : oneOf(0, 0, random.nextInt(4_001)))
                 .withLimit(oneOf(1 + random.nextInt(12), 1 + random.nextInt(100), 10_000))
                 .withMaxAgeSeconds(random.nextBoolean() ? null : 5 + random.nextInt(300))
                 .withWhere(oneOf(Map.of(), Map.of(), Map.of("third", "1"), Map.of("third", "2", "eleventh", "4")));
+    }
+
+    private Query strictQuery() {
+        Query query = query().withProjection(new Projection(random.nextInt(1 << Field.values().length), true));
+        if (random.nextBoolean()) {
+            query = query.withMaxAgeSeconds(1 + random.nextInt(4));
+        }
+        return random.nextBoolean()
+                ? query.withThresholds(1, query.rejectBelow()).withWaitMillis(1 + random.nextInt(4_000))
+                : query;
+    }
+
+    /**
+     * A scan cannot know what a query will read. So the query is asked once for its reads, and that answer is held to
+     * what the gateways sent. Sensors rest after a read, which lets a scan judge its next answer.
+     */
+    private Query readFor(Query query) {
+        Answer answer = cluster.search("s" + random.nextInt(3), query);
+        assertThat(answer.complete()).as("%s", query).isTrue();
+        assertRowsAreTrue(query, answer.rows());
+        return query;
+    }
+
+    private void assertRowsAreTrue(Query query, Rows rows) {
+        long lifeNanos = Math.min(5, Objects.requireNonNullElse(query.maxAgeSeconds(), 5)) * 1_000_000_000L;
+        for (int row = 0; row < rows.size(); row++) {
+            Sensor sensor = sensors.get(Integer.parseInt(rows.id(row).substring(1)));
+            String what = sensor.id() + " in " + query;
+            assertThat(isInScope(query, sensor)).as(what).isTrue();
+            if (rows.label(row) == Label.REJECTED) {
+                continue;
+            }
+            assertThat(List.of(rows.lat(row), rows.lon(row))).as(what).containsExactly(sensor.lat(), sensor.lon());
+            if (query.projection().has(Field.NAME)) {
+                assertThat(rows.name(row)).as(what).isEqualTo(sensor.name());
+            }
+            if (query.projection().has(Field.ATTRIBUTES)) {
+                assertThat(rows.attributes(row)).as(what).isEqualTo(sensor.attributes());
+            }
+            if (rows.label(row) == Label.VERIFIED_MATCH) {
+                long seq = rows.seq(row);
+                assertThat(query.range().contains(rows.value(row))).as(what).isTrue();
+                assertThat(cluster.transmissions.get(sensor.id()))
+                        .as(what)
+                        .anyMatch(sent -> sent.seq() == seq && cluster.sim.nowNanos() - sent.nanos() <= lifeNanos);
+            }
+        }
     }
 
     @SafeVarargs
@@ -105,6 +175,7 @@ class BruteForceTest {
         Query page = query;
         do {
             pages.add(cluster.search(server, page));
+            assertRowsAreTrue(query, pages.getLast().rows());
             page = query.withCursor(pages.getLast().nextCursor());
         } while (page.cursor() != null);
         assertThat(pages).allMatch(answer -> answer.complete() && answer.rows().size() <= query.limit());
@@ -143,11 +214,7 @@ class BruteForceTest {
 
     private Expected scan(Query query) {
         List<Known> scope = known(query).stream()
-                .filter(known -> contains(query.area(), known.sensor))
-                .filter(known -> known.sensor
-                        .attributes()
-                        .entrySet()
-                        .containsAll(query.where().entrySet()))
+                .filter(known -> isInScope(query, known.sensor))
                 .toList();
         if (query.mode() == Mode.TOP) {
             Comparator<Known> rank = Comparator.<Known>comparingDouble(
@@ -155,19 +222,33 @@ class BruteForceTest {
                                     ? meters(circle, known.sensor)
                                     : -known.probability)
                     .thenComparing(known -> known.sensor.id());
-            scope = Stream.concat(
-                            scope.stream()
-                                    .filter(known -> matches(query, known))
-                                    .sorted(rank),
-                            scope.stream()
-                                    .filter(known -> !matches(query, known) && !known.trusted)
-                                    .sorted(rank))
+            scope = scope.stream()
+                    .filter(known -> matches(query, known) || !known.trusted)
+                    .sorted(Comparator.<Known>comparingInt(known -> tier(query, known))
+                            .thenComparing(rank))
                     .limit(query.limit())
                     .toList();
         }
         return new Expected(
                 scope.stream().map(known -> known.sensor.id()).toList(),
                 scope.stream().map(known -> label(query, known)).toList());
+    }
+
+    private static boolean isInScope(Query query, Sensor sensor) {
+        return contains(query.area(), sensor)
+                && sensor.attributes().entrySet().containsAll(query.where().entrySet());
+    }
+
+    private static boolean takesOnlyReadings(Query query) {
+        return query.confidence() == 1 && query.waitMillis() > 0;
+    }
+
+    /** Where only readings count, a likely match that could have been read gives way to the others. */
+    private static int tier(Query query, Known known) {
+        if (!matches(query, known)) {
+            return 2;
+        }
+        return takesOnlyReadings(query) && !known.verified && !known.spent ? 1 : 0;
     }
 
     private static boolean matches(Query query, Known known) {
@@ -195,8 +276,10 @@ class BruteForceTest {
         Rows any = cluster.search(
                         server,
                         Query.of(KIND, Area.EVERYWHERE, Range.atLeast(0), Mode.RELIABLE)
-                                .withWaitMillis(0))
+                                .withWaitMillis(0)
+                                .withMaxAgeSeconds(query.maxAgeSeconds()))
                 .rows();
+        List<String> spent = takesOnlyReadings(query) ? spent(query) : List.of();
         List<String> fresh = IntStream.range(0, any.size())
                 .filter(row -> any.label(row) == Label.VERIFIED_MATCH)
                 .mapToObj(any::id)
@@ -212,8 +295,23 @@ class BruteForceTest {
                             rows.probability(row),
                             fresh.contains(sensor.id()),
                             label == Label.VERIFIED_MATCH,
-                            label != Label.UNCHECKED);
+                            takesOnlyReadings(query) ? fresh.contains(sensor.id()) : label != Label.UNCHECKED,
+                            spent.contains(sensor.id()));
                 })
+                .toList();
+    }
+
+    private List<String> spent(Query query) {
+        Rows rows = cluster.search(
+                        server,
+                        Query.of(KIND, Area.EVERYWHERE, query.range(), Mode.RELIABLE)
+                                .withWaitMillis(0)
+                                .withThresholds(1, 0)
+                                .withMaxAgeSeconds(query.maxAgeSeconds()))
+                .rows();
+        return IntStream.range(0, rows.size())
+                .filter(row -> rows.label(row) == Label.UNCHECKED && rows.reason(row) == Reason.BUDGET)
+                .mapToObj(rows::id)
                 .toList();
     }
 
