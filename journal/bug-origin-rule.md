@@ -10,7 +10,9 @@ believed under any name.
 
 **Test.** `OriginsTest`; six cases fail without the fix. They use the headers that browsers send, and no browser.
 
-**Attempts to break it.** An independent check read the change, and found nothing.
+**Attempts to break it.** An independent check read the change, and found nothing. A second used Chromium 156 and a real server on loopback, behind a proxy that recorded each request and passed its headers on.
+Pages asked in 17 ways, among them fetches with changed headers, images, frames, scripts and workers: from another site, under a made-up name pointed at the server, from a named site and from the server's own address.
+Two ways [got through](bug-prefetch-needs-no-key.md). Every other request of a foreign page that the browser sent got 401. HTTPS and Firefox were not tried.
 
 **Cost.** Over plain HTTP beyond loopback, a link to the API needs a key, since a hidden frame looks the same, and the map needs `--allow-origin`
 under another name than a server's `--url`. A browser is known by its `User-Agent`, which Firefox lets a page under a rebound name replace. Checking

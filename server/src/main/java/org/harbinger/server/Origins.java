@@ -32,6 +32,7 @@ public final class Origins {
 
     private static final AsciiString SITE = AsciiString.cached("sec-fetch-site");
     private static final AsciiString DESTINATION = AsciiString.cached("sec-fetch-dest");
+    private static final AsciiString PURPOSE = AsciiString.cached("sec-purpose");
 
     /** Only the cluster's own pages. */
     public static final Origins NONE = new Origins(List.of());
@@ -63,7 +64,8 @@ public final class Origins {
             return isKnown(normal(origin), cluster);
         }
         if (site != null) {
-            return site.equals("none") || "document".equals(headers.get(DESTINATION));
+            // What a page has the browser fetch ahead looks like a typed address, but for its purpose.
+            return !headers.contains(PURPOSE) && (site.equals("none") || "document".equals(headers.get(DESTINATION)));
         }
         if (!isBrowser(headers)) {
             return true;

@@ -79,6 +79,21 @@ class OriginsTest {
                 .isEqualTo(admitted);
     }
 
+    /** These are Chromium's headers for a page's speculation rules. But for the purpose, they are a typed address's. */
+    @ParameterizedTest
+    @CsvSource({"prefetch", "prefetch;prerender"})
+    void whatAPageHasFetchedAheadIsNoPersonsRequest(String purpose) {
+        HttpHeaders headers = new DefaultHttpHeaders()
+                .add("Host", "127.0.0.1:8080")
+                .add("Sec-Fetch-Site", "none")
+                .add("Sec-Fetch-Mode", "navigate")
+                .add("Sec-Fetch-Dest", "document");
+        assertThat(Origins.NONE.admit(headers, CLUSTER)).isTrue();
+
+        assertThat(Origins.NONE.admit(headers.add("Sec-Purpose", purpose), CLUSTER))
+                .isFalse();
+    }
+
     @Test
     void aProgramMayUseAnyName() {
         HttpHeaders headers =
