@@ -75,6 +75,8 @@ public final class Https {
         } finally {
             client.pipeline().close();
             server.pipeline().close();
+            client.releaseOutbound();
+            server.releaseOutbound();
         }
     }
 

@@ -62,6 +62,7 @@ class LimitsTest {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     private static final String LONG_PAGE = "/webjars/swagger-ui/5.35.1/swagger-ui-bundle.js";
+    private static final String HTTP2_GREETING = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0";
     private static final long BUDGET_BYTES = (512 << 20) / 4;
     private static final String VERIFYING_READS = "contacts_total{purpose=\"verify\"}";
 
@@ -323,7 +324,7 @@ class LimitsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theLongestIdleConnectionMakesRoomForANewOne(boolean http2) throws IOException {
-        String greeting = http2 ? "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0" : "";
+        String greeting = http2 ? HTTP2_GREETING : "";
         Socket first = send(server.port, greeting);
         clients.add(first);
         for (int more = 0; more < (512 << 20) / (64 << 10); more++) {
@@ -334,6 +335,27 @@ class LimitsTest {
         first.setSoTimeout(30_000); // Half of the time after which it would be closed anyway.
         awaitEnd(first);
         assertThat(gauge(server, "http_connections")).isLessThanOrEqualTo(8_192);
+    }
+
+    /** The two versions take turns, and each connection has been answered before the next is made. */
+    @Test
+    void httpsHasAQuarterOfTheConnections(@TempDir Path folder) throws Exception {
+        int most = (512 << 20) / (256 << 10);
+        List<Socket> sockets = new ArrayList<>();
+        try (SmallServer secure = SmallServer.secure(folder)) {
+            for (int n = 0; n < most + 2; n++) {
+                Socket socket = send(secure.connect(), n % 2 == 0 ? HTTP2_GREETING : "GET /healthz HTTP/1.1\r\n\r\n");
+                sockets.add(socket);
+                clients.add(socket);
+                assertThat(socket.getInputStream().read()).isEqualTo(n % 2 == 0 ? 0 : 'H');
+            }
+
+            assertThat(gauge(secure, "http_connections")).isLessThanOrEqualTo(most);
+            for (Socket oldest : sockets.subList(0, 2)) {
+                awaitEnd(oldest);
+            }
+            assertThat(secure.log()).doesNotContain("ERROR");
+        }
     }
 
     @Test
@@ -524,7 +546,7 @@ class LimitsTest {
     /** It asks again while strangers have the room that a scrape needs. */
     private static long gauge(SmallServer of, String name) throws IOException {
         while (true) {
-            try (Socket socket = send(of.port, "GET /metrics HTTP/1.0\r\n\r\n")) {
+            try (Socket socket = send(of.connect(), "GET /metrics HTTP/1.0\r\n\r\n")) {
                 Matcher line = Pattern.compile("\nharbinger_" + Pattern.quote(name) + " (\\S+)")
                         .matcher(new String(socket.getInputStream().readAllBytes(), ISO_8859_1));
                 if (line.find()) {
@@ -539,7 +561,10 @@ class LimitsTest {
     }
 
     private static Socket send(int port, String text) throws IOException {
-        Socket socket = connect(port);
+        return send(connect(port), text);
+    }
+
+    private static Socket send(Socket socket, String text) throws IOException {
         socket.getOutputStream().write(text.getBytes(ISO_8859_1));
         return socket;
     }
