@@ -9,6 +9,7 @@ holders answered 8.2 to 8.5 s after `wait_ms`, in every mode. A second check fro
 
 **Test.** `SilentShardsTest`; each case fails without its part of the fix.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check ran 1,500 searches on nine simulated servers, over ten seeds, while others were paused, isolated or cut off one way between and during their looks.
+It drew every mode, waits up to 4 s, `confidence=1` and later pages. 918 answers were incomplete, and the latest came 4.5 s after its wait. No complete count or listing had a wrong total. Real servers were not tried.
 
 **Cost.** None: those answers were incomplete anyway, unless a holder came back during a later look.
