@@ -30,6 +30,16 @@ class BurnTest {
     }
 
     @Test
+    void aWideSeedThatLosesSeveralServersAtOncePasses() {
+        List<String> trace = new ArrayList<>();
+
+        Burn.Result result = Burn.run(10_000_017, trace::add);
+
+        assertThat(result.failures()).isEmpty();
+        assertThat(trace).anyMatch(line -> line.endsWith("are lost"));
+    }
+
+    @Test
     void aSeedRepeatsExactlyThroughAllItsFaults() {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();
