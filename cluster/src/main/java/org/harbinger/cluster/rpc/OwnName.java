@@ -36,12 +36,17 @@ final class OwnName {
 
     private static final int MOST_INFORMERS = 8;
 
+    /** An informer is asked twice a second. One that has been silent for this long can give its place to another. */
+    private static final long INFORMER_GONE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private record Informer(String address, long heardNanos) {}
+
     private final Clock clock;
     private final ServerIdentity identity;
     private final Supplier<CompletableFuture<Void>> restartReplicas;
     private final boolean hasHistory;
-    /** The addresses of the last servers that named another holder. */
-    private final SequencedMap<String, String> informers = new LinkedHashMap<>();
+    /** Servers that have named another holder, the longest unheard first. */
+    private final SequencedMap<String, Informer> informers = new LinkedHashMap<>();
 
     private volatile Holder self;
     private volatile @Nullable Holder rival;
@@ -75,7 +80,9 @@ final class OwnName {
     }
 
     synchronized Map<String, String> informers() {
-        return new LinkedHashMap<>(informers);
+        Map<String, String> addresses = new LinkedHashMap<>();
+        informers.forEach((server, informer) -> addresses.put(server, informer.address()));
+        return addresses;
     }
 
     /** Of two processes that have never taken the name over, the one that the map names has it. */
@@ -114,14 +121,11 @@ final class OwnName {
             return;
         }
         rivalNamedNanos = nowNanos;
+        boolean counts = admit(informer, nowNanos);
         long heardNanos = nowNanos - notice.getSilentNanos();
         rival = named;
-        if (!named.equals(known) || heardNanos - rivalHeardNanos > 0) {
+        if (!named.equals(known) || (counts && heardNanos - rivalHeardNanos > 0)) {
             rivalHeardNanos = heardNanos;
-        }
-        informers.putLast(informer.server(), informer.address());
-        if (informers.size() > MOST_INFORMERS) {
-            informers.pollFirstEntry();
         }
         boolean moved = named.folder() == self.folder() || (named.folder() == 0 && hasHistory);
         long patienceNanos = moved ? MOVED_NANOS : notice.getPatienceNanos();
@@ -133,6 +137,21 @@ final class OwnName {
                     named.address(),
                     named.server());
         }
+    }
+
+    /**
+     * Says whether a server is, or now becomes, one of the informers. Each counts the holder's silence from when it was first
+     * asked, so if they took turns, the wait would never end.
+     */
+    private boolean admit(Holder server, long nowNanos) {
+        if (informers.size() == MOST_INFORMERS && !informers.containsKey(server.server())) {
+            if (nowNanos - informers.firstEntry().getValue().heardNanos() < INFORMER_GONE_NANOS) {
+                return false;
+            }
+            informers.pollFirstEntry();
+        }
+        informers.putLast(server.server(), new Informer(server.address(), nowNanos));
+        return true;
     }
 
     private void beginTakeover(Holder gone) {
