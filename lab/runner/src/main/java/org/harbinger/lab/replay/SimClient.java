@@ -16,6 +16,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.lab.load.ClusterUnderTest;
 import org.harbinger.lab.traffic.PlannedQuery;
@@ -43,6 +44,7 @@ public final class SimClient implements ClusterUnderTest {
     private final RandomGenerator random;
     private Consumer<String> troubles = _ -> {};
     private UnaryOperator<Duration> writeTimeouts = UnaryOperator.identity();
+    private boolean carriesToken;
     private int writesUnderWay;
     private long lastWriteEndedNanos;
 
@@ -60,6 +62,11 @@ public final class SimClient implements ClusterUnderTest {
     /** Has each write of sensors or models hang up after what {@code change} makes of the usual timeout. */
     public void setWriteTimeouts(UnaryOperator<Duration> change) {
         writeTimeouts = change;
+    }
+
+    /** Has the operator's calls checked against the map from now on, as they are over HTTP. No write is then saved without it. */
+    public void carryToken() {
+        carriesToken = true;
     }
 
     /** For how long no write of sensors or models has been under way. */
@@ -154,17 +161,23 @@ public final class SimClient implements ClusterUnderTest {
 
     /** One try at an operator's call. */
     public <T> CompletableFuture<T> call(Function<IndexNode, CompletableFuture<T>> request) {
-        return anyServer().call(OPERATOR_TIMEOUT, (life, _) -> request.apply(life.node()));
+        return anyServer().call(OPERATOR_TIMEOUT, (life, _) -> serve(request, life.node()));
     }
 
     private <T> CompletableFuture<T> write(Function<IndexNode, CompletableFuture<T>> request) {
         writesUnderWay++;
         return anyServer()
-                .call(writeTimeouts.apply(OPERATOR_TIMEOUT), (life, _) -> request.apply(life.node()))
+                .call(writeTimeouts.apply(OPERATOR_TIMEOUT), (life, _) -> serve(request, life.node()))
                 .whenComplete((_, _) -> {
                     writesUnderWay--;
                     lastWriteEndedNanos = rig.simulation().nowNanos();
                 });
+    }
+
+    private <T> CompletableFuture<T> serve(Function<IndexNode, CompletableFuture<T>> request, IndexNode node) {
+        return carriesToken
+                ? new RequestArrival(node.clock(), 0, 0, _ -> {}).during(() -> request.apply(node))
+                : request.apply(node);
     }
 
     public SimServer anyServer() {
