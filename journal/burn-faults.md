@@ -41,7 +41,8 @@ The average now allows that, and is unchanged for a seed with none. Besides, no 
 | 402abf57, with those fixes | 10000061 to 10000260 | 86 passed, and 114 failed only on the checker of numbers, whose examples were all restored ones |
 | The same, with zones. A private copy of the checker passed over numbers above 10^12 that no contact had. | 10000261 to 10000660 | 398 passed. 10000362: [a survivor outside the map](bug-survivor-outside-the-map.md). 10000593: [a wiped survivor](bug-wiped-survivor.md), which is open. |
 | 4acad6b5, that private checker, and a private plan with a disaster in most episodes, on 3 to 7 servers | 11000001 to 11000120 | 117 passed. 11000068: [a moved server that waits](bug-moved-server-waits.md). 11000118: [two that moved without a map](bug-moved-servers-without-map.md). 11000095: the lab's writes, which carried no token, were saved by a cluster without a map that the operator then gave up. All three pass since. |
-| The new oracles, and a private plan of suspends and wrong clocks | 12000002 to 12000080, even | 37 passed. 12000022, 12000032 and 12000046 showed wrong ages or times, and went to [the oracles' work](oracles.md). |
+| The new oracles, and a private plan of suspends and wrong clocks | 12000002 to 12000080, even | 37 passed. 12000022, 12000032 and 12000046 showed wrong ages or times: two were a step back of a clock that hid a suspend, and in one most servers had started wrong. See [the oracles](oracles.md). |
 | The new oracles | 10700024 | Failed the average of contacts alone. Its two servers were healthy for 1,830 s, and its three rests need 2,340 s, which pass only while a shard has a leader. No sensor waited too long, and the limit was left as it is. |
+| An early form of the oracles | 10600014 | Listed a sensor out of scope during a restore. Not traced. A restore may bring back a removed sensor that waits for its batch, so such seeds now register one again at a time. |
 
 A wide seed cost 9 to 11 CPU-seconds before the new oracles, on a machine with three times more work than cores.
