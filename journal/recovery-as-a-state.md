@@ -64,5 +64,6 @@ named missing sensors, 50 a lost partition, 73 a lost shard, 4 a survivor that w
 | `RandomRecoveriesTest`, `RandomRestoresTest`, from 200000 | 60 and 150 | 4acad6b5, before its rebase | None |
 
 In seed 90373 the map had just moved off a drained server, whose cached map still named it. The test took that for a copy, and lost all three true ones. The recovery then said
-that no replica of the map was left, as the manual has it. The test now asks the replicas themselves before it loses a third server; its checks are unchanged, and that seed passes.
+that no replica of the map was left, as the manual has it. The test now asks the replicas themselves before it loses a third server; its checks are unchanged, and that seed passes. An independent check read that change, ran nothing, and agreed.
+It noted that a few seeds, during a move of the map, now get a milder fate.
 An earlier start of the 676 was given up after some 60 seeds, since the test compared while its own writes were still under way.
