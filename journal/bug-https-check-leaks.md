@@ -1,14 +1,14 @@
-# A server with HTTPS could log a leak as it started
+# The check of an HTTPS key leaked a few buffers
 
 **How it showed.** The first run of a new test of the limit on HTTPS connections found `ERROR ... LEAK: ByteBuf.release() was not called` in the server's log.
 
-**Cause.** The handshake in memory that proves the key left its closing records unreleased. They are lost once, at the start. Netty watches only a sample of buffers, so few starts show it.
+**Cause.** The handshake in memory that proves the key left its closing records unreleased. They are lost once, at the start. The command turns Netty's detector off, so only a test's server could log it, and there it watches only a sample of buffers.
 
 **Fix.** Both ends release what they have left.
 
 **Test.** `LimitsTest.httpsHasAQuarterOfTheConnections` allows no error in the log, but without the fix it fails only when the sample holds such a buffer. With the fix it also passed with
 `-Dio.netty.leakDetection.level=paranoid`, which watches every buffer.
 
-**Attempts to break it.** None by another yet.
+**Attempts to break it.** An independent check started the command with HTTPS, forced two collections and sent 40 requests. No error was logged, which says little with the detector off.
 
 **Cost.** None.

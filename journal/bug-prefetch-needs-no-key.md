@@ -10,6 +10,6 @@ The browser sent none to a name over plain HTTP. It should send them over HTTPS,
 **Test.** `OriginsTest.whatAPageHasFetchedAheadIsNoPersonsRequest`, with the headers that the browser sent; both cases fail without the fix. In Chromium both ways now get 401, and a click on
 the same link then gets 200.
 
-**Attempts to break it.** None by another yet.
+**Attempts to break it.** An independent check tried a `link` to prefetch and to preload, both kinds of speculation rule, and a prefetch through a redirect, in Chromium. Each got 401, and a click 200.
 
 **Cost.** A link to the API is fetched when it is followed, and not before, also on a named site.

@@ -14,6 +14,6 @@ not `budget`. `top` lets such a sensor give way to others.
 second to the scan as well. By the code, `top` looks only a few sensors past `limit` for those that may take the place of one that gives way, where the scan looks at all. No seed showed a difference.
 `fields` is drawn on the index's rows, and not through the formats.
 
-**Attempts to break it.** None by another yet.
+**Attempts to break it.** An independent check verified nine docks on real processes, and asked again 1.5 s later with `max_age_s=1`. All were unchecked for `budget`, in a listing and in `top`. It did not try their rank among others.
 
 **Cost.** None.
