@@ -10,3 +10,8 @@ Each passed beside its own fix, and failed on the merged code. One showed [a bug
 
 **Checked.** An independent check compared each with what it replaced. `OneWayLinkTest` still fails with its fix taken out, and `RegistryTest` asserts just what it did.
 `SearchTest` now lets an overtaken write fail, which the order of writes requires, and allows nothing else.
+
+## Real time on a crowded machine
+
+`TrialTest` failed once, with 2 of 799 queries incomplete outside its fault, while the load average was 130 on 26 cores and its median query took 64 ms.
+We put that down to a lack of CPU, without tracing it, and changed nothing. In `bin/test` its module is built after those with the heavy tests, so little runs beside it.
