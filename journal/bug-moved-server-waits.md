@@ -9,4 +9,6 @@ said "no silence yet", and pushed out another, whose count lapsed. So the wait b
 
 **Test.** `MovedServerTest.shouldTakeItsNameToANewAddressAmongMoreServersThanItKeepsAsking` fails without the fix. Its first form, with twelve seeds, passed without it, since seeds are asked all the time.
 
+**Checked.** Nobody else has tried to break it yet.
+
 **Cost.** A holder that only servers beyond the eight can hear loses its name, as it would if it were cut off from all.

@@ -9,4 +9,6 @@ recovering without that running server, and it refused a recovery that did not n
 
 **Test.** `MovedServerTest.shouldFindAnotherThatMovedAtTheSameTimeWhileTheMapIsDown` fails without the fix.
 
+**Checked.** Nobody else has tried to break it yet.
+
 **Cost.** While a server hears no map's leader, the few notices that it exchanges each second have up to 32 more names.

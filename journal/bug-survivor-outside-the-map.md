@@ -9,4 +9,6 @@
 
 **Test.** `SurvivorOutsideTheMapTest` recovers from a copy that had been dropped. Without the fix its recovery fails in the same way.
 
+**Checked.** Nobody else has tried to break it yet.
+
 **Cost.** None.

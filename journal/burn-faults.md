@@ -44,5 +44,6 @@ The average now allows that, and is unchanged for a seed with none. Besides, no 
 | The new oracles, and a private plan of suspends and wrong clocks | 12000002 to 12000080, even | 37 passed. 12000022, 12000032 and 12000046 showed wrong ages or times: two were a step back of a clock that hid a suspend, and in one most servers had started wrong. See [the oracles](oracles.md). |
 | The new oracles | 10700024 | Failed the average of contacts alone. Its two servers were healthy for 1,830 s, and its three rests need 2,340 s, which pass only while a shard has a leader. No sensor waited too long, and the limit was left as it is. |
 | An early form of the oracles | 10600014 | Listed a sensor out of scope during a restore. Not traced. A restore may bring back a removed sensor that waits for its batch, so such seeds now register one again at a time. |
+| 636254f8, with the new oracles | 10001001 to 10001150 | 148 passed. 10001138: [a voter without snapshots](bug-voter-without-snapshots.md). 10001135: one of two servers was suspended for 8 s while the other's clock was wrong, and then gave ages 8 s too young. That one is not fixed here. |
 
-A wide seed cost 9 to 11 CPU-seconds before the new oracles, on a machine with three times more work than cores.
+A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a machine with three times more work than cores.

@@ -81,6 +81,23 @@ class StoppedDiskTest {
         assertThat(cluster.read("c", GROUP)).isEqualTo(1_000);
     }
 
+    @Test
+    void aVoterThatCannotStoreTheSnapshotItNeedsIsDropped() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.machine("c").disk().setFullFor("snapshot-");
+        cluster.crash("c");
+        cluster.machine("c").disk().wipe();
+        for (int value = 1; value <= 1_000; value++) {
+            cluster.write("a", GROUP, value);
+        }
+        assertThat(cluster.replica("a", GROUP).status().voters()).hasSize(3);
+        cluster.boot("c");
+
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.replica("a", GROUP).status().voters()).containsExactlyInAnyOrder("a", "b");
+    }
+
     private static void stop(SimDisk disk, String how) {
         disk.setFull(how.equals("full"));
         disk.setFailingSyncs(how.equals("failing"));

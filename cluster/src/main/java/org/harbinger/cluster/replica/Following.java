@@ -23,6 +23,7 @@ final class Following {
     private final Replica replica;
     private long heardTick = -SILENT_TICKS;
     private boolean fetching;
+    private volatile boolean needsSnapshot;
     private String damagedFile = "";
 
     Following(Replica replica) {
@@ -67,6 +68,7 @@ final class Following {
         if (offer.getIndex() < state.commitIndex()) {
             accept(leader, state.commitIndex(), 0);
         } else if (offer.getIndex() > state.commitIndex()) {
+            needsSnapshot = true;
             if (!fetching && !offer.getFile().equals(damagedFile)) {
                 fetch(leader, in);
             }
@@ -74,7 +76,13 @@ final class Following {
         }
     }
 
+    /** Whether the last that it heard from a leader is an offer that it has yet to take. Thread-safe. */
+    boolean needsSnapshot() {
+        return needsSnapshot;
+    }
+
     void accept(Seat leader, long lastIndex, long flow) {
+        needsSnapshot = false;
         Accepted.Builder accepted =
                 Accepted.newBuilder().setLastIndex(lastIndex).setFlow(flow).setGated(!replica.gate.isOpen());
         reply(leader, replica.envelope().setAccepted(accepted));
