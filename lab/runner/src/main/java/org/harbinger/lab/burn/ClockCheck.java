@@ -12,7 +12,8 @@ import org.harbinger.lab.replay.SimServer;
 
 /**
  * Tells the checker when servers keep a wrong time that they may have no way to detect, and so misjudge ages. That takes a
- * server which started with a wrong wall clock, or a wrong one among fewer than three. In a calm, three must put it right
+ * server which started with a wrong wall clock, a wrong one among fewer than three, or half of them wrong
+ * at once. In a calm, three must put it right
  * unless half of them were misled.
  */
 final class ClockCheck {
@@ -42,14 +43,20 @@ final class ClockCheck {
                 .filter(server -> server.life() != null && !server.machine().isPaused())
                 .toList();
         boolean few = running.size() < ENOUGH_TO_TELL;
+        boolean outvoted = 2
+                        * running.stream()
+                                .filter(server -> hasWrongWall(server, nowMillis))
+                                .count()
+                >= running.size();
         int misled = 0;
         long worstMillis = 0;
         for (SimServer server : running) {
             SimServer.Life life = Objects.requireNonNull(server.life());
             Seen before = seen.get(server.name());
             boolean isNew = before == null || !before.life().equals(life);
-            boolean wallIsWrong = Math.abs(life.host().clock().wallMillis() - nowMillis) >= APART_MILLIS;
-            Seen now = new Seen(life, (before != null && !isNew && before.misled()) || (wallIsWrong && (isNew || few)));
+            boolean wallIsWrong = hasWrongWall(server, nowMillis);
+            Seen now = new Seen(
+                    life, (before != null && !isNew && before.misled()) || (wallIsWrong && (isNew || few || outvoted)));
             seen.put(server.name(), now);
             misled += now.misled() ? 1 : 0;
             ServerClock clock = life.node().clock();
@@ -61,6 +68,10 @@ final class ClockCheck {
         if (calm && !few && 2 * misled < running.size() && worstMillis > MOST_ERROR_MILLIS && errors.isEmpty()) {
             errors.add("clocks: at " + nowMillis + ", in a calm, a server's time is " + worstMillis + " ms off");
         }
+    }
+
+    private static boolean hasWrongWall(SimServer server, long nowMillis) {
+        return Math.abs(Objects.requireNonNull(server.life()).host().clock().wallMillis() - nowMillis) >= APART_MILLIS;
     }
 
     List<String> errors() {
