@@ -27,7 +27,7 @@ Thousands of seeds had passed on a release with over a hundred bugs, because not
   with the only other server down. Nothing tells such a server the time.
   Seed 10900026 added half of the servers being wrong at once: two of three clocks jumped 48 s and 53 s ahead together, which is just how a suspend looks. Ages were then 6 s too young, and the servers
   stayed 48 s ahead after both clocks were set right. Nobody else has checked that excuse.
-- Not excused, and not traced: seed 10001135, in which one of two servers was suspended while the other had a wrong clock, and an age was 8 s too young as that clock was set.
+- Not excused: seed 10001135, which is [still open](bug-wrong-peer-denies-suspend.md).
 - An armed sensor's reports between the lowering of its budget and the next probe that it hears, against the new budget only. With a budget lowered to 1, seed 10500032 had the report by which the sensor learnt that its
   arm was dropped, and then a read, which [could have waited](bug-lowered-budget.md) and now does. In seed 10600052 its gateway was cut off, and it made two. It was keeping to terms that it had taken before, and nothing could reach it sooner.
 

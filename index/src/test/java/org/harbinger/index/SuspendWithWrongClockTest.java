@@ -6,6 +6,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One server of three is suspended for two minutes, and its wall clock is wrong as well. */
 class SuspendWithWrongClockTest {
@@ -37,6 +38,23 @@ class SuspendWithWrongClockTest {
         cluster.machine("s1").resume();
 
         assertThat(cluster.node("s1").clock().wallMillis()).isGreaterThanOrEqualTo(cluster.sim.nowMillis());
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-wrong-peer-denies-suspend.md")
+    void shouldCountASuspendThoughTheOnlyOtherServerIsDaysBehind() {
+        TestCluster cluster = new TestCluster(1, 2);
+        cluster.runSeconds(30);
+        cluster.machine("s0").suspend();
+        cluster.machine("s1").crash();
+        cluster.machine("s1").clock().jump(Duration.ofDays(-9));
+        cluster.start("s1");
+        cluster.runSeconds(60);
+        cluster.machine("s0").resume();
+        cluster.runSeconds(10);
+
+        assertThat(cluster.node("s0").clock().wallMillis() - cluster.sim.nowMillis())
+                .isBetween(-2_000L, 2_000L);
     }
 
     @ParameterizedTest
