@@ -12,6 +12,11 @@
 
 **Attempts to break it.** An independent check imported 134 other histories into a real server. Over 40 taught a wrong value: a factor in the brackets (`0.01 m`), a unit as the first word of a name, in a column with a foreign name, in a parameter's text, in a second row under the header, in a title, nested in a JSON envelope, or stated for only some rows. Fourteen good ones were newly refused, such as `(mNAP)`, `(15 min)` and JSON with its unit after its list. These are now read or refused with advice, and are in `HistoryMeaningTest`. Finding a unit after the list takes one more pass over a JSON document.
 
+**A second attempt.** Another independent check ran dry imports of 32 histories with 19b62442 and with aa481e6 against one real server. The 13 of earlier bug reports had the same exit codes under both. Of its own 19, `cm` in the header, in a row of units, in a commented one, and in the title "Levels in cm" each refused the file. It found these, and mended none:
+
+- Under the title `LEVELS IN CM`, a river's 152 is taken as metres with exit 0, since a word in capitals is never a unit there. So it is under the two comments `# Levels in cm` and `# Gauge zero (m): 80.1`, since any mention of the kind's unit ends the doubt. Real imports confirmed both, and `GAGE HEIGHT, FEET` passed a dry run. aa481e6 does no better.
+- Good files in metres that aa481e6 loads are refused for `# Gauge at Ft. Collins`, "Gauge at the foot bridge" and `# Rainfall (mm) is in another file`. The message offers a factor, or `--convert 1`.
+
 **What remains.** The names `level_cm_per_gauge` and `level_cm2026` are not understood, and so count as stating no unit.
 
 **Cost.** A header such as `value (site 4)` now needs `--convert`.
