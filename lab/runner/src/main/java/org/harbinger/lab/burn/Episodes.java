@@ -28,7 +28,7 @@ final class Episodes {
         this.log = log;
         this.simulation = replay.rig().simulation();
         this.fleet = new Fleet(replay.rig(), plan.isWide(), random);
-        this.operator = new SimulatedOperator(replay, fleet, plan.has(FaultKind.LOST_RETURNS), random, log);
+        this.operator = new SimulatedOperator(replay, fleet, plan, random, log);
         this.hangUps = new HangUps(replay, random);
         this.chaos = new Chaos(replay.rig(), fleet, operator, hangUps, random);
     }

@@ -19,13 +19,17 @@ final class Readiness {
     private static final double LEAST_CONTACTS_A_SENSOR_HOUR = 15;
 
     /** What a recovery or a restore costs a sensor: 260 s before its first read, and 520 s more before its second. */
-    private static final double REST_MILLIS = 780_000;
+    private static final double WIDE_REST_MILLIS = 780_000;
+
+    /** Other seeds are allowed only the wait for the first read. */
+    private static final double REST_MILLIS = 260_000;
 
     /** The 650 s that a ledger can hold up a read after a cancel, and one interval of slack. */
     private static final long LONGEST_WAIT_MILLIS = 780_000;
 
     private static final int MOST_EXAMPLES = 2;
 
+    private final double restMillis;
     private final LongSupplier nowMillis;
     /** By sensor that answered its last contact: since when it has waited, in {@link #calmMillis}. */
     private final Map<Integer, Long> waiting = new TreeMap<>();
@@ -36,7 +40,8 @@ final class Readiness {
     private long calmSinceMillis;
     private int rests;
 
-    Readiness(LongSupplier nowMillis) {
+    Readiness(boolean isWide, LongSupplier nowMillis) {
+        this.restMillis = isWide ? WIDE_REST_MILLIS : REST_MILLIS;
         this.nowMillis = nowMillis;
     }
 
@@ -67,7 +72,7 @@ final class Readiness {
     List<String> shortfalls(double contactsASensorHour) {
         waiting.forEach(this::endWait);
         List<String> shortfalls = new ArrayList<>(starved);
-        if (contactsASensorHour < LEAST_CONTACTS_A_SENSOR_HOUR * (1 - rests * REST_MILLIS / Workload.DURATION_MILLIS)) {
+        if (contactsASensorHour < LEAST_CONTACTS_A_SENSOR_HOUR * (1 - rests * restMillis / Workload.DURATION_MILLIS)) {
             shortfalls.add("sensors were not driven hard: " + contactsASensorHour + " contacts a sensor-hour");
         }
         return shortfalls;
