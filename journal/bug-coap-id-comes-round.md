@@ -9,6 +9,10 @@ acknowledgement (RFC 7252, 4.5). For an arm that has the same token, so the old 
 
 **Test.** `ObserveTest.readsOfOtherDevicesDoNotBringADevicesMessageIdRoundAgain`, which fails without the fix.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check armed a scripted device over UDP, made 65,535 other reads in under 10 s, changed the value from 7 to 3, and armed it again. The device answered an id that it had seen with its earlier reply.
+With the other reads at another port, the gateway got 3. With them at another path of the same address and port, it got the old 7.
+
+**Left.** So the bug remains where one address and port, such as a proxy's, gets 266 requests a second. At 30 reads an hour that takes about 32,000 sensors behind it, and the same sensor must be armed twice within 247 s,
+exactly 65,536 requests apart. No test in the suite holds this case.
 
 **Cost.** One map entry for each device.

@@ -21,7 +21,13 @@ outcome died with the gateway. Those arms are covered from their next read on.
 **Test.** `GatewayEndpointTest` gives 30 reads beside a live arm without the fix, and at most 25 with it. `ObserveTest` holds what the endpoint changes with; no test changes the source address.
 Its expected failure asked the gateway alone to withhold the confirmation, which it cannot know to do. These two replace it, and hold the budget that it was about.
 
-**Checked.** No independent check has tried to break it yet.
+**Review of the replacement.** An independent check found it as strict: the old test changed the key and the port and was allowed to fail, and the new ones must pass for each of them and for the URL. They meet only at
+`Radio.endpoint`, so no test joins the real gateway to the servers here, and the hour that they count begins 35 minutes after the change.
+
+**Checked.** An independent check simulated one server and 16 stock docks with budgets of 9 to 30, for four hours on each of 24 seeds. The gateway restarted at random, and on 18 seeds moved among four endpoints, 104 times in all.
+The server restarted too, `reports` was switched on and off, and requests and replies were lost. Every report took five tries, and 140 arms that were left behind made their last one at a random later time.
+No dock was over its budget in any hour. With the endpoint withheld from the servers, 17 of those 18 seeds broke a budget. Two earlier workloads, of 24 and 16 seeds, also passed, but seldom had a dock report.
+No real device was used, and the gateway never died in the middle of a probe on purpose.
 
 **Cost.** Each such change takes 5 reads an hour for good from every sensor that was armed, also where the URL is a new device's, and after three it is not armed again. Switching `reports` off
 and letting it be read first avoids that. Its reads also pause for about 15 minutes. An armed sensor takes about 40 bytes more.

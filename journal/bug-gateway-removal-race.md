@@ -7,7 +7,8 @@
 **Fix.** `GatewayRemoval` works as a kind's does. It closes the gateway in the map, fences writers with older maps in each directory partition, which also says whether an intent names the gateway,
 and only then looks in the shards. A sensor that the bug has stranded is mended by putting its gateway again.
 
-**Tests.** `GatewayRemovalTest` and `GatewayRemovalRaceTest` failed before the fix. The second now also tries 80 offsets between the two writes, with either first.
+**Tests.** `GatewayRemovalTest` and `GatewayRemovalRaceTest` failed before the fix. The second now also tries 80 offsets between the two writes, with either first. An independent check found that as strict as the 40
+before, with [the same reservation](bug-kind-put-again.md) as for kinds.
 
 **Checked.** An independent check raced removals and puts of a gateway with registrations, moves, splits and a pause, on five servers, 480 times. The gateway went in 149, and no sensor was ever left behind one that was gone.
 

@@ -11,7 +11,8 @@ The entry is a `Distrust` with the highest map version, which no earlier log hol
 **Tests.** All three of `KindPutAgainTest` failed before the fix. `KindsTest.shouldFinishADeletionThatStoppedAtAnyStep` stops it at each step.
 
 `KindsTest.shouldNeverBothDeleteAKindAndAcknowledgeASensorOfIt` always started the deletion first, so the registration won only about five of its 40 rounds, and on one schedule none, which failed the test.
-It keeps those rounds and every assertion, and has 40 more in which the registration starts first. An independent check has yet to review that change.
+It keeps those rounds and every assertion, and has 40 more in which the registration starts first. An independent check read and ran it, and found it as strict about the race: the same offsets and the same
+assertions in each round. Its last assertion, that each side wins at least once, is easier to meet, since it counts over both orders. It no longer shows that a registration can overtake a deletion.
 
 **Attack.** An independent check paused, suspended or cut off a random server while the kind was deleted and put again, 96 times on 12 seeds. Every complete answer of that server had the new sensor, and its removals
 held. Four removals that it was asked for within a second of its return got a 503 that called the new shard stuck, and succeeded a second later. That was not traced.

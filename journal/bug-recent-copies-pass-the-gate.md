@@ -16,7 +16,8 @@ A map that lacks a copy lists no more, so that it is copied at once after a reco
 | **List them in the map** | Built |
 
 **Test.** `IdleWitnessesTest.shouldNeverGoOnFromRecentCopiesBesideAMapThatHasMoved`; its two short cases fail with only the balancer's part taken out. The gate's part has no test of its own.
-The case of copies that are minutes old now waits 50 s before it moves the map.
+The case of copies that are minutes old now waits 50 s before it moves the map. An independent check found that as strict. Its assertions are the same, and without the wait it fails only on its premise, that the map has moved,
+which the fix forbids so soon. The younger copies that it no longer makes are in the new cases of 10, 25 and 60 s.
 
 **Left.** The age is by the wall clock. Two copies of the map's folders, started on clocks that are wrong by just the copies' age, still pass for restarts.
 

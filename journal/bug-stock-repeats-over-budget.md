@@ -17,7 +17,8 @@ and those that are lost cannot be counted. At worst that is 55 contacts, beside 
 
 **Test.** Both cases of `StockBudgetTest` fail with the short gap, and its property fails if a cancel pays for 3. The day that showed it now has at most 30. `ObserveTest` and `ArmBudgetsTest` asserted the old gap, and now the new.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check ran [24 seeds of simulated stock docks](bug-gateway-endpoint-change.md) with budgets of 9 to 30, amid restarts, cancels, and lost requests and replies. Each of 246 reports took five tries,
+and no hour was over its budget. The docks took their gap from `Hold.singleGapMillis` and made all five tries at once, so neither a real device's `c.pmin` nor repeats that straddle a cancel were tried.
 
 **Cost.** Stock arms now save next to nothing. Contacts a sensor-hour in one replay each of a quarter of `day-armed` with `firmware: stock-coap`, seed 2812; both pass the four gates that need no poller.
 

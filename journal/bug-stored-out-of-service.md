@@ -9,6 +9,7 @@ So did a report that its gateway had held for 20 minutes while the servers were 
 
 **Test.** `StoredOutOfServiceTest` and `PayloadsTest.aStoredWordThatADeviceIsOutOfServiceKeepsItsAge`, which fail without the fix.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check gave the gateway's parser 14 such words, each with and without 90 s in a cache: ages that were zero, negative, huge or text, and times that were null, unreadable, a day old or a day ahead.
+None passed for newer than it was. It did not try the relay's or the servers' part.
 
 **Cost.** A dock whose word is older than `max_age_s` is `unchecked` at 0, and is retried like a silent one.

@@ -12,6 +12,9 @@ promises that it needs no operator. So it was not kept. It is the twin of the op
 It takes a forced recovery, a lost server that starts on its folder, the loss of the survivor's disk, and silence from every server that has joined since. That is two bad disks at once, an old and a wiped one, where the promises
 assume one. So the burn now counts such a folder as its one bad disk, and no longer draws both.
 
+An independent check read that change, and found the burn **weaker** for it: it dropped the faults of a seed that failed, and the bug is still there. The release's burn never drew them either, and its manual already assumed
+one bad disk, but the words that count a written-off folder as one were added since. Only the test below holds the case now.
+
 **Test.** `WipedSurvivorTest` is expected to fail.
 
 **To avoid it,** empty a lost server's folder, or start it while the cluster is healthy.
