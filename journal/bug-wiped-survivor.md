@@ -10,10 +10,10 @@ were stopped for long wait while another is empty, and the test passes. But a cl
 promises that it needs no operator. So it was not kept. It is the twin of the open case of [a lost server that returns](bug-lost-server-returns.md).
 
 It takes a forced recovery, a lost server that starts on its folder, the loss of the survivor's disk, and silence from every server that has joined since. That is two bad disks at once, an old and a wiped one, where the promises
-assume one. So the burn now counts such a folder as its one bad disk, and no longer draws both.
+assume one. So for a while the burn counted such a folder as its one bad disk, and did not draw both.
 
 An independent check read that change, and found the burn **weaker** for it: it dropped the faults of a seed that failed, and the bug is still there. The release's burn never drew them either, and its manual already assumed
-one bad disk, but the words that count a written-off folder as one were added since. Only the test below holds the case now.
+one bad disk, but the words that count a written-off folder as one were added since. The burn draws both again, so a wide seed can fail on this.
 
 **Test.** `WipedSurvivorTest` is expected to fail.
 
