@@ -18,11 +18,12 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 3 | 402abf57 | 6103 | 5 | `recovery,shard-loss,recovery,mix:60,restore,recovery,shard-loss,recovery,mix:60` | 12 | 40% | 53 | 12,939 | 9,306 | None |
 | 4 | 11c2773e | 6104 | 3 | `mix:330,leases:60,recovery,mix:120,restore,mix:200` | 17 | 43% | 272 | 21,894 | 21,712 | P28 (35), P29 (4) |
 | 5 | 4acad6b5 | 6105 | 5 | `each,mix:240,recovery,shard-loss,mix:200,restore,mix:60` | 24 | 30% | 212 | 26,325 | 43,920 | P29 (1), P54 (1), P77 (4). P22 (4) before its check was mended. |
+| 6 | f18f35e2 | 6106 | 5 | `leases:90,mix:290,recovery,mix:60,shard-loss,mix:200,restore,mix:150` | 20 | 39% | 281 | 22,036 | 32,515 | P27 (1) |
 
 **Since run 0, no run has lost an acknowledged write or broken one of the five promises.**
 
 Run 2 is the first to test the hourly budget (P3). It had 13,274 cases: 801 sensors reached exactly 30 contacts in an hour, and none 31.
-It shared its cores with other work, so its time bounds say little.
+It shared its cores with other work, so its time bounds say little. It was not repeated after the later changes to arms and ledgers.
 
 `lease-place-check.py`, a separate script that looks for a read under a lease that overlooks a reading, ran for 60 s on 4acad6b5: in 382,966 looks and 809 readings, no number went back.
 
@@ -38,6 +39,7 @@ P17 was new: `top` was [short of rows](bug-top-comes-back-short.md) in a complet
 | 3 | P3, P26, P34, P38, P52 to P54, P57 to P60, P78 |
 | 4 | P3, P26, P34, P38, P52 to P54, P58 to P60, P62, P78 |
 | 5 | P3 |
+| 6 | P3, P26, P38, P52 to P54, P58 to P60, P78 |
 
 P52 has cases only if a cluster is not yet healthy 10 s after all its servers listen again.
 
@@ -46,7 +48,7 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | Run | Promise | Seen | Traced to |
 |--:|---|---|---|
 | 1, 5 | P54 | A server was killed within seconds of another's death. Some groups had no leader until the first returned. | The known issue: see [the restart gate](restart-gate.md). |
-| 1 | P27 | A search with `wait_ms=1000` on a server that was cut off took 11.4 s. Many others there ended 8.4 s past their wait. | **[A bug](bug-search-waits-at-each-look.md), fixed before run 5.** The relay and each look at the shards had a time limit of their own, and those added up. |
+| 1 | P27 | A search with `wait_ms=1000` on a server that was cut off took 11.4 s. Many others there ended 8.4 s past their wait. | **[A bug](bug-search-waits-at-each-look.md), fixed for silent shards before run 5.** The relay and each look at the shards had a time limit of their own, and those added up. |
 | 1, 4 | P28 | Outside faults, 28 of 39,353 pages got a 503, which is within the check's 0.1%; then 35 of 16,224, which is not. | **[A bug](bug-foreign-cursor.md), fixed before run 6.** A cursor from a recovered cluster had a higher epoch than the new cluster that was restored from it. Every server took itself to be lagging, for good. It should get a 410. |
 | 1, 2 | P36 | 872 and 4,356 reads went through a gateway that the sensor had left. | A deliberate change: a former gateway cancels its arm, and a cancel is a read. The check was replaced, as below. |
 | 2 | P36 | One dead sensor was read four times through former gateways at which it never had `reports`. | **Open, and deliberate.** After an arm is abandoned, the present gateway is presumed to hold one. So a silent sensor that moves again pays [more cancels](bug-old-gateway-arm-budget.md). No budget was broken. The check still counts it. |
@@ -55,10 +57,11 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | 2 | P52 | After the last kill of all, answers were incomplete for 79 s. | Most likely a lack of CPU: no core was idle, and the servers needed 22 to 26 s only to listen. No other run broke it. |
 | 5 | P77 | Four sensors were read again after 4.9 s. | Most likely a lack of CPU, just after the start, with the cores 0 to 16% idle. All four first reads left one gateway in the same millisecond, and a reading's age counts from before its probe was sent. |
 | 5 | P22 | Four restored readings were not found in the contact log. | A fault of the check: they were there, as repeats of lost reports. |
+| 6 | P27 | One city-wide count of 86,051 pages, with `wait_ms=0`, took 11.9 s and was rightly incomplete. Its server was losing 30% of its packets, and was then cut off for 3 s. | **Open.** The fix above spares holders that are slow and answer pings, so there the limits can probably still add up. The cores were also busy, down to 0% idle. Five pages ended over 6 s past their wait; in run 1 it was over 40. |
 
 ## What earlier checks saw once
 
-These are the worst figures of runs 1 to 5.
+These are the worst figures of runs 1 to 5. Run 6 exceeded none of them, but for a SIGTERM of 6.8 s.
 
 | Seen on aa481e6, on starved cores | Now | Verdict |
 |---|---|---|
@@ -81,6 +84,8 @@ These are the worst figures of runs 1 to 5.
 | P36 lets a read go through a former gateway, if the sensor had `reports` there or its ledger may have been lost. Two new checks hold that to three reads, none of which is ever shown. | The list's "reads go through the registered gateway" cannot hold together with P3: only the old gateway can end its arm. Paused and removed sensors still may not be read. |
 | P22 dates a repeated report from its first try also when a restore has numbered it anew. | It already did so elsewhere. The value and the window are as before. |
 | The planted lie for P19 avoids searches with `reject_below=0`. | On run 1 it picked a fresh miss, which such a search rightly calls a predicted match. So it changed nothing, and went unnoticed. |
+
+Another model was asked to review these changes; no review had come when this was written.
 
 The new P36 took three tries, each judged on run 1's record: the first forgot cancels within 5 s of the move, and the second those after a restore.
 On that record the checker caught 123 of 125 planted lies, those for the new checks among them, and then P19's once it was mended. P54's had no material, since the true record breaks it.
