@@ -42,8 +42,12 @@ final class Hemispheres {
                     + "|(?:n|s|north|south)(?:or)?(?:n|s|north|south)|(?:e|w|east|west)(?:or)?(?:e|w|east|west)");
 
     private static final Pattern UNNAMED = Pattern.compile("(?:unnamed|column|field)?\\d*");
-    private static final Pattern LAT_CELL = Pattern.compile("([NS])(?:ORTH|OUTH|[EW])?");
-    private static final Pattern LON_CELL = Pattern.compile("[NS]?([EW])(?:A?E?ST)?");
+    private static final Pattern LAT_CELL = Pattern.compile("([NS])(?:(?:ORTH|OUTH)(?:ERN)?|[EW]|\\.)?");
+    private static final Pattern LON_CELL = Pattern.compile("[NS]?([EW])(?:A?E?ST(?:ERN)?|\\.)?");
+
+    /** Under such a name, or none, "South" is as likely a part of town as a hemisphere. */
+    private static final Pattern PERHAPS_DISTRICT =
+            Pattern.compile("(?:north|south|east|west|or)+|" + UNNAMED.pattern());
 
     /**
      * What the records of one layout say about one axis.
@@ -97,14 +101,18 @@ final class Hemispheres {
         for (int other : side.others) {
             String cell = row.others().get(other).strip().toUpperCase(Locale.ROOT);
             Matcher letter = (side.axis == Column.LAT ? LAT_CELL : LON_CELL).matcher(cell);
+            ColumnName name = layout.names().get(layout.others().get(other));
             if (letter.matches()) {
+                if (cell.length() > 2 && PERHAPS_DISTRICT.matcher(name.plain()).matches()) {
+                    throw new BadFile(
+                            row.line(),
+                            "the column " + name.text() + " may hold a hemisphere or a part of town; call it "
+                                    + side.axis.key() + "_hemisphere if it is the first, and anything else if not");
+                }
                 return letter.group(1);
             }
             Refusal.require(
-                    Numbers.isBlank(cell)
-                            || !isSure(
-                                    side.axis,
-                                    layout.names().get(layout.others().get(other))),
+                    Numbers.isBlank(cell) || !isSure(side.axis, name),
                     side.axis.key(),
                     "has a hemisphere that is none of N, S, E and W, or is the other axis's");
         }

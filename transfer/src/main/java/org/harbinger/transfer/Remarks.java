@@ -20,8 +20,10 @@ final class Remarks {
         Matcher words = WORD.matcher(text).region(0, Math.min(text.length(), LONGEST_CHARS));
         while (words.find()) {
             String word = words.group().replaceFirst("\\.$", "");
-            // In capitals, MM is more likely a month.
-            if (Units.isUnit(word) && !word.matches("(?i:in|c|f)|[A-Z]+")) {
+            // In capitals, MM is more likely a month, unless the values are "IN MM".
+            boolean abbreviation =
+                    word.matches("[A-Z]{1,2}") && !text.regionMatches(true, words.start() - 3, "in ", 0, 3);
+            if (Units.isUnit(word) && !word.matches("(?i:in|c|f)") && !abbreviation) {
                 lines.putIfAbsent(Units.canonical(word), line);
             }
         }

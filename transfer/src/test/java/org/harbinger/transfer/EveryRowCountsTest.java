@@ -107,6 +107,14 @@ class EveryRowCountsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "only a page's first record is compared", withExceptions = AssertionError.class)
+    void pagesThatOverlapDoNotAddUpToTheirTotal() {
+        String b = "{'id':'b','lat':1,'lon':3}";
+        assertThatThrownBy(() -> load("{'total':3,'data':[" + ROW + "," + b + "]}~{'total':3,'data':[" + b + "]}"))
+                .hasMessageContaining("--allow-partial");
+    }
+
+    @Test
     void theHeaderMayFollowManyComments() throws IOException {
         assertThat(load("# a site~".repeat(300) + "id,lat,lon~a,1,2").accepted())
                 .isOne();
@@ -131,6 +139,9 @@ class EveryRowCountsTest {
         {'features':[]}                                 | no rows
         id,lat (rad),lon (rad)~a,0.8,0.1                | degrees
         id,lat,lon (°O)~a,48,2                          | hemisphere
+        id,lat,lon,north_south~a,51.5,-0.12,South       | part of town
+        id,lat,lon,East/West~a,52.5,13.3,West           | part of town
+        id,lat,lon,Column1~a,52.5,13.3,West             | part of town
         """)
     void aFileThatYieldsNothingSureFails(String file, String cause) {
         assertThatThrownBy(() -> load(file)).isInstanceOf(BadFile.class).hasMessageContaining(cause);
@@ -160,6 +171,8 @@ class EveryRowCountsTest {
         id,lat,lon (positive east negative west)~a,37.5,122.5 | 37.5 | 122.5
         id,lat,,lon,~a,37.5,S,122.5,W                        | -37.5 | -122.5
         id,lat,lon,hemisphere,lon_sign~a,37.5,122.5,S,W      | -37.5 | -122.5
+        id,lat,lon,hemisphere~a,37.5,122.5,Southern          | -37.5 | 122.5
+        id,lat,lon,hemisphere~a,37.5,122.5,W.                | 37.5  | -122.5
         id,lat,lon,ns,direction~a,37.5,122.5,city,W          | 37.5  | 122.5
         id,lat,lon,latest_wind,long_name~a,37.5,122.5,S,West  | 37.5  | 122.5
         id,lat,lon,lon_dir~a,37.5,-122.5,W                   | 37.5  | -122.5

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A history is learnt as it is meant, or refused with advice that works. In the tables, ~ ends a line and T is a time. */
 class HistoryMeaningTest {
@@ -72,6 +73,7 @@ class HistoryMeaningTest {
         id,time,value~,,Avg~,,dm~river,T,34                    | in dm       | convert dm=0.1       | river,T,3.4
         id,time,value (cm)~,,m~river,T,341                     | cm m        | convert cm m=0.01    | river,T,3.41
         `# All values in cm.~id,time,value~river,T,341`        | --convert 0.01 | convert 0.01      | river,T,3.41
+        LEVELS IN CM~id,time,value~river,T,341                 | line 1      | convert 0.01         | river,T,3.41
         Units,cm~id,time,value~river,T,341                     | line 1      | convert 0.01         | river,T,3.41
         {"data":[{"id":"river","time":"T","value":341}],"units":{"value":"cm"}} | in cm | convert cm=0.01 | river,T,3.41
         id,time (CST),value~air,2026-07-01 02:00,8             | America/Chicago | zone America/Chicago | air,T,8
@@ -337,5 +339,13 @@ class HistoryMeaningTest {
 
     private static String text(String table) {
         return table.replace('~', '\n').replaceAll("\\bT\\b", TIME);
+    }
+
+    @Test
+    @ExpectedToFail(value = "any mention of the kind's unit ends the doubt", withExceptions = AssertionError.class)
+    void aRemarkInTheKindsUnitDoesNotHideTheValuesOwn() throws IOException {
+        Desk desk = desk();
+        String file = text("# Levels in cm~# Gauge zero (m): 80.1~id,time,value~river,T,152");
+        assertThatThrownBy(() -> desk.loadHistory(file)).isInstanceOf(BadFile.class);
     }
 }
