@@ -19,8 +19,11 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 4 | 11c2773e | 6104 | 3 | `mix:330,leases:60,recovery,mix:120,restore,mix:200` | 17 | 43% | 272 | 21,894 | 21,712 | P28 (35), P29 (4) |
 | 5 | 4acad6b5 | 6105 | 5 | `each,mix:240,recovery,shard-loss,mix:200,restore,mix:60` | 24 | 30% | 212 | 26,325 | 43,920 | P29 (1), P54 (1), P77 (4). P22 (4) before its check was mended. |
 | 6 | f18f35e2 | 6106 | 5 | `leases:90,mix:290,recovery,mix:60,shard-loss,mix:200,restore,mix:150` | 20 | 39% | 281 | 22,036 | 32,515 | P27 (1) |
+| 7 | 7e9d5e8e | 6107 | 5 | `leases:30,mix:90,recovery,restore` | 7 | 30% | 56 | 7,456 | 13,902 | None |
 
 **Since run 0, no run has lost an acknowledged write or broken one of the five promises.**
+
+Run 7 is a short one on the fixes that came after run 6. It is too short to clear anything that is open below. One later change to replicas has been in no run.
 
 Run 2 is the first to test the hourly budget (P3). It had 13,274 cases: 801 sensors reached exactly 30 contacts in an hour, and none 31.
 It shared its cores with other work, so its time bounds say little. It was not repeated after the later changes to arms and ledgers.
@@ -40,6 +43,7 @@ P17 was new: `top` was [short of rows](bug-top-comes-back-short.md) in a complet
 | 4 | P3, P26, P34, P38, P52 to P54, P58 to P60, P62, P78 |
 | 5 | P3 |
 | 6 | P3, P26, P38, P52 to P54, P58 to P60, P78 |
+| 7 | P3, P26, P34, P38, P39, P52 to P54, P58 to P60, P62, P78 |
 
 P52 has cases only if a cluster is not yet healthy 10 s after all its servers listen again.
 
@@ -61,7 +65,7 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 
 ## What earlier checks saw once
 
-These are the worst figures of runs 1 to 5. Run 6 exceeded none of them, but for a SIGTERM of 6.8 s.
+These are the worst figures of runs 1 to 5. Runs 6 and 7 exceeded none of them, but for a SIGTERM of 6.8 s.
 
 | Seen on aa481e6, on starved cores | Now | Verdict |
 |---|---|---|
