@@ -13,6 +13,6 @@ acknowledgement (RFC 7252, 4.5). For an arm that has the same token, so the old 
 With the other reads at another port, the gateway got 3. With them at another path of the same address and port, it got the old 7.
 
 **Left.** So the bug remains where one address and port, such as a proxy's, gets 266 requests a second. At 30 reads an hour that takes about 32,000 sensors behind it, and the same sensor must be armed twice within 247 s,
-exactly 65,536 requests apart. No test in the suite holds this case.
+exactly 65,536 requests apart. `SharedEndpointTest` shows it, and is expected to fail. No fix has been tried.
 
 **Cost.** One map entry for each device.

@@ -14,5 +14,5 @@ The fix had caused it, and it was never released.
 
 **Cost.** Such a file loaded with aa481e6, and now needs its column renamed.
 
-**Left of that check's finds.** Two have tests that are expected to fail, and no fix was tried: [pages that overlap](bug-partial-download.md), and [a remark that hides a unit](bug-unheeded-units.md).
+**Left of that check's finds.** Three have tests that are expected to fail, and no fix was tried: [pages that overlap](bug-partial-download.md), [a name that starts with `#`](bug-commented-rows.md), and [a remark that hides a unit](bug-unheeded-units.md).
 The others are in the files of the bugs concerned.

@@ -115,6 +115,13 @@ class EveryRowCountsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "any line that starts with # is a comment", withExceptions = AssertionError.class)
+    void aNameInTheFirstColumnMayStartWithAHash() throws IOException {
+        load("name,id,lat,lon~#1 Mill St,a,1,2~Park,b,1,3~");
+        assertThat(desk.registry.sensors).containsOnlyKeys("a", "b");
+    }
+
+    @Test
     void theHeaderMayFollowManyComments() throws IOException {
         assertThat(load("# a site~".repeat(300) + "id,lat,lon~a,1,2").accepted())
                 .isOne();
