@@ -272,21 +272,24 @@
 
   <profiles>
     <profile>
-      <!-- The benchmark against other engines, which is no part of the product. lab/peers/run turns it on. -->
+      <!-- Builds the benchmark against other engines; there is no gain to measure. Off, since it is no part of the
+           product. lab/peers/run turns it on. See journal/peers.md. -->
       <id>peers</id>
       <modules>
         <module>lab/peers</module>
       </modules>
     </profile>
     <profile>
-      <!-- JMH and jcstress, whose generated code no linter would pass. lab/micro/run turns it on. -->
+      <!-- Builds JMH and jcstress; there is no gain to measure. Off, since no linter would pass their generated code.
+           lab/micro/run turns it on. See journal/query-path.md. -->
       <id>micro</id>
       <modules>
         <module>lab/micro</module>
       </modules>
     </profile>
     <profile>
-      <!-- Spotless and Error Prone on all code, NullAway on the source alone. bin/test turns it on. -->
+      <!-- Spotless and Error Prone on all code, NullAway on the source alone; what they catch was not measured. Off,
+           since a build that only runs the product needs none of them. bin/test turns it on. No journal entry covers it. -->
       <id>lint</id>
       <modules>
         <module>lab/peers</module>

@@ -32,6 +32,9 @@ export class SensorMap {
     });
     this.#map = map.setView([0, 0], 2);
     map.attributionControl.setPrefix("Leaflet");
+    // Streets show where a sensor is; the gain was not measured. Off, since the tiles come from the internet, whose
+    // server sees where you look, and the demo's city is invented. Turn them on for a real city. See
+    // journal/map-page.md.
     const streets = L.tileLayer("https://tile.openstreetmap.org/{z}/{x}/{y}.png", {
       maxZoom: 19,
       opacity: 0.6,

@@ -57,7 +57,11 @@ final class CredentialsCommand implements Callable<Integer> {
     void revoke(
             @Parameters(index = "0", paramLabel = "server|gateway") Role role,
             @Parameters(index = "1", arity = "0..1", paramLabel = "NAME") @Nullable String name,
+            // Revokes the certificate that has no name; there is no gain to measure. Off, since it shuts out every
+            // machine that still uses it. Turn it on once each has its own. See journal/credentials.md.
             @Option(names = "--shared", description = "Revoke the one that `init` made for the role.") boolean shared,
+            // Spares a machine its renewed certificate; there is no gain to measure. Off, since after a leak all must
+            // go. Turn it on to finish a renewal. See journal/credentials.md.
             @Option(names = "--keep-newest", description = "Revoke only those that it replaces.") boolean keepNewest)
             throws IOException {
         Refusal.require(shared == (name == null), "NAME", "or --shared is needed, and not both");
@@ -80,8 +84,11 @@ final class CredentialsCommand implements Callable<Integer> {
     @Command(
             description = "Ends every authority but the newest, and so every certificate that they issued.",
             footer = "  harbinger credentials retire")
-    void retire(@Option(names = "--force", description = "Even if that cuts some off.") boolean force)
-            throws IOException {
+    void retire(
+            // Ends a leaked authority without waiting for every renewal; the gain was not measured. Off, since machines
+            // with no new certificate are cut off. Turn it on when they are gone, or the leak is worse. See
+            // journal/credentials.md.
+            @Option(names = "--force", description = "Even if that cuts some off.") boolean force) throws IOException {
         Issuer issuer = new Issuer(folder);
         List<Issuer.Issued> accepted =
                 issuer.list().stream().filter(Issuer.Issued::accepted).toList();

@@ -56,6 +56,9 @@ final class FileOptions {
     @Option(names = "--encoding", paramLabel = "NAME", description = "Of a file without a byte-order mark.")
     Charset encoding = StandardCharsets.UTF_8;
 
+    // Loads one page of a larger download; the gain was not measured. Off, since the other pages would be missed in
+    // silence. Turn it on to load pages one by one, or for a whole file that is taken for a page. See
+    // journal/bug-partial-download.md.
     @Option(names = "--allow-partial", description = "Take a file that says that it is one page of several.")
     boolean allowPartial;
 

@@ -73,18 +73,28 @@ final class ImportCommand implements Callable<Integer> {
     @Nullable
     List<String> attributes;
 
+    // Admits a sensor at 0,0; the gain was not measured. Off, since files write that for an unknown place. Turn it on
+    // for a sensor that is really there. No journal entry covers it.
     @Option(names = "--allow-origin", description = "Take 0,0 as a real place.")
     boolean allowOrigin;
 
+    // Lets a file move sensors far or change their kind; the gain was not measured. Off, since another feed with the
+    // same ids would overwrite them. Turn it on when they really changed. See journal/bug-overlapping-feeds.md.
     @Option(names = "--allow-replace", description = "Let rows move a sensor over 1 km, or change its kind.")
     boolean allowReplace;
 
+    // Saves editing the rows that look swapped, as 1 of 88 was in a real file. Off, since turning them round unasked is
+    // a guess. Turn it on once the reported rows prove to be swapped. See journal/import.md.
     @Option(names = "--fix-swapped", description = "Exchange lat and lon in the rows that are reported as swapped.")
     boolean fixSwapped;
 
+    // Admits a real outlier that looks swapped; the gain was not measured. Off, since a swapped row lands in the wrong
+    // country. Turn it on once the reported rows prove to be right. See journal/import.md.
     @Option(names = "--allow-swapped", description = "Take those rows as written.")
     boolean allowSwapped;
 
+    // Shows a file's effect before it has one; the gain was not measured. Off, since an import is meant to load. Turn
+    // it on for a file from a new source. No journal entry covers it.
     @Option(names = "--dry-run", description = "Report what would happen, and change nothing.")
     boolean dryRun;
 
@@ -95,6 +105,8 @@ final class ImportCommand implements Callable<Integer> {
     @Nullable
     Path refusedFile;
 
+    // Trains forecasts before any sensor is read: from a log of bays, 442 of 447 predicted matches were true. Off,
+    // since it selects another kind of file. Turn it on for a file of past readings. See journal/history.md.
     @Option(names = "--history", description = "The rows are past readings: id, time and value.")
     boolean history;
 
@@ -125,6 +137,9 @@ final class ImportCommand implements Callable<Integer> {
                             + " for rows that state no unit.")
     List<String> conversions = new ArrayList<>();
 
+    // Lets a short history replace a kind's model; the gain was not measured. Off, since three sensors would replace
+    // what thousands taught it. Turn it on when that model is wrong and the history is typical of the kind. See
+    // journal/import.md and journal/interfaces.md.
     @Option(names = "--retrain", description = "Replace the model that a kind's sensors share, if it has one.")
     boolean retrain;
 

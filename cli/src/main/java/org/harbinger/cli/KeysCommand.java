@@ -26,6 +26,8 @@ final class KeysCommand implements Runnable {
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--queries-per-s", required = true, paramLabel = "N", description = "On each server.")
                     Double quota,
+            // Ends a key's old secret; there is no gain to measure. Off, since a change of quota must not lock its app
+            // out. Turn it on when the secret is lost or has leaked. See journal/bug-revoked-key-returns.md.
             @Option(names = "--new-secret", description = "Replace the secret of an existing key.") boolean newSecret) {
         JsonNode key = cluster.call("PUT", pathOf(name), Map.of("queries_per_s", quota, "new_secret", newSecret));
         if (key.has("secret")) {

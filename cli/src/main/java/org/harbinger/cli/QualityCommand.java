@@ -15,9 +15,13 @@ final class QualityCommand implements Callable<Integer> {
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
 
+    // Shows a fresh fall in quality that a day would dilute; the gain was not measured. Off, since ten minutes hold few
+    // readings. Turn it on in a storm, or after a change. No journal entry covers it.
     @Option(names = "--recent", description = "Show the last ten minutes, not the last day.")
     boolean recent;
 
+    // Prints what a program can read; there is no gain to measure. Off, since people read this. Turn it on in scripts.
+    // No journal entry covers it.
     @Option(names = "--json", description = "Print everything as JSON.")
     boolean json;
 

@@ -60,6 +60,8 @@ final class SensorsCommand {
             @Option(names = "--capacity", paramLabel = "N", description = "The most that a count can reach, if known.")
                     @Nullable
                     Integer capacity,
+            // Off for a new sensor: Sensor.withReports says what it gains, and when to turn it on. See
+            // journal/armed-reads.md.
             @Option(
                             names = "--reports",
                             negatable = true,

@@ -20,6 +20,8 @@ final class ServersCommand {
     @Command(description = "Moves every replica off a server.", footer = "  harbinger servers drain s3")
     void drain(
             @Parameters(paramLabel = "NAME") String name,
+            // Lets the server hold replicas again; there is no gain to measure. Off, since it is the opposite of the
+            // command. Turn it on to keep a server after all. No journal entry covers it.
             @Option(names = "--cancel", description = "Call the drain off.") boolean cancel) {
         cluster.call("PATCH", pathOf(name), Map.of("draining", !cancel));
         System.out.println(name + (cancel ? " may hold replicas again." : " is draining; `status` shows how far."));

@@ -14,9 +14,13 @@ final class StatusCommand implements Callable<Integer> {
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
 
+    // Shows which servers hold each group; there is no gain to measure. Off, since a city has many. Turn it on to trace
+    // a group in trouble. No journal entry covers it.
     @Option(names = "--groups", description = "List every replicated group too.")
     boolean groups;
 
+    // Prints what a program can read; there is no gain to measure. Off, since people read this. Turn it on in scripts.
+    // No journal entry covers it.
     @Option(names = "--json", description = "Print everything as JSON.")
     boolean json;
 

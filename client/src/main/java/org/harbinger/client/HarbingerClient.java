@@ -194,7 +194,12 @@ public final class HarbingerClient implements AutoCloseable {
             return this;
         }
 
-        /** Whether to ask for compressed answers, which suits a slow network. Off by default. */
+        /**
+         * Whether to ask for compressed answers. JSON then takes a fifth of its bytes; the gain for the default packed
+         * format was not measured. Off by default, since packed answers are already that small, and a server takes 278
+         * µs in place of 57 to write 1,074 rows of JSON. Turn it on for JSON over a slow network. See
+         * journal/query-path.md.
+         */
         public Builder gzip(boolean gzip) {
             this.gzip = gzip;
             return this;

@@ -35,6 +35,8 @@ final class BurnCommand implements Callable<Integer> {
     @Option(names = "--threads", description = "How many seeds to run at a time.")
     int threads = Runtime.getRuntime().availableProcessors();
 
+    // Shows what led to a failure; the gain was not measured. Off, since it prints much and runs one seed at a time.
+    // Turn it on for a seed that failed. No journal entry covers it.
     @Option(
             names = "--trace",
             description = "Print each fault and each step of the operator among the servers' logs, one seed at a time.")

@@ -35,6 +35,8 @@ final class CheckCommand implements Callable<Integer> {
     @Option(names = "--out", required = true, paramLabel = "DIR", description = "For the report, or the reduced logs.")
     Path folder;
 
+    // Cut the logs that travel from 827 to 254 MB, and the last check from 183 to 16 s. Off, since it gives no verdict.
+    // Turn it on at each machine of a run over many. See journal/judging.md.
     @Option(
             names = "--reduce",
             description =

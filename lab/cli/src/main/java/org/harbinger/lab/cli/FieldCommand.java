@@ -60,6 +60,8 @@ final class FieldCommand implements Callable<Integer> {
     @Nullable
     Long originUnixMillis;
 
+    // Lets a parent process steer the field and end it; there is no gain to measure. Off, since a field with no input
+    // would stop at once. Turn it on when a program starts it. See journal/lab.md.
     @Option(names = "--control", description = "Takes commands from standard input, and stops when that closes.")
     boolean control;
 

@@ -61,6 +61,8 @@ final class JudgeCommand implements Callable<Integer> {
     @Nullable
     Integer part;
 
+    // Judges seeds that ran on several machines; the gain was not measured. Off, since it runs none itself. Turn it on
+    // after every --part has ended. No journal entry covers it.
     @Option(names = "--gather", description = "Runs nothing, and judges the seeds' folders that are in --out.")
     boolean gather;
 

@@ -73,6 +73,8 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--parts", description = "How many processes share the step.")
     int parts = 1;
 
+    // Picks the faults' victims from the cluster as it is just before the run; the gain was not measured. Off, since
+    // only one load may do it. Turn it on for part 0 of a scenario with faults. See journal/scale.md.
     @Option(
             names = "--plan-faults",
             description = "Part 0: 15 s before the origin, picks the faults' victims and writes faults.csv.")

@@ -35,6 +35,8 @@ final class LoadOptions {
                     + " With plain_unqueued, a request that finds every connection busy fails.")
     Sending.Client client = Sending.Client.JAVA;
 
+    // Answers take a fifth of the bytes. Off, since writing 1,074 rows of JSON then takes 278 µs in place of 57. Turn
+    // it on to measure apps on a slow network. See journal/query-path.md.
     @Option(names = "--gzip", description = "Ask for compressed answers.")
     boolean gzip;
 

@@ -40,9 +40,13 @@ final class TrialCommand implements Callable<Integer> {
     @Mixin
     LoadOptions loadOptions;
 
+    // Shows how a bulk load affects answers; there is no gain to measure. Off, since it changes the load that is timed.
+    // Turn it on to try a cluster that grows in service. See journal/first-release.md.
     @Option(names = "--queries-while-loading", description = "Send the traffic while the sensors are registered too.")
     boolean queriesWhileLoading;
 
+    // Finds the peak rate; there is no gain to measure. Off, since it lengthens the trial and ends in overload. Turn it
+    // on to size a cluster, on idle cores. See journal/first-release.md.
     @Option(names = "--rising-rate", description = "Afterwards, find the highest rate inside the latency bounds.")
     boolean risingRate;
 
