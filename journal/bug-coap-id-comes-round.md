@@ -1,18 +1,24 @@
 # A device could be sent one message id twice
 
-**How it showed.** From the code; it was not seen on a device. A gateway that sends 266 CoAP requests a second uses every id within 247 s. A device that gets one again in that time repeats its earlier
+**How it showed.** Found by reading the code; it was not seen on a device. A gateway that sends 266 CoAP requests a second uses every id within 247 s. A device that gets one again in that time repeats its earlier
 acknowledgement (RFC 7252, 4.5). For an arm that has the same token, so the old value would have verified, about once in 65,536 such pairs of reads.
 
-**Cause.** One counter served all devices.
+**Cause.** One counter served all devices, nothing bounded how fast it ran, and a restart began it at random.
 
-**Fix.** Each device's address has its own. A restart still starts it at random, as RFC 7252, 4.4 advises, which leaves that chance for the first 247 s of a boot.
+**What failed first.** A counter for each address and port. An independent check armed a scripted device over UDP, made 65,535 other reads in under 10 s, changed the value from 7 to 3, and armed it again.
+With the other reads at another path of the same address and port, as behind a proxy, it got the old 7.
 
-**Test.** `ObserveTest.readsOfOtherDevicesDoNotBringADevicesMessageIdRoundAgain`, which fails without the fix.
+**Fix.** `MessageIds` gives each id to a tick of 10 ms, and lets it be used once for each address and port, within 20 s of that tick. It comes round after 307 s at the soonest. A probe for which none is free is not sent,
+and its outcome is `BUSY`, which costs no budget. Ticks count from 1970 and a new boot uses none from before it held the port, so the same holds across a restart with nothing stored. Arms and plain reads have half of the ids each.
 
-**Checked.** An independent check armed a scripted device over UDP, made 65,535 other reads in under 10 s, changed the value from 7 to 3, and armed it again. The device answered an id that it had seen with its earlier reply.
-With the other reads at another port, the gateway got 3. With them at another path of the same address and port, it got the old 7.
+Waiting for an id would have sent probes past their deadlines. More source ports would not do for arms, which a device files under the port.
 
-**Left.** So the bug remains where one address and port, such as a proxy's, gets 266 requests a second. At 30 reads an hour that takes about 32,000 sensors behind it, and the same sensor must be armed twice within 247 s,
-exactly 65,536 requests apart. `SharedEndpointTest` shows it, and is expected to fail. No fix has been tried.
+**Tests.** `SharedEndpointTest`, which was expected to fail, now passes; its reads may now be refused, so it catches that. `MessageIdsTest` floods one endpoint through six boots on a clock of its own. It fails with the refusal
+taken out, and with a new boot allowed earlier ticks. `ObserveTest.aProbeForWhichNoMessageIdIsFreeIsNotSentAndIsCalledBusy` fails without the refusal too.
 
-**Cost.** One map entry for each device.
+**Checked.** Not yet.
+
+**Left.** If the wall clock was stepped, or the machine suspended, between two starts of a gateway, the second starts at an unrelated id, as RFC 7252, 4.4 advises for every start. A sensor that is armed both before and after that restart,
+within 247 s, then has one chance in 32,768 of getting its own earlier id.
+
+**Cost.** One address and port takes 100 plain reads and 100 arms a second, with 2,000 of each saved up. A gateway starts 110 ms later.

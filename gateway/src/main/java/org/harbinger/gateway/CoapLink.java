@@ -70,6 +70,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     }
 
     private final CoapSocket socket;
+    private final MessageIds ids;
     private final Clock clock;
     private final Tokens tokens;
     private final Reports reports;
@@ -83,6 +84,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
 
     CoapLink(int port, Tokens tokens, Clock clock, Reports reports) throws IOException {
         this.socket = new CoapSocket(port);
+        this.ids = new MessageIds(clock, tokens);
         this.clock = clock;
         this.tokens = tokens;
         this.reports = reports;
@@ -175,7 +177,8 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     private Optional<Response> exchange(Request request, @Nullable Observation next, Duration patience)
             throws IOException {
         Key key = keyOf(request);
-        Exchange exchange = new Exchange(socket.nextId(key.device()), next);
+        Exchange exchange =
+                new Exchange(ids.take(request.getDestinationContext().getPeerAddress(), request.isConfirmable()), next);
         exchange.acknowledged = !request.isConfirmable();
         exchanges.put(key, exchange);
         try {

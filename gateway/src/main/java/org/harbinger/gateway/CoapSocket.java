@@ -7,9 +7,6 @@ import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.EmptyMessage;
@@ -31,7 +28,6 @@ final class CoapSocket implements AutoCloseable {
     private static final int MOST_DATAGRAM_BYTES = 2_048;
 
     private final DatagramChannel channel = DatagramChannel.open();
-    private final Map<SocketAddress, Integer> lastIds = new ConcurrentHashMap<>();
 
     private volatile @Nullable Thread receiving;
 
@@ -61,14 +57,6 @@ final class CoapSocket implements AutoCloseable {
                 }
             }
         });
-    }
-
-    /**
-     * Counts for each device, since one count for all would soon come round. A device answers an id that it has seen in the
-     * last 247 s with its earlier reply (RFC 7252, 4.5), which would pass for a new reading.
-     */
-    int nextId(SocketAddress device) {
-        return lastIds.merge(device, ThreadLocalRandom.current().nextInt(), (last, _) -> last + 1) & Message.MAX_MID;
     }
 
     /** The address and port that datagrams to a device leave from. Nothing is sent. */

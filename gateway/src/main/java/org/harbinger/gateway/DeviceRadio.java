@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.harbinger.gateway.DeviceLink.Answer;
 import org.harbinger.protocol.Radio;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class DeviceRadio implements Radio, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DeviceRadio.class);
     private static final long OLD_MILLIS = 3_600_000;
+    private static final Reply BUSY = new Reply(Result.RESULT_BUSY, 0, OptionalLong.empty());
 
     private final Map<String, URI> devices;
     private final Duration patience;
@@ -118,6 +120,9 @@ public final class DeviceRadio implements Radio, AutoCloseable {
                 LOG.info("The reply from {} holds a time that is over an hour old, or that cannot be read", sensor);
             }
             return reply;
+        } catch (MessageIds.NoneFree e) {
+            LOG.debug("Cannot ask {} yet", sensor, e);
+            return BUSY;
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot ask {}: {}", sensor, e.toString());
             return Reply.NONE;

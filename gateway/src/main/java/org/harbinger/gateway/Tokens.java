@@ -32,6 +32,12 @@ final class Tokens {
         return ByteBuffer.wrap(hash(nameOf(from + sensor, device))).getLong() | 1;
     }
 
+    /** Keeps a device's message ids from being read off the clock, and outlasts a restart. */
+    int idOffset(InetSocketAddress device) {
+        String name = device.getAddress().getHostAddress() + "\n" + device.getPort();
+        return ByteBuffer.wrap(hash(name.getBytes(StandardCharsets.UTF_8))).getInt();
+    }
+
     private byte[] hash(byte[] name) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);

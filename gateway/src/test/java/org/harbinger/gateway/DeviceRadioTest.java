@@ -180,12 +180,14 @@ class DeviceRadioTest {
     /** Netty throws the same when the process has no descriptor left. */
     @Test
     void aRequestThatThrowsStillEnds() throws Exception {
-        wall = () -> {
-            throw new IllegalStateException("no channel");
-        };
+        try (ServerSocket device = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                DeviceRadio radio = radio(
+                        Map.of("s", URI.create("http://127.0.0.1:" + device.getLocalPort())), Duration.ofSeconds(4))) {
+            wall = () -> {
+                throw new IllegalStateException("no channel");
+            };
 
-        try (ServerSocket device = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            assertThat(read("http://127.0.0.1:" + device.getLocalPort())).isEqualTo(Reply.NONE);
+            assertThat(read(radio)).isEqualTo(Reply.NONE);
         }
     }
 
@@ -239,10 +241,14 @@ class DeviceRadioTest {
 
     private Reply read(String url, Duration patience) throws IOException {
         try (DeviceRadio radio = radio(Map.of("s", URI.create(url)), patience)) {
-            CompletableFuture<Reply> reply = new CompletableFuture<>();
-            radio.transmit("s", 1, reply::complete);
-            return reply.orTimeout(30, TimeUnit.SECONDS).join();
+            return read(radio);
         }
+    }
+
+    private static Reply read(DeviceRadio radio) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        radio.transmit("s", 1, reply::complete);
+        return reply.orTimeout(30, TimeUnit.SECONDS).join();
     }
 
     private DeviceRadio radio(Map<String, URI> devices, Duration patience) throws IOException {

@@ -8,7 +8,6 @@ import java.net.BindException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +32,8 @@ import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.Radio.Hold;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.wire.Arm;
+import org.harbinger.protocol.wire.Result;
+import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.NettyTransport;
 import org.harbinger.runtime.RealHost;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +58,7 @@ class ObserveTest implements Radio.Listener {
     private final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
     private volatile boolean accepting = true;
     private String secret = "the gateway's key";
+    private Clock clock = RealHost.CLOCK;
 
     @TempDir
     Path folder;
@@ -181,16 +183,29 @@ class ObserveTest implements Radio.Listener {
     }
 
     @Test
-    void readsOfOtherDevicesDoNotBringADevicesMessageIdRoundAgain() throws IOException {
-        InetSocketAddress device = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
-        InetSocketAddress other = new InetSocketAddress(InetAddress.getLoopbackAddress(), 2);
-        try (CoapSocket socket = new CoapSocket(0)) {
-            int first = socket.nextId(device);
-            for (int read = 0; read < Message.MAX_MID; read++) {
-                socket.nextId(other);
+    void aProbeForWhichNoMessageIdIsFreeIsNotSentAndIsCalledBusy() throws Exception {
+        clock = new Clock() {
+            @Override
+            public long monotonicNanos() {
+                return 0;
             }
 
-            assertThat(socket.nextId(device)).isNotEqualTo(first);
+            @Override
+            public long wallMillis() {
+                return 0;
+            }
+        };
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            for (int free = 0; free < 10; free++) {
+                CompletableFuture<Reply> reply = send(radio, 1, ARM);
+                device.send(CoAP.Type.ACK, device.receive().getMID(), 1, "7");
+                assertThat(reply.join().value()).isEqualTo(7);
+            }
+            assertThat(send(radio, 1, ARM).join().result()).isEqualTo(Result.RESULT_BUSY);
+
+            radio.transmit("s", 2, _ -> {});
+            assertThat(device.receive().getType()).as("the next to arrive").isEqualTo(CoAP.Type.NON);
         }
     }
 
@@ -344,8 +359,8 @@ class ObserveTest implements Radio.Listener {
     }
 
     private DeviceRadio radio(String url, int port) throws IOException {
-        DeviceRadio radio = new DeviceRadio(
-                Map.of("s", URI.create(url)), Duration.ofSeconds(4), port, secret, loops, RealHost.CLOCK);
+        DeviceRadio radio =
+                new DeviceRadio(Map.of("s", URI.create(url)), Duration.ofSeconds(4), port, secret, loops, clock);
         radio.listen(this);
         return radio;
     }

@@ -21,7 +21,6 @@ import org.eclipse.californium.core.network.serialization.UdpDataSerializer;
 import org.harbinger.protocol.wire.Arm;
 import org.harbinger.runtime.RealHost;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many sensors behind one proxy, which answers a confirmable id that it has seen with its earlier reply. */
 class SharedEndpointTest {
@@ -31,7 +30,6 @@ class SharedEndpointTest {
     private volatile String value = "7";
 
     @Test
-    @ExpectedToFail(value = "one endpoint's message ids can come round", withExceptions = AssertionError.class)
     void anArmIsNotAnsweredWithTheReplyToAnEarlierOne() throws Exception {
         Arm arm = Arm.newBuilder()
                 .addEdges(4.5)
@@ -45,7 +43,11 @@ class SharedEndpointTest {
             URI armed = URI.create("coap://127.0.0.1:" + proxy.getLocalPort() + "/one");
             var _ = link.arm("s", armed, 1, arm, PATIENCE);
             for (int i = 1; i < MESSAGE_IDS; i++) {
-                var _ = link.ask(armed.resolve("/two"), PATIENCE);
+                try {
+                    var _ = link.ask(armed.resolve("/two"), PATIENCE);
+                } catch (MessageIds.NoneFree _) {
+                    // A gateway says that it is busy.
+                }
             }
             value = "3";
 

@@ -1,0 +1,66 @@
+package org.harbinger.gateway;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import org.harbinger.runtime.Clock;
+
+/**
+ * The ids of CoAP requests. A device answers one that it has seen in the last 247 s with its earlier reply (RFC 7252, 4.5),
+ * which would pass for a new reading. Any thread.
+ *
+ * <p>Each id stands for a tick of 10 ms, and may be used once for each address and port, in the 20 s after that tick. So it
+ * comes round after 307 s at the soonest, however many sensors share a proxy. Ticks count from 1970, so a restart need
+ * remember nothing. Arms and plain reads have half of the ids each, and cannot crowd each other out.
+ */
+final class MessageIds {
+    private static final int IDS_OF_A_TYPE = 1 << 15;
+    private static final long TICK_MILLIS = 10;
+    private static final long SAVED_TICKS = 2_000;
+    private static final long FIRST_TICKS = 10;
+
+    /** The request was not sent. */
+    static final class NoneFree extends IOException {
+        private static final long serialVersionUID = 1;
+
+        NoneFree(InetSocketAddress device) {
+            super(device + " has been sent every message id that is free");
+        }
+    }
+
+    private record Lane(InetSocketAddress device, boolean confirmable) {}
+
+    private final Clock clock;
+    private final Tokens tokens;
+    private final long startNanos;
+    private final long startMillis;
+    private final Map<Lane, Long> lastTicks = new HashMap<>();
+
+    /** Call once the port is held. It waits a few ticks, since those before may have been used by the port's last holder. */
+    MessageIds(Clock clock, Tokens tokens) throws InterruptedIOException {
+        this.clock = clock;
+        this.tokens = tokens;
+        try {
+            Thread.sleep((FIRST_TICKS + 1) * TICK_MILLIS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while opening the CoAP port");
+        }
+        this.startMillis = clock.wallMillis();
+        this.startNanos = clock.monotonicNanos();
+    }
+
+    synchronized int take(InetSocketAddress device, boolean confirmable) throws NoneFree {
+        long nowTick = (startMillis + (clock.monotonicNanos() - startNanos) / 1_000_000) / TICK_MILLIS;
+        Lane lane = new Lane(device, confirmable);
+        long lastTick = lastTicks.getOrDefault(lane, startMillis / TICK_MILLIS - FIRST_TICKS);
+        long tick = Math.max(lastTick, nowTick - SAVED_TICKS) + 1;
+        if (tick > nowTick) {
+            throw new NoneFree(device);
+        }
+        lastTicks.put(lane, tick);
+        return Math.floorMod(tick + tokens.idOffset(device), IDS_OF_A_TYPE) + (confirmable ? IDS_OF_A_TYPE : 0);
+    }
+}

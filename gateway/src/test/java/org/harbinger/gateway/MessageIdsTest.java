@@ -1,0 +1,85 @@
+package org.harbinger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.harbinger.runtime.Clock;
+import org.junit.jupiter.api.Test;
+
+class MessageIdsTest implements Clock {
+    private static final long EXCHANGE_LIFETIME_MILLIS = 247_000;
+    /** A gateway that starts waits this long, in real time. */
+    private static final long START_MILLIS = 110;
+
+    private static final InetSocketAddress PROXY = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+
+    private long nowMillis;
+    private long bootMillis;
+
+    @Test
+    void noIdComesRoundWithinItsLifetimeThroughFloodsLullsAndRestarts() throws IOException {
+        Random random = new Random(1);
+        Map<Integer, Long> usedMillis = new HashMap<>();
+        int reused = 0;
+        for (int boot = 0; boot < 6; boot++) {
+            MessageIds ids = boot();
+            for (int step = boot % 2 == 0 ? 3_000 : 30; step > 0; step--) {
+                nowMillis += random.nextInt(300) == 0 ? 60_000 : random.nextInt(100);
+                boolean confirmable = random.nextBoolean();
+                try {
+                    for (int asked = 0; asked < 5_000; asked++) {
+                        Long before = usedMillis.put(ids.take(PROXY, confirmable), nowMillis);
+                        if (before != null) {
+                            assertThat(nowMillis - before).isGreaterThan(EXCHANGE_LIFETIME_MILLIS);
+                            reused++;
+                        }
+                    }
+                } catch (MessageIds.NoneFree _) {
+                    // The flood goes on at the next step.
+                }
+            }
+        }
+
+        assertThat(reused).isGreaterThan(10_000);
+        assertThat(usedMillis.keySet()).allMatch(id -> 0 <= id && id < 65_536);
+    }
+
+    @Test
+    void aFloodOfReadsTakesNoIdFromArmsOrFromAnotherDevice() throws IOException {
+        MessageIds ids = boot();
+        nowMillis += 3_600_000;
+        for (int read = 0; read < 2_000; read++) {
+            ids.take(PROXY, false);
+        }
+        assertThatThrownBy(() -> ids.take(PROXY, false)).isInstanceOf(MessageIds.NoneFree.class);
+
+        ids.take(PROXY, true);
+        ids.take(new InetSocketAddress(PROXY.getAddress(), 2), false);
+        nowMillis += 1_000;
+        for (int read = 0; read < 100; read++) {
+            ids.take(PROXY, false);
+        }
+    }
+
+    private MessageIds boot() throws IOException {
+        nowMillis += START_MILLIS;
+        bootMillis = nowMillis;
+        return new MessageIds(this, new Tokens("k"));
+    }
+
+    @Override
+    public long monotonicNanos() {
+        return (nowMillis - bootMillis) * 1_000_000;
+    }
+
+    @Override
+    public long wallMillis() {
+        return 1_800_000_000_000L + nowMillis;
+    }
+}
