@@ -100,6 +100,45 @@ final class EdgeCache {
         }
     }
 
+    /**
+     * A new line, held between the slot's lines for lower and higher edges. Those may come from an earlier model, and a
+     * range must not be less likely than a part of it. A line that had to be moved ends with the first of them, so that
+     * no forecast outlives its time by way of another.
+     */
+    long ordered(int slot, double edge, long line) {
+        int start = startOf(line);
+        int seconds = left(line, start);
+        boolean crosses = false;
+        for (Column column : columns) {
+            long other = get(column.entries, slot);
+            int shared = Math.min(left(line, start), left(other, start));
+            if (shared > 0) {
+                seconds = Math.min(seconds, shared);
+                double side = Math.signum(edge - column.edge);
+                crosses |= side * (at(line, start) - at(other, start)) > 0
+                        || side * (at(line, start + shared) - at(other, start + shared)) > 0;
+            }
+        }
+        if (!crosses) {
+            return line;
+        }
+        float first = between(slot, edge, at(line, start), start, 0);
+        float last = between(slot, edge, at(line, start + seconds), start, seconds);
+        return line(start * 1000L, seconds, first, last);
+    }
+
+    /** A chance, held between where the slot's lines that cover a second stand so many seconds later. */
+    float between(int slot, double edge, float chance, int second, int later) {
+        float held = chance;
+        for (Column column : columns) {
+            long other = get(column.entries, slot);
+            if (left(other, second) > 0 && Math.signum(edge - column.edge) * (held - at(other, second + later)) > 0) {
+                held = at(other, second + later);
+            }
+        }
+        return held;
+    }
+
     static void put(long[] entries, int slot, long entry) {
         if (slot < entries.length) {
             ENTRY.setOpaque(entries, slot, entry);
@@ -125,15 +164,32 @@ final class EdgeCache {
 
     /** The chance in a second given by {@link #secondOf}, or {@link #MISS}. */
     static float chance(long entry, int second) {
-        int elapsed = (second - (int) (entry >>> 38)) & CLOCK_MASK;
-        int seconds = (int) (entry >>> 28) & LONGEST_SECONDS;
-        if (elapsed >= seconds) {
-            return MISS;
-        }
+        return left(entry, second) > 0 ? at(entry, second) : MISS;
+    }
+
+    private static int startOf(long entry) {
+        return (int) (entry >>> 38);
+    }
+
+    private static int lengthOf(long entry) {
+        return (int) (entry >>> 28) & LONGEST_SECONDS;
+    }
+
+    private static int elapsed(long entry, int second) {
+        return (second - startOf(entry)) & CLOCK_MASK;
+    }
+
+    /** The seconds that an entry still covers; not above 0 if it does not cover this one. */
+    private static int left(long entry, int second) {
+        return lengthOf(entry) - elapsed(entry, second);
+    }
+
+    private static float at(long entry, int second) {
+        int seconds = lengthOf(entry);
         int first = (int) (entry >>> 14) & UNKNOWN;
         int last = (int) entry & UNKNOWN;
         return first == UNKNOWN
                 ? Float.NaN
-                : (float) (first * seconds + (last - first) * elapsed) / (seconds * CERTAIN);
+                : (float) (first * seconds + (last - first) * elapsed(entry, second)) / (seconds * CERTAIN);
     }
 }

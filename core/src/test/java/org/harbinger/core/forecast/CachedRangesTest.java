@@ -6,22 +6,38 @@ import java.util.SplittableRandom;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erratic docks with no history, whose readings keep changing the shard's model, while apps ask about several edges. */
 class CachedRangesTest {
     private final Town town = new Town(Kind.BIKE_DOCK, 20);
 
     @Test
-    @ExpectedToFail(
-            value = "each edge's forecast is cached for up to four minutes, from its own moment",
-            withExceptions = AssertionError.class)
     void aRangeIsNoLessLikelyThanAPartOfItThoughTheyWereCachedAtDifferentTimes() {
-        assertThat(worstReversal()).isLessThan(0.01f);
+        assertThat(worstReversal(1, 5)).isLessThan(0.01f);
     }
 
-    private float worstReversal() {
-        SplittableRandom random = new SplittableRandom(1);
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void soItIsWithMoreEdgesThanTheCacheHolds(int seed) {
+        assertThat(worstReversal(seed, EdgeCache.MOST_EDGES + 3)).isLessThan(0.01f);
+    }
+
+    @Test
+    void aLineThatWasHeldBackEndsWithTheLineThatHeldIt() {
+        EdgeCache cache = new EdgeCache();
+        cache.reserve(0);
+        EdgeCache.put(cache.entries(3, 0), 0, EdgeCache.line(0, 20, 0.5f, 0.5f));
+
+        long line = cache.ordered(0, 4, EdgeCache.line(15_000, 240, 0.9f, 0.9f));
+
+        assertThat(EdgeCache.chance(line, 19)).isEqualTo(0.5f);
+        assertThat(EdgeCache.chance(line, 20)).isEqualTo(EdgeCache.MISS);
+    }
+
+    private float worstReversal(int seed, int edges) {
+        SplittableRandom random = new SplittableRandom(seed);
         float worst = 0;
         for (int second = 0; second < 7_200; second++) {
             town.now += 1_000;
@@ -29,7 +45,7 @@ class CachedRangesTest {
                 town.forecaster.learn(random.nextInt(town.size), random.nextInt(12), town.now);
             }
             int slot = random.nextInt(town.size);
-            int edge = 1 + random.nextInt(5);
+            int edge = 1 + random.nextInt(edges);
             float whole = atLeast(slot, edge);
             float part = atLeast(slot, edge + 1);
             worst = part - whole > worst ? part - whole : worst;
