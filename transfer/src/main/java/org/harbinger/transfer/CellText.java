@@ -6,19 +6,19 @@ import java.util.regex.Pattern;
 /**
  * Keeps text as text in spreadsheets and terminals.
  *
- * <p>A spreadsheet runs a cell that starts like a formula, and rewrites one that looks like a number or a date, and
- * an import doubts one that starts like a comment. An export puts an apostrophe before such text, and an import takes it off. Text that is already apostrophes followed by
+ * <p>A spreadsheet runs a cell that starts like a formula, and rewrites one that looks like a number or a date. An
+ * export puts an apostrophe before such text, and an import takes it off. Text that is already apostrophes followed by
  * such text gets one more, which makes the two exact inverses and leaves a name like {@code 't Zand} alone. A formula
  * after a semicolon, tab or line break is guarded too, since some spreadsheets start a new cell there.
+ *
+ * <p>An export does not name its release, so what is guarded must never change: older exports would be misread.
  */
 final class CellText {
     private static final String FORMULA = "[=+\\-@＝＋－＠]";
     private static final String SPACE = "[\\s\\p{Z}\\p{Cc}]";
-    private static final String COMMENT = "//|/\\*|;|[%#]\\s";
     private static final String ALTERED_NUMBER = "(?!(?:0|[1-9]\\d{0,10})\\z)[\\d.][\\d.,:/%eE+\\- ]*+\\z";
     private static final Pattern RISKY = Pattern.compile(
-            "'*+(?:" + FORMULA + "|" + COMMENT + "|" + SPACE + "|" + ALTERED_NUMBER + "|.*" + SPACE + "\\z)",
-            Pattern.DOTALL);
+            "'*+(?:" + FORMULA + "|" + SPACE + "|" + ALTERED_NUMBER + "|.*" + SPACE + "\\z)", Pattern.DOTALL);
     private static final String INNER_FORMULA = "(?=['\" ]*+" + FORMULA + ")";
     private static final Pattern INNER_RISK = Pattern.compile("(?<=[;\\t\\r\\n])" + INNER_FORMULA);
     private static final Pattern INNER_GUARD = Pattern.compile("(?<=[;\\t\\r\\n])'" + INNER_FORMULA);

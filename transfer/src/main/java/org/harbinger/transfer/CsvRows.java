@@ -25,6 +25,7 @@ final class CsvRows {
     private static final Pattern BRACKETS = Pattern.compile("[\\[\\]()]");
     private static final Pattern INDENTED_COMMENT = Pattern.compile("[\\s\\h\\uFEFF]++#");
     private static final Pattern OTHER_COMMENT = Pattern.compile("\\s*+(//|/\\*|;|[%#]\\s|--\\s*+\\p{Alnum})");
+    private static final Pattern GUARDED_COMMENT = Pattern.compile("'++(//|/\\*|;|[%#]\\s)");
     private static final Pattern PLACE =
             Pattern.compile("(?i)point\\s*+\\(\\s*+-?\\d|\\d\\.\\d{3,}+\\D{1,5}\\d++\\.\\d{3}");
     private static final Pattern DATE = Pattern.compile("[\\s\"]*+\\d{1,4}[-/.]\\d{1,2}[-/.]\\d.*");
@@ -44,6 +45,9 @@ final class CsvRows {
     private List<String> names = List.of();
     private Layout layout = Layout.NONE;
     private boolean underHeader;
+
+    /** An export's first cell is an id, whatever it starts with, unless that is an unquoted #. */
+    private boolean exported;
 
     CsvRows(WantedColumns wanted, Row.Sink rows, String head) {
         this.wanted = wanted;
@@ -126,6 +130,7 @@ final class CsvRows {
                 .lines()
                 .map(inside -> List.of(separator.split(inside, -1)))
                 .filter(cells -> cells.size() == names.size() && hasNumbers(cells))
+                .filter(cells -> !exported || cell(cells, Column.PAUSED).matches("(?i)true|false"))
                 .count();
         if (likeRows > (isComment(record) ? 0 : 1)) {
             throw new BadFile(line, "a quote runs on into the rows below; double it, or take it out");
@@ -137,10 +142,12 @@ final class CsvRows {
     }
 
     /** A spreadsheet puts quotes round a comment that holds the separator. */
-    private static boolean isComment(CsvRecord record) {
+    private boolean isComment(CsvRecord record) {
         String start = record.getField(0);
         return record.isComment()
-                || (start.indexOf('#') > 0 && INDENTED_COMMENT.matcher(start).lookingAt())
+                || (start.indexOf('#') > 0
+                        && INDENTED_COMMENT.matcher(start).lookingAt()
+                        && !(exported && start.charAt(0) > ' '))
                 || (start.startsWith("#") && width(record.getFields()) == 1);
     }
 
@@ -183,14 +190,16 @@ final class CsvRows {
     }
 
     private void take(long line, List<String> fields, boolean unended, @Nullable Refusal ragged) {
-        Layout.Cells record = (position, _) -> position < fields.size() ? CellText.unguard(fields.get(position)) : "";
+        Layout.Cells record = (position, _) -> position < fields.size() ? textAt(fields, position) : "";
         // In a ragged row, the filter may be looking at the wrong cell.
         if (ragged == null && !wanted.selects(layout, record)) {
             rows.skip(Skipped.Why.FILTER, line);
             return;
         }
         Refusal flaw = ragged != null ? ragged : flawOfId(cell(fields, Column.ID));
-        if (flaw == null && OTHER_COMMENT.matcher(fields.getFirst()).lookingAt()) {
+        if (flaw == null
+                && !exported
+                && OTHER_COMMENT.matcher(fields.getFirst()).lookingAt()) {
             flaw = Refusal.invalid("row", "seems to be commented out; start it with # if so, or else with '");
         }
         Map<Column, String> cells = new EnumMap<>(Column.class);
@@ -201,6 +210,13 @@ final class CsvRows {
         }
         boolean open = unended && fields.size() == names.size();
         rows.accept(new Row(line, cells, layout, layout.readOthers(record), first.separator() == ';', open, flaw));
+    }
+
+    private String textAt(List<String> fields, int position) {
+        String cell = fields.get(position);
+        boolean guarded =
+                position == 0 && !exported && GUARDED_COMMENT.matcher(cell).lookingAt();
+        return CellText.unguard(guarded ? cell.substring(1) : cell);
     }
 
     private void useAnother(List<String> header, long line) {
@@ -215,6 +231,7 @@ final class CsvRows {
                 header.stream().map(name -> name.replace("\uFEFF", "").strip()).toList(), Map.of(), Set.of());
         wanted.requireAll(layout, where);
         underHeader = true;
+        exported = Drafts.isExported(layout.positions().keySet());
     }
 
     /** A quick test that nearly every row passes, and no header: the required cells but the id start like numbers. */

@@ -3,6 +3,7 @@ package org.harbinger.transfer;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
@@ -59,7 +60,8 @@ final class Drafts {
     /** Refuses a word that stands for a missing id, such as NULL. */
     static void requireId(Row row, String prefix) {
         String id = row.text(Column.ID).substring(prefix.length());
-        Refusal.require(!Numbers.isBlank(id) || isExported(row), "id", "is a word for a missing value");
+        Refusal.require(
+                !Numbers.isBlank(id) || isExported(row.cells().keySet()), "id", "is a word for a missing value");
     }
 
     /** Refuses a file's {@link Row#open} row if its last cell is only the start of what the sensor has there. */
@@ -94,11 +96,9 @@ final class Drafts {
                 CsvShape.CUT_SHORT);
     }
 
-    /** Whether a row has the fields that every export does, and hardly any other file. */
-    static boolean isExported(Row row) {
-        return row.cells()
-                .keySet()
-                .containsAll(List.of(Column.KIND, Column.GATEWAY, Column.READS_PER_HOUR, Column.PAUSED));
+    /** Whether these hold the fields that every export has, and hardly any other file. */
+    static boolean isExported(Set<Column> fields) {
+        return fields.containsAll(List.of(Column.KIND, Column.GATEWAY, Column.READS_PER_HOUR, Column.PAUSED));
     }
 
     static SensorDraft mirrored(SensorDraft draft) {

@@ -122,6 +122,12 @@ class EveryRowCountsTest {
     }
 
     @Test
+    void anApostropheKeepsOnlyAFirstCellFromSeemingAComment() throws IOException {
+        desk.load("id,lat,lon,name\n'//a,1,2,'// b\n");
+        assertThat(desk.sensor("//a").name()).isEqualTo("'// b");
+    }
+
+    @Test
     void theHeaderMayFollowManyComments() throws IOException {
         assertThat(load("# a site~".repeat(300) + "id,lat,lon~a,1,2").accepted())
                 .isOne();

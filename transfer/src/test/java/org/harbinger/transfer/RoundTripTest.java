@@ -43,6 +43,30 @@ class RoundTripTest {
         }
     }
 
+    /** The text is what 0.1.0 writes for these sensors. */
+    @Test
+    void theFirstReleasesExportOfIdsLikeCommentsLoadsWholeAndIsWrittenAlike(@TempDir Path folder) throws IOException {
+        List<String> ids = List.of("//x2", ";x3", "% x4", "# x5", "/*x", "'// q", "'# q", "\uFEFF#6", "NA");
+        List<String> rows = ids.stream()
+                .map(id -> (id.startsWith("#") ? '"' + id + '"' : id)
+                        + ",bike-dock,g,1.0,2.0,'; a,0,30,false,false,false,\r\n")
+                .toList();
+        Desk desk = new Desk(folder);
+        ImportReport report = desk.load(desk.export(Export.Format.CSV) + String.join("", rows));
+        assertThat(desk.registry.sensors).as(report.summary()).containsOnlyKeys(ids);
+        assertThat(desk.registry.sensors.values()).map(Sensor::name).containsOnly("'; a");
+        assertThat(desk.export(Export.Format.CSV)).contains(rows);
+    }
+
+    @Test
+    void anExportedNameMayHaveLinesLikeRows(@TempDir Path folder) throws IOException {
+        Desk from = new Desk(folder);
+        from.register(new Sensor("a", "bike-dock", "g", 1, 2, "1,2,3,4,5,6,7\n1,2,3,4,5,6", 0, 30, false));
+        Desk to = new Desk(folder);
+        to.load(from.export(Export.Format.CSV));
+        assertThat(to.registry.sensors).isEqualTo(from.registry.sensors);
+    }
+
     @Test
     void geoJsonPutsLongitudeFirst(@TempDir Path folder) throws IOException {
         assertThat(deskOf(folder, 0).export(Export.Format.GEOJSON)).contains("[144.963,-37.814]", "[2.3522,48.8566]");
