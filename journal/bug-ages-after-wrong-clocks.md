@@ -7,6 +7,6 @@
 | 10002112 | A lone server gave `age_s` 0 for words that were 356 s old. The examples that we looked at were `unchecked`. | It restored the backup of a server whose clock was 16 minutes ahead. |
 | 10002048 | Ages were 64 s too young. | A clock stepped back by 65 s, and every server was suspended. |
 
-**Cause.** Not traced. The first is likely a restored reading that is dated in the future, and the second [a step back that hides part of a suspend](bug-suspend-under-wrong-clock.md). No fix has been tried.
+**Cause.** In the first, a restored reading was dated in the future, and passed for new when that date came. In the second, a server whose wall clock was behind counted only the part of a suspend that took it ahead.
 
-**Test.** `WrongAgesTest` runs both seeds, and is expected to fail. Each needs a directed test, since any change of schedule can hide it.
+**Test.** `MisdatedEvidenceTest` and `SuspendWithWrongClockTest.shouldCountAllOfASuspendAfterAStepBack`, both expected to fail.

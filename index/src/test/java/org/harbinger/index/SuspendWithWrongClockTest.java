@@ -57,6 +57,24 @@ class SuspendWithWrongClockTest {
                 .isBetween(-2_000L, 2_000L);
     }
 
+    /** The wall clock is 65 s behind, so on waking it is only 35 s ahead of the server's own time. */
+    @Test
+    @ExpectedToFail("journal/bug-ages-after-wrong-clocks.md")
+    void shouldCountAllOfASuspendAfterAStepBack() {
+        TestCluster cluster = new TestCluster(1, 1);
+        cluster.machine("s0").clock().jump(Duration.ofSeconds(-65));
+        cluster.runSeconds(5);
+        cluster.machine("s0").suspend();
+        cluster.runSeconds(100);
+        cluster.machine("s0").resume();
+
+        for (int step = 0; step < 20; step++) {
+            assertThat(cluster.node("s0").clock().wallMillis() - cluster.sim.nowMillis())
+                    .isBetween(-2_000L, 2_000L);
+            cluster.sim.runFor(Duration.ofMillis(50));
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"300, false", "86400, false", "-86400, false", "86400, true", "-86400, true", "-60, true"})
     void shouldNeverBeSureOfATimeThatLacksTheSuspend(long jumpSeconds, boolean whileSuspended) {
