@@ -14,4 +14,25 @@ as soon as the ledger allows, and each report meanwhile is charged to the ledger
 **A gap in it.** Burn seed 10500032 showed that a report which could not be taken, as after a removal and a new registration, was paid for by nobody, so a read followed it under a budget of 1. Such a report now empties
 the bucket. Only entries of this release make an origin, so older logs apply as they did. `LoweredBudgetTest.shouldPayForAReportThatItCannotUse` failed before that. Nobody else has tried to break it.
 
-**Cost.** One read. Nothing reaches a device without a contact, so reports that it sends in those seconds, and the one that is then rejected, can still exceed a budget of 1 or 2 in that hour.
+**A second gap, on a lossy radio.** Found by reading the code, after the guarantee had been narrowed to the next probe that a device hears. A report was charged once however many tries it took, and only after it was heard, while reads
+went on at half of the new budget. Stock docks whose reports took five tries, and some of which missed their next probes, had 7 contacts under a budget of 6, 15 under 11, and 20 under 18 with the gateway cut off for 45 minutes.
+
+Tries cannot be counted, so now each probe and each report of such a sensor also pays for all that the old arm's share has over the new one (`SharedBudget.afterLowering`). Where the reads cannot afford that, the next waits an hour.
+An hour is therefore within the budget, or holds nothing but the old arm's own tries and one probe to end it. `Close.pays_for_old_arm` marks the entries that apply so. The narrowing is out of the guarantee again.
+
+`LoweredBudgetOnALossyRadioTest` counts every contact from the acknowledgement on, for each budget from 1 to 29; its three cases failed before. `SharedBudgetTest` drives the arithmetic with both sorts of device. Sending a cancel first, and
+a new arm only at the read after, changed no case and was dropped. **Checked.** Not yet.
+
+**Left (open).** From 30, these are the least budgets that are sure to be kept in the hour after the change:
+
+| The old arm | Its tries | Least budget |
+|---|--:|--:|
+| Has one report rejected, on a radio that loses all but the last try | 5 | 6 |
+| Also reports in the seconds before its gateway is told | 10 | 11 |
+| Goes on, since no server reaches its gateway | 15 | 16 |
+
+Below that no server can help. A device learns nothing without a contact, the one probe may be lost, and the device then makes its five tries under the terms that it holds. Not sending the probe would save one contact, but the sensor could never be read again
+unless it reported. Withholding the acknowledgement until the device confirms would spare it no contact, and a dead device's budget could never be lowered; that was not built.
+`LoweredBudgetOnALossyRadioTest.shouldKeepABudgetThatIsSmallerThanTheTriesOfOneReport` is expected to fail. The burn still counts an edited sensor's reports only from its next probe, since it lowers budgets to 1.
+
+**Cost.** After its budget is lowered, an armed sensor goes unread for up to an hour, and again after each probe that fails to end the old arm. From 30 to 29 nothing is added.

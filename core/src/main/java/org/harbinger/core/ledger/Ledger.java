@@ -44,6 +44,11 @@ public final class Ledger {
         return Math.max(fullAtMillis, nowMillis) + intervalMillis(readsPerHour);
     }
 
+    /** The moment that keeps the next charge out of every hour that has begun. No past contact needs a greater debt. */
+    static long afterQuietHour(long nowMillis) {
+        return nowMillis + WINDOW_MILLIS + EARLY_MILLIS;
+    }
+
     /** The debt to assume when a ledger is lost: the most that one can owe, an empty bucket and an open charge. */
     public static long spentMillis(int readsPerHour) {
         return EARLY_MILLIS + 2 * intervalMillis(readsPerHour);

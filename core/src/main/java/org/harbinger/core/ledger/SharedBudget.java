@@ -28,7 +28,17 @@ public final class SharedBudget {
 
     /** The shortest time in which it may earn one. */
     public static int leastGapMillis(int budget) {
-        return (int) Math.ceilDiv(Ledger.WINDOW_MILLIS, budget - readsPerHour(budget) - burst(budget));
+        return (int) Math.ceilDiv(Ledger.WINDOW_MILLIS, armShare(budget) - burst(budget));
+    }
+
+    private static int armShare(int budget) {
+        return budget - readsPerHour(budget);
+    }
+
+    /** When a ledger of {@code reads} an hour is full again, once it has paid for an arm's having a greater budget's share. */
+    public static long afterLowering(long fullAtMillis, long nowMillis, int reads, int armBudget, int budget) {
+        long paidMillis = afterContacts(fullAtMillis, nowMillis, reads, armShare(armBudget) - armShare(budget));
+        return Math.min(paidMillis, Ledger.afterQuietHour(nowMillis));
     }
 
     /** When the whole budget's bucket is full again, once a sensor has confirmed a cancel. */

@@ -3,6 +3,7 @@ package org.harbinger.core.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -46,6 +47,51 @@ class SharedBudgetTest {
         }
         for (int i = budget; i < contacts.size(); i++) {
             assertThat(contacts.get(i) - contacts.get(i - budget)).isGreaterThanOrEqualTo(3_640_000);
+        }
+    }
+
+    /** No report is heard, and the arm goes on until a cancel reaches it. The sensor saves up, or makes five tries at once. */
+    @Property(seed = "3", tries = 3_000)
+    void aLoweredBudgetIsKeptIfItHasRoomForTheOldArmAndOneProbe(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int armBudget = random.nextInt(9, 31);
+        int share = armBudget - SharedBudget.readsPerHour(armBudget);
+        int budget = random.nextInt(share + 1, armBudget);
+        boolean single = random.nextBoolean();
+        long gap = single ? 3_900_000 / (share / 5) : SharedBudget.leastGapMillis(armBudget);
+        int burst = single ? 1 : SharedBudget.burst(armBudget);
+        long reportsFrom = random.nextInt(2) * random.nextLong(3_600_000);
+        long probesFrom = random.nextInt(2) * random.nextLong(3_600_000);
+        List<Long> contacts = new ArrayList<>();
+        long fullAt = 0;
+        long spentUntil = -gap * burst;
+        boolean armed = true;
+        boolean shared = true;
+        for (long now = 0; now < 4 * 3_600_000L; now += STEP_MILLIS) {
+            while (armed && now >= Math.max(reportsFrom, spentUntil + gap)) {
+                spentUntil = Math.max(spentUntil, now - burst * gap) + gap;
+                contacts.addAll(Collections.nCopies(single ? 5 : 1, now));
+            }
+            if (now >= probesFrom && Ledger.allows(fullAt, now)) {
+                contacts.add(now);
+                fullAt = Ledger.afterContact(fullAt, now, shared ? SharedBudget.readsPerHour(budget) : budget);
+                if (shared) {
+                    armed &= random.nextBoolean();
+                    shared = armed || random.nextInt(4) == 0;
+                    if (!shared) {
+                        fullAt = single
+                                ? SharedBudget.afterReportWithRepeats(fullAt, now, budget)
+                                : SharedBudget.afterCancel(fullAt, now, budget);
+                    }
+                    fullAt = SharedBudget.afterLowering(
+                            fullAt, now, shared ? SharedBudget.readsPerHour(budget) : budget, armBudget, budget);
+                }
+            }
+        }
+        for (int i = budget; i < contacts.size(); i++) {
+            assertThat(contacts.get(i) - contacts.get(i - budget))
+                    .as("from %d to %d", armBudget, budget)
+                    .isGreaterThan(3_600_000);
         }
     }
 }

@@ -104,7 +104,11 @@ final class Settlement {
             return;
         }
         if (link.hasSettled(charge, open.nonce) || link.isGone(nowMillis)) {
-            closes.accept(Close.newBuilder().setId(id).setSeq(seq).setEnding(Ending.ENDING_UNKNOWN));
+            closes.accept(Close.newBuilder()
+                    .setId(id)
+                    .setSeq(seq)
+                    .setEnding(Ending.ENDING_UNKNOWN)
+                    .setPaysForOldArm(true));
         } else {
             link.ask(nowMillis);
         }
@@ -123,6 +127,7 @@ final class Settlement {
                 .setBurst(outcome.getBurst())
                 .setDoubtMs(outcome.getDoubtMs())
                 .setEndpoint(outcome.getEndpoint())
+                .setPaysForOldArm(true)
                 .setRules(Readings.RULES);
         return outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close;
     }

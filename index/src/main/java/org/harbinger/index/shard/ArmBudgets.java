@@ -8,6 +8,7 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.ArmNews;
 import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.OpenCharge;
 
@@ -93,6 +94,8 @@ public final class ArmBudgets {
         }
         noteHeld(state, slot, close, charge);
         Origin after = origin(state, slot);
+        int armBudget = Math.max(before.budget(), after.budget());
+        state.table.setFullAtMillis(slot, withOldArm(state, slot, close, armBudget, state.table.fullAtMillis(slot)));
         if (placed && after.gateway().equals(charge.getGateway())) {
             if (close.getHeld() == Held.HELD_CANCELLED) {
                 state.arms.setOrigin(slot, after.at(0));
@@ -131,25 +134,45 @@ public final class ArmBudgets {
     }
 
     /** An arm's share no longer covers its reports once the budget has been lowered, so the reads pay for them. */
-    static void reported(ShardState state, int slot) {
+    static void reported(ShardState state, int slot, Close report) {
         SensorTable table = state.table;
         if (isOverBudget(state, slot)) {
-            table.setFullAtMillis(
-                    slot,
-                    Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), table.readsPerHour(slot)));
+            long beforeMillis = table.fullAtMillis(slot);
+            long paidMillis = Ledger.afterContact(beforeMillis, state.time.getTickMs(), table.readsPerHour(slot));
+            int armBudget = origin(state, slot).budget();
+            table.setFullAtMillis(slot, Math.max(beforeMillis, withOldArm(state, slot, report, armBudget, paidMillis)));
         }
     }
 
     /** Nothing tells a report that is not taken from a repeat of it, so the bucket counts as empty, however often it comes. */
-    static void reportedInVain(ShardState state, int slot, String gateway) {
+    static void reportedInVain(ShardState state, int slot, Crossing crossing) {
         SensorTable table = state.table;
-        if (state.owns(slot)
-                && isOverBudget(state, slot)
-                && table.gatewayId(slot).equals(gateway)) {
-            int budget = table.readsPerHour(slot);
-            long emptyMillis = Ledger.spentMillis(budget) - Ledger.afterContact(0, 0, budget);
-            table.setFullAtMillis(slot, Math.max(table.fullAtMillis(slot), state.time.getTickMs() + emptyMillis));
+        if (!state.owns(slot) || !isOverBudget(state, slot)) {
+            return;
         }
+        Origin origin = origin(state, slot);
+        Close report = crossing.getReport();
+        if (table.gatewayId(slot).equals(crossing.getGateway())
+                || (report.getPaysForOldArm() && origin.gateway().equals(crossing.getGateway()))) {
+            int budget = table.readsPerHour(slot);
+            long emptyMillis = state.time.getTickMs() + Ledger.spentMillis(budget) - Ledger.afterContact(0, 0, budget);
+            table.setFullAtMillis(
+                    slot,
+                    Math.max(table.fullAtMillis(slot), withOldArm(state, slot, report, origin.budget(), emptyMillis)));
+        }
+    }
+
+    /**
+     * Nobody can count what an arm for a greater budget has spent, since tries go unheard. So each contact that is known also
+     * pays for all that the arm's share has over the present one. Where the reads cannot afford that, the next waits an hour.
+     */
+    private static long withOldArm(ShardState state, int slot, Close close, int armBudget, long fullAtMillis) {
+        int budget = state.table.readsPerHour(slot);
+        if (!close.getPaysForOldArm() || armBudget <= budget) {
+            return fullAtMillis;
+        }
+        return SharedBudget.afterLowering(
+                fullAtMillis, state.time.getTickMs(), readsPerHour(state, slot), armBudget, budget);
     }
 
     /** Takes the leader's word on an arm. News that names no gateway says that nothing can have armed the sensor. */

@@ -77,7 +77,7 @@ public final class Arming {
             return Fate.DEFERRED;
         }
         if (slot == SensorTable.NO_SLOT || table.cell(slot) != crossing.getCell()) {
-            ArmBudgets.reportedInVain(state, slot, crossing.getGateway());
+            ArmBudgets.reportedInVain(state, slot, crossing);
             return Fate.ORPHANED;
         }
         if (table.has(slot, SensorTable.FROZEN | SensorTable.CHARGED)) {
@@ -91,13 +91,13 @@ public final class Arming {
                 || !table.has(slot, SensorTable.REPORTING)
                 || !table.gatewayId(slot).equals(crossing.getGateway())
                 || report.getSeq() > table.lastSeq(slot) + Terms.MOST_REPORTS) {
-            ArmBudgets.reportedInVain(state, slot, crossing.getGateway());
+            ArmBudgets.reportedInVain(state, slot, crossing);
             return Fate.ORPHANED;
         }
         if (report.getSeq() <= table.seq(slot)) {
             return Fate.OVERTAKEN;
         }
-        ArmBudgets.reported(state, slot);
+        ArmBudgets.reported(state, slot, report);
         HeldArm arm = state.arms.get(slot);
         boolean learnt = Readings.learnReport(state, slot, report, crossing.getHeardAtMs());
         if (arm != null) {
