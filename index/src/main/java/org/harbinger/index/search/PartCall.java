@@ -21,7 +21,12 @@ final class PartCall extends ReplicaCall<ShardPart> {
                 members,
                 gathering.job(),
                 Service.PART,
-                terms(request.query(), 0, LocalParts.patienceMillis(request) + REPLY_MILLIS));
+                terms(
+                        request.query(),
+                        0,
+                        Math.min(
+                                LocalParts.patienceMillis(request) + REPLY_MILLIS,
+                                gathering.patienceLeftNanos() / 1_000_000)));
         this.request = request;
         this.gathering = gathering;
     }

@@ -1,0 +1,16 @@
+# A search's waits for slow shards added up
+
+**How it showed.** In run 6 of [the promise check](promise-check.md), an independent check saw a count with `wait_ms=0` take 11.9 s on a server that was losing 30% of its packets, and was then cut off for 3 s (P27).
+Five simulated servers with the same faults took up to 13 s.
+
+**Cause.** The relay, the server's own replica and each look at the others had a limit of their own. [The limit on the whole](bug-search-waits-at-each-look.md) held only for servers that fail their pings.
+
+**Fix.** All looks together have 7.5 s past the wait, counted from the search's arrival at the first server. A look that begins later has 250 ms, which is enough for servers that are well.
+
+**What failed first.** Loss alone, frames that were 1 to 5 s late, and a stalled loop did not repeat it: the servers then count as silent. It took the loss and the cut together.
+
+**Test.** `SlowShardsTest` fails without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** An answer that would have been whole more than 7.5 s after its wait may now be incomplete. The Java client gives up before that.
