@@ -32,13 +32,18 @@ final class Health {
                     + "(_(data|value|reading|sample|flag|hit|for|since|s|ms|secs|seconds))?");
     private static final Pattern FRESH_KEY = Pattern.compile("(.*_)?(fresh|live|realtime|real_time)");
 
-    private static final Pattern ON_KEY =
-            Pattern.compile("(is_)?(renting|in_service|operational|installed|online|enabled|active)");
+    private static final String WHOLE = "(device|sensor|station|dock|bay|gauge|monitor|data|reading|service)";
+    private static final Pattern OWNER = Pattern.compile("^" + WHOLE + "_");
+
+    private static final String ON = "renting|in_service|operational|installed|online|enabled|active";
+    private static final Pattern ON_KEY = Pattern.compile("(is_)?(" + ON + ")");
     private static final Pattern OFF = Pattern.compile("(is_)?(out_of_(service|order)|not_(in_service|renting)"
             + "|(in_|under_)?maintenance(_mode)?|offline|closed|disabled|inactive)");
 
     private static final Pattern DOUBTFUL_TEXT = holding("offline|disconnected|unreachable|unresponsive|maintenance"
-            + "|out_of_(service|order)|stale|cached?|outdated|expired");
+            + "|out_of_(service|order)|stale|cached?|outdated|expired"
+            + "|(not_|non_?|un)(" + ON + "|connected|reachable|running|functional|functioning|reporting|calibrated)"
+            + "|no_(response|reply|signal|connection|contact|communication|service|reading|measurement)");
     private static final Pattern DOUBTFUL_STATUS = holding("closed|disabled|inactive|unavailable|not_available|unknown"
             + "|uncertain|suspect|degraded|warning|critical|warming|warmup|calibrating|initiali[sz]ing|down|dead"
             + "|suspended|stopped");
@@ -47,10 +52,10 @@ final class Health {
     private static final Pattern READY_KEY =
             Pattern.compile("(.*_)?(renting|in_service|operational|online|connected|ready)|status|result");
 
-    private static final String WHOLE = "(device|sensor|station|dock|bay|gauge|monitor|data|reading|service)";
     private static final Pattern STATUS_KEY = Pattern.compile("(" + WHOLE + "_)?(status|quality)");
-    private static final Pattern REPORTING_KEY = Pattern.compile("code|(.*_)?(status|quality|state|health|condition"
-            + "|result|validity|flags?|message|msg|mode|alarms?|alerts?|reason|remarks?|notes?)(_(code|text|name))?");
+    private static final Pattern REPORTING_KEY = Pattern.compile(
+            "code|(.*_)?(status|quality|state|health|condition"
+                    + "|result|validity|flags?|message|msg|mode|alarms?|alerts?|reason|remarks?|notes?)(_(code|text|name|value|label|description))?");
     private static final Pattern WHOLE_DEVICE_KEY = Pattern.compile(
             WHOLE + "|(" + WHOLE + "_)?(status|quality|state|health|flags?|code|meta|metadata|properties)(_code)?");
     /** Bad air is a reading, and Bad Homburg a place. */
@@ -59,6 +64,10 @@ final class Health {
     private static final Pattern NAME_KEY =
             Pattern.compile("(.*_)?(name|title|address|street|city|site|location|place|id|url|unit)");
     private static final Pattern NO = Pattern.compile("false|0|no|n|none|null|off|");
+    /** Other members, as in {@code "closed": "Sundays"} or a blank date, are no answer to their key. */
+    private static final Pattern PLAIN =
+            Pattern.compile("true|yes|y|on|false|no|n|off|[01](\\.0)?", Pattern.CASE_INSENSITIVE);
+
     private static final Pattern FINE = Pattern.compile("ok|success");
 
     private boolean outOfService;
@@ -99,10 +108,12 @@ final class Health {
             return;
         }
         boolean cache = member.isObject() && key.equals("cache");
+        boolean plain =
+                member.isValueNode() && PLAIN.matcher(member.asString().strip()).matches();
         if (affirms(member) && !cache) {
-            noteClaim(withoutNegatedFaults(key), ofTheDevice);
+            noteClaim(withoutNegatedFaults(key), ofTheDevice && plain);
         } else if (member.isValueNode() && NO.matcher(textOf(member)).matches()) {
-            noteDenial(withoutNegatedFaults(key), ofTheDevice);
+            noteDenial(withoutNegatedFaults(key), ofTheDevice && plain);
         }
         boolean reports = inAReport || REPORTING_KEY.matcher(key).matches();
         boolean whole = ofTheDevice && WHOLE_DEVICE_KEY.matcher(key).matches();
@@ -119,22 +130,23 @@ final class Health {
         }
     }
 
-    /** A key whose member says yes. */
-    private void noteClaim(String key, boolean ofTheDevice) {
-        boolean off = OFF.matcher(key).matches();
+    /** A key whose member says yes; {@code surely} if it does so plainly, and of the whole device. */
+    private void noteClaim(String key, boolean surely) {
         boolean fault = FAULT.matcher(key).matches() && !PRECISION.matcher(key).matches();
-        outOfService |= off && ofTheDevice;
+        outOfService |= OFF.matcher(key).matches() && surely;
         old |= OLD.matcher(key).matches();
         faulty |= fault && !PAST_FAULT.matcher(key).matches();
-        doubtful |= fault || off || DOUBTFUL_KEY.matcher(key).matches();
+        doubtful |= fault
+                || OFF.matcher(withoutOwner(key)).matches()
+                || DOUBTFUL_KEY.matcher(key).matches();
     }
 
-    private void noteDenial(String key, boolean ofTheDevice) {
-        boolean off = ON_KEY.matcher(key).matches();
-        outOfService |= off && ofTheDevice;
+    private void noteDenial(String key, boolean surely) {
+        outOfService |= ON_KEY.matcher(key).matches() && surely;
         faulty |= SOUND_KEY.matcher(key).matches();
         old |= FRESH_KEY.matcher(key).matches();
-        doubtful |= off || READY_KEY.matcher(key).matches();
+        doubtful |= ON_KEY.matcher(withoutOwner(key)).matches()
+                || READY_KEY.matcher(key).matches();
     }
 
     private void noteStatus(String status, boolean ofTheDevice, boolean ofItsService) {
@@ -167,6 +179,11 @@ final class Health {
         return value.isNumber() && value.numberValue().doubleValue() == 0
                 ? "0"
                 : withoutNegatedFaults(Remarks.words(value.asString()));
+    }
+
+    /** A key with an owner only raises doubt: a bay's {@code "sensor_active": false} may mean that it is free. */
+    private static String withoutOwner(String key) {
+        return OWNER.matcher(key).replaceFirst("");
     }
 
     private static String withoutNegatedFaults(String words) {

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.NettyTransport;
 
@@ -38,6 +40,8 @@ import org.harbinger.runtime.NettyTransport;
  * both silently repeat a GET whose connection closes before the reply.
  */
 final class HttpLink implements DeviceLink {
+    private static final Pattern TEXT_TYPE = Pattern.compile("(?i)text/.*|.*(json|javascript) *");
+
     private final Bootstrap bootstrap;
     private final Clock clock;
     private final SslContext tls = SslContextBuilder.forClient()
@@ -119,12 +123,21 @@ final class HttpLink implements DeviceLink {
                 return;
             }
             OptionalLong cachedMillis = HeaderAge.of(response.headers(), sentMillis);
-            boolean good =
-                    response.decoderResult().isSuccess() && response.status().equals(HttpResponseStatus.OK);
+            boolean good = response.decoderResult().isSuccess()
+                    && response.status().equals(HttpResponseStatus.OK)
+                    && isText(response);
             answer.complete(
                     good
                             ? Optional.of(new Answer(ByteBufUtil.getBytes(response.content()), cachedMillis))
                             : Optional.empty());
+        }
+
+        /** The byte for 53 would pass for the digit 5. A JSON object is known for one under any type. */
+        private static boolean isText(FullHttpResponse response) {
+            CharSequence type = HttpUtil.getMimeType(response);
+            return type == null
+                    || TEXT_TYPE.matcher(type).matches()
+                    || response.content().bytesBefore((byte) '{') >= 0;
         }
 
         /** A body with no stated length is decoded just before this, which is after the channel's close future. */

@@ -1,5 +1,6 @@
 package org.harbinger.gateway;
 
+import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.wire.Result;
@@ -34,6 +35,9 @@ final class Payloads {
             root = JSON.readTree(body);
         } catch (JacksonException _) {
             return Reply.NONE;
+        }
+        if (!root.isObject() && new String(body, StandardCharsets.ISO_8859_1).contains("\0")) {
+            return Reply.NONE; // Jackson takes a binary 55 of two or four bytes for a 7 in UTF-16 or UTF-32.
         }
         Health health = new Health(root);
         JsonNode given = root.isObject() ? root.path("value") : root;

@@ -41,6 +41,17 @@ class MoreRemarksTest {
                 "\"status\": \"not available\"",
                 "\"status\": \"suspended\"",
                 "\"status\": \"dead\"",
+                "\"status\": \"not operational\"",
+                "\"status\": \"NOT_ACTIVE\"",
+                "\"status\": \"not installed\"",
+                "\"status\": \"non-operational\"",
+                "\"status\": \"sensor not connected\"",
+                "\"status\": \"no response\"",
+                "\"station_closed\": true",
+                "\"sensor_active\": false",
+                "\"station_enabled\": false",
+                "\"statusValue\": \"Not In Service\"",
+                "\"statusValue\": \"closed\"",
                 "\"age\": 0.0004",
                 "\"age\": -1",
                 "\"age\": null",
@@ -79,6 +90,34 @@ class MoreRemarksTest {
             })
     void aWorkingDeviceIsStillHeard(String member) {
         assertThat(read(member)).as(member).isIn(Result.RESULT_READING, Result.RESULT_STALE_READING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"maintenance\": {\"due\": false, \"interval_days\": 90}",
+                "\"maintenance\": \"not required\"",
+                "\"maintenance\": \"ACME Ltd\"",
+                "\"disabled\": 2",
+                "\"offline\": {\"count\": 3}",
+                "\"closed\": \"Sundays\"",
+                "\"installed\": \"\""
+            })
+    void aMemberThatIsNoPlainYesOrNoOnlyRaisesDoubt(String member) {
+        assertThat(read(member)).as(member).isEqualTo(Result.RESULT_STALE_READING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"\"is_renting\": 0", "\"is_renting\": \"False\"", "\"maintenance\": \"YES\"", "\"closed\": 1.0"})
+    void aPlainOneRejects(String member) {
+        assertThat(read(member)).as(member).isEqualTo(Result.RESULT_OUT_OF_SERVICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"state\": \"not occupied\"", "\"door_closed\": true", "\"alarm_active\": false"})
+    void anEverydayNegationStillVerifies(String member) {
+        assertThat(read(member)).as(member).isEqualTo(Result.RESULT_READING);
     }
 
     private static Result read(String member) {

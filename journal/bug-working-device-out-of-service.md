@@ -1,0 +1,13 @@
+# A working device was rejected as out of service
+
+**How it showed.** A tester found it, with a real server and the reference gateway. A dock that answered 7 beside `"maintenance": "not required"`, `"disabled": 2` or `"closed": "Sundays"` was rejected for `gte=5` with probability 0.
+
+**Cause.** Any member that was not a known no counted as a yes. That is the safe side for verifying, but the same judgement made the sure rejection.
+
+**Fix.** Only a plain yes or no puts a device out of service. Anything else under such a key keeps its value from verifying.
+
+**Test.** `MoreRemarksTest.aMemberThatIsNoPlainYesOrNoOnlyRaisesDoubt`; its seven cases fail without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** A device that says `"out_of_service": "vandalised"` is no longer rejected: its value is learnt, and verifies nothing.
