@@ -143,13 +143,11 @@ final class CatalogRestore {
     private void restoreGateways(boolean oldClusterStopped) {
         List<Gateway> added = lacking(saved.gateways(), present.gateways(), Gateway::id);
         put(added);
-        Set<String> ran = saved.gateways().stream()
-                .filter(gateway -> !gateway.paused())
-                .map(Gateway::id)
-                .collect(Collectors.toSet());
         if (oldClusterStopped) {
-            setPaused(ran, false);
-        } else if (isOwn()) {
+            return;
+        }
+        Set<String> ran = running();
+        if (isOwn()) {
             put(added);
         } else if (!hasSensors()) {
             setPaused(ran, true);
@@ -164,6 +162,18 @@ final class CatalogRestore {
                     "Two clusters must not read the same sensors. Once the one that was backed up has stopped for good,"
                             + " run this again with --old-cluster-stopped.");
         }
+    }
+
+    /** Resumes the gateways that ran in the backup. Every budget must have been counted as spent first. */
+    void takeOver() {
+        setPaused(running(), false);
+    }
+
+    private Set<String> running() {
+        return saved.gateways().stream()
+                .filter(gateway -> !gateway.paused())
+                .map(Gateway::id)
+                .collect(Collectors.toSet());
     }
 
     /** An older release could remove a gateway as its first sensor was registered. */

@@ -111,6 +111,9 @@ final class RestoreCommand implements Runnable {
         catalog.run(gateways, oldClusterStopped).forEach(System.out::println);
         operator.call("POST", "/v1/restores", Map.of("highest_seq", highestSeq.get()))
                 .join();
+        if (oldClusterStopped) {
+            catalog.takeOver();
+        }
         arrivals.announce(new RemoteRegistry(operator));
         long added = restoreSensors(operator, file);
         JsonNode missing = operator.call(

@@ -66,6 +66,34 @@ class BackupFilesTest {
     }
 
     @Test
+    void aRestoreThatCouldNotCountTheBudgetsAsSpentResumesNoGateway() throws IOException {
+        Path file = folder.resolve("backup.jsonl.gz");
+        try (OneServer old = withASensor("old", "g", "d1");
+                OneServer spare = withASensor("spare", "test", "t1")) {
+            BackupCommand.save(old.operator, file);
+            RestoreCommand.restore(spare.operator, file);
+            String saved;
+            try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+                saved = new String(in.readAllBytes(), StandardCharsets.UTF_8);
+            }
+            // The step that spends the budgets is the one that refuses such a number.
+            String reading =
+                    "\"reading\":{\"value\":1,\"seq\":" + (1L << 52) + ",\"taken_at\":\"2027-01-04T08:00:00Z\"}";
+            try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+                out.write(saved.replace("\"reading\":null", reading).getBytes(StandardCharsets.UTF_8));
+            }
+
+            assertThatThrownBy(() -> RestoreCommand.restore(spare.operator, file, true))
+                    .hasMessageContaining("highest_seq");
+
+            assertThat(spare.operator.gateways().join())
+                    .filteredOn(Gateway::paused)
+                    .extracting(Gateway::id)
+                    .containsExactly("g");
+        }
+    }
+
+    @Test
     void aClusterWithoutAnIdKeepsWhatWasSetBackToItsDefault() throws IOException {
         try (OneServer server = withASensor("cluster", "g", "d1")) {
             BackupFile.Catalog usual = BackupCommand.catalogOf(server.operator);
