@@ -2,11 +2,14 @@ package org.harbinger.index.directory;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.wire.DirectoryCommand.Step;
@@ -44,6 +47,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handover {
     private static final String RECOVERING = "a forced recovery has not finished";
+    private static final RowResult OUTDATED =
+            RowResult.newBuilder().setStatus(RowStatus.ROW_STATUS_OUTDATED).build();
 
     private final DirectoryCalls directory;
     private final ShardCalls shards;
@@ -60,6 +65,15 @@ final class Handover {
      * no rows, and so makes every call of the registry wait.
      */
     CompletableFuture<Void> finish(List<Row> rows, Patience patience) {
+        return finish(rows, _ -> false, patience);
+    }
+
+    /** The same, with a look at the directory less, for one who had the map {@code before} the intents were recorded. */
+    CompletableFuture<Void> finish(List<Row> rows, Topology before, Patience patience) {
+        return finish(rows, group -> before.group(group) != null, patience);
+    }
+
+    private CompletableFuture<Void> finish(List<Row> rows, LongPredicate olderGroups, Patience patience) {
         long epoch = map.topology().epoch();
         requireNoRecovery(epoch);
         List<Row> arriving =
@@ -68,7 +82,7 @@ final class Handover {
                 .filter(row -> leavesHome(row) && !row.getIntent().hasTarget())
                 .toList();
         return freeze(rows.stream().filter(Handover::leavesHome).toList(), patience)
-                .thenCompose(carried -> place(arriving, carried, patience)
+                .thenCompose(carried -> place(arriving, carried, olderGroups, patience)
                         .thenCombine(keep(removed, carried, patience), (overtaken, _) -> overtaken))
                 .thenCompose(overtaken -> {
                     requireNoRecovery(epoch);
@@ -129,12 +143,14 @@ final class Handover {
             Function<Row, Home> homeOf,
             Function<List<Row>, Command.Builder> command,
             Patience patience) {
-        return shards.write(rows, homeOf, command, patience).thenApply(results -> {
-            if (results.stream().anyMatch(result -> result.getStatus() == RowStatus.ROW_STATUS_OUTDATED)) {
-                throw Patience.notYet(RECOVERING);
-            }
-            return results;
-        });
+        return shards.write(rows, homeOf, command, patience).thenApply(Handover::noneOutdated);
+    }
+
+    private static List<RowResult> noneOutdated(List<RowResult> results) {
+        if (results.stream().anyMatch(result -> result.getStatus() == RowStatus.ROW_STATUS_OUTDATED)) {
+            throw Patience.notYet(RECOVERING);
+        }
+        return results;
     }
 
     private CompletableFuture<Map<String, Carried>> freeze(List<Row> rows, Patience patience) {
@@ -156,16 +172,10 @@ final class Handover {
     }
 
     /** Gives the rows that were not placed, each with the version that was in its way. */
-    private CompletableFuture<Map<Row, Long>> place(List<Row> rows, Map<String, Carried> carried, Patience patience) {
-        return write(
-                        rows,
-                        row -> row.getIntent().getTarget(),
-                        batch -> {
-                            Place.Builder place = Place.newBuilder();
-                            batch.forEach(row -> place.addRows(registration(row, carried.get(row.getId()))));
-                            return Command.newBuilder().setPlace(place);
-                        },
-                        patience)
+    private CompletableFuture<Map<Row, Long>> place(
+            List<Row> rows, Map<String, Carried> carried, LongPredicate olderGroups, Patience patience) {
+        return patience.untilAll(rows, ShardCalls.SPLITTING, open -> tryPlace(open, carried, olderGroups, patience))
+                .thenApply(Handover::noneOutdated)
                 .thenApply(results -> {
                     Map<Row, Long> overtaken = new LinkedHashMap<>();
                     for (int i = 0; i < rows.size(); i++) {
@@ -175,6 +185,55 @@ final class Handover {
                     }
                     return overtaken;
                 });
+    }
+
+    /**
+     * A kind that is deleted takes its fences with it, and its heir's shards would place a row however late. So a row goes
+     * only to a group that was there while its intent was still open, and the kind therefore in use.
+     */
+    private CompletableFuture<List<Optional<RowResult>>> tryPlace(
+            List<Row> rows, Map<String, Carried> carried, LongPredicate olderGroups, Patience patience) {
+        Topology topology = map.topology();
+        List<Row> doubted = rows.stream()
+                .filter(row ->
+                        !olderGroups.test(ShardCalls.ownerOf(row.getIntent().getTarget(), topology)))
+                .toList();
+        return closedAmong(doubted, patience)
+                .thenCompose(closed -> shards.tryWrite(
+                                topology,
+                                rows.stream()
+                                        .filter(row -> !closed.containsKey(row))
+                                        .toList(),
+                                row -> row.getIntent().getTarget(),
+                                batch -> {
+                                    Place.Builder place = Place.newBuilder();
+                                    batch.forEach(row -> place.addRows(registration(row, carried.get(row.getId()))));
+                                    return Command.newBuilder().setPlace(place);
+                                })
+                        .thenApply(results -> {
+                            Iterator<Optional<RowResult>> next = results.iterator();
+                            return rows.stream()
+                                    .map(row -> closed.containsKey(row) ? Optional.of(closed.get(row)) : next.next())
+                                    .toList();
+                        }));
+    }
+
+    /** The result for each row whose intent is no longer open. Unless others have carried it out, its writer must look again. */
+    private CompletableFuture<Map<Row, RowResult>> closedAmong(List<Row> rows, Patience patience) {
+        return directory.rows(rows.stream().map(Row::getId).toList(), patience).thenApply(current -> {
+            Map<Row, RowResult> closed = new HashMap<>();
+            for (int i = 0; i < rows.size(); i++) {
+                Row row = rows.get(i);
+                Row now = current.get(i);
+                if (!now.hasIntent() || now.getEpoch() != row.getEpoch()) {
+                    boolean finished = now.getEpoch() > row.getEpoch()
+                            && !now.getIntent().equals(row.getIntent())
+                            && Recoveries.epochOf(now.getEpoch()) == Recoveries.epochOf(row.getEpoch());
+                    closed.put(row, finished ? RowResult.getDefaultInstance() : OUTDATED);
+                }
+            }
+            return closed;
+        });
     }
 
     private CompletableFuture<List<Boolean>> keep(List<Row> rows, Map<String, Carried> carried, Patience patience) {

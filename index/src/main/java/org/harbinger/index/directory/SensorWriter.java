@@ -254,7 +254,7 @@ final class SensorWriter {
                             .build());
                 }
             }
-            return handover.finish(intents, patience).thenApply(_ -> overtaken);
+            return handover.finish(intents, topology, patience).thenApply(_ -> overtaken);
         });
     }
 

@@ -41,7 +41,7 @@ public final class ShardCalls {
     private static final int BATCH_ROWS = 1_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final long NO_GROUP = 0;
-    private static final String SPLITTING = "a shard is being created or split";
+    static final String SPLITTING = "a shard is being created or split";
 
     private final Replicas replicas;
     private final MapCache map;
@@ -93,7 +93,12 @@ public final class ShardCalls {
     /** As {@link #write}, but once, with no result for a row that its shard cannot take now. */
     <T> CompletableFuture<List<Optional<RowResult>>> tryWrite(
             List<T> items, Function<T, Home> homeOf, Function<List<T>, Command.Builder> command) {
-        Topology topology = map.topology();
+        return tryWrite(map.topology(), items, homeOf, command);
+    }
+
+    /** The same, by a given map. */
+    <T> CompletableFuture<List<Optional<RowResult>>> tryWrite(
+            Topology topology, List<T> items, Function<T, Home> homeOf, Function<List<T>, Command.Builder> command) {
         List<ShardEntry> sealed = topology.groups().stream()
                 .filter(group -> group.getCreated() && group.getShard().getParent() != 0)
                 .map(GroupEntry::getShard)
@@ -178,7 +183,7 @@ public final class ShardCalls {
                 .toList();
     }
 
-    private static long ownerOf(Home home, Topology topology) {
+    static long ownerOf(Home home, Topology topology) {
         if (topology.shardsOf(home.getKind()).isEmpty()) {
             return NO_GROUP;
         }

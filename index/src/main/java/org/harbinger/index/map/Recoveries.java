@@ -33,6 +33,11 @@ public final class Recoveries {
         return epoch * VERSIONS_AN_EPOCH;
     }
 
+    /** The epoch in which a sensor got {@code version}. */
+    public static long epochOf(long version) {
+        return version / VERSIONS_AN_EPOCH;
+    }
+
     /** The first id of the groups that are added in {@code epoch}. */
     public static long groupFloor(long epoch) {
         return epoch * GROUPS_AN_EPOCH;

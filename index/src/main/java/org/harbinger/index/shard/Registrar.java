@@ -129,6 +129,9 @@ final class Registrar {
                     ? OK
                     : RowResult.newBuilder().setOvertakenBy(highest).build();
         }
+        if (slot == SensorTable.NO_SLOT && isForDeletedKind(row.getCarried())) {
+            return invalid(new IllegalArgumentException("it was registered for a kind that has been deleted"));
+        }
         if (slot == SensorTable.NO_SLOT) {
             arrive(row);
             return OK;
@@ -164,6 +167,14 @@ final class Registrar {
             state.unvouch(table.slotOf(row.getId()));
         }
         return OK;
+    }
+
+    /** An older release could send a row to the next kind of that name, and its log may still hold the entry. */
+    private boolean isForDeletedKind(Carried carried) {
+        return carried.getKind().equals(state.kindSpec.getName())
+                && !carried.getModel().isEmpty()
+                && Forecaster.familyOf(carried.getModel().toByteArray())
+                        != state.contents.kind().family();
     }
 
     private boolean isOutdated(long version) {

@@ -158,10 +158,26 @@ class ShardStateTest {
         assertThat(listed).containsExactly("s");
     }
 
+    @Test
+    void aRowForAnEarlierKindOfThatNameIsRefusedAndHaltsNothing() {
+        state = opened(Family.CONTINUOUS);
+        place(1, null);
+        Carried carried = state.rows().registration(0, true).getCarried();
+
+        state = opened();
+        place(2, carried);
+
+        assertThat(state.table.size()).isZero();
+    }
+
     private static ShardState opened() {
+        return opened(Family.COUNT);
+    }
+
+    private static ShardState opened(Family family) {
         KindSpec.Builder kind = KindSpec.newBuilder()
                 .setName("bike-dock")
-                .setFamily(Family.COUNT.ordinal())
+                .setFamily(family.ordinal())
                 .setMax(100);
         ShardState state = ShardImage.empty(
                         Open.newBuilder().setKind(kind).setToCell(Cells.END).build())
