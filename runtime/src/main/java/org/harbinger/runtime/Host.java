@@ -1,6 +1,7 @@
 package org.harbinger.runtime;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -10,6 +11,11 @@ import java.util.random.RandomGenerator;
  */
 public interface Host {
     Clock clock();
+
+    /** Empty where the system does not tell. */
+    default Optional<Uptime> uptime() {
+        return Optional.empty();
+    }
 
     /** The event loops that own the process's state: at least one, and always the same. */
     List<Loop> loops();

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -134,6 +135,11 @@ public final class RealHost implements Host, Network, Closeable {
     @Override
     public Clock clock() {
         return CLOCK;
+    }
+
+    @Override
+    public Optional<Uptime> uptime() {
+        return Uptime.read(Path.of("/proc"));
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Role;
+import org.harbinger.runtime.Uptime;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated machine: a disk and clocks that last, and at most one process at a time. Faults are its methods. */
@@ -21,6 +22,8 @@ public final class Machine {
 
     private @Nullable SimHost process;
     private boolean powered = true;
+    private int powerCuts;
+    private long poweredSinceNanos;
     private long maxLagNanos;
     private long heapBytes = 4L << 30;
 
@@ -40,7 +43,11 @@ public final class Machine {
         if (isUp()) {
             throw new IllegalStateException(name + " is already up");
         }
-        powered = true;
+        if (!powered) {
+            powered = true;
+            powerCuts++;
+            poweredSinceNanos = clock.oscillatorNanos();
+        }
         process = new SimHost(this, random.nextLong(MAX_CLOCK_ORIGIN_NANOS));
         return process;
     }
@@ -137,6 +144,12 @@ public final class Machine {
     @Override
     public String toString() {
         return name;
+    }
+
+    Uptime uptime() {
+        return new Uptime(
+                ((long) id << Integer.SIZE) + powerCuts,
+                Duration.ofNanos(clock.oscillatorNanos() - poweredSinceNanos).toMillis());
     }
 
     long drawLagNanos() {

@@ -3,6 +3,7 @@ package org.harbinger.sim;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.harbinger.runtime.Clock;
@@ -12,6 +13,7 @@ import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Network;
 import org.harbinger.runtime.Receiver;
+import org.harbinger.runtime.Uptime;
 
 /** One life of a process on a {@link Machine}. Once it is dead, nothing that it does has any effect. */
 final class SimHost implements Host, Clock, Network {
@@ -67,6 +69,11 @@ final class SimHost implements Host, Clock, Network {
     @Override
     public long wallMillis() {
         return machine.clock().wallMillis();
+    }
+
+    @Override
+    public Optional<Uptime> uptime() {
+        return Optional.of(machine.uptime());
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.harbinger.runtime.Clock;
@@ -17,6 +18,7 @@ import org.harbinger.runtime.Network;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Receiver;
 import org.harbinger.runtime.Role;
+import org.harbinger.runtime.Uptime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,11 @@ public final class FaultyHost implements Host, Clock, Network {
     @Override
     public Clock clock() {
         return this;
+    }
+
+    @Override
+    public Optional<Uptime> uptime() {
+        return real.uptime();
     }
 
     @Override
