@@ -8,6 +8,6 @@
 
 **Test.** `EarlierClusterTest`. `ReleasedClusterTest` starts the folders of three real servers of each release, which must agree on one id by themselves, and keeps one out of a new cluster. The first fails 3 of 4 without the fix.
 
-**Checked.** An independent check ran two servers of a recovered earlier cluster beside a new one, and wiped one of the new servers, on 20 seeds. The other two always answered whole, with only their own sensors. In 8 the wiped one did not come back to the new cluster: with its seeds away for 3 s, an empty folder joins whoever calls, and must be emptied again.
+**Checked.** An independent check ran two servers of a recovered earlier cluster beside a new one, and wiped one of the new servers, on 20 seeds. The other two always answered whole, with only their own sensors. In 8 the wiped one did not come back to the new cluster: with its seeds away for 3 s, an empty folder joined whoever called. That [has been fixed](bug-wiped-joins-earlier-cluster.md).
 
 **Cost.** Two clusters that 0.1.0 created with one set of credentials still have the same id.

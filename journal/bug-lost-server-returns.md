@@ -9,7 +9,7 @@ old copy, and having dropped the survivor they passed the restart gate without i
 **Fix.**
 - A recovery writes them off at [an epoch](cluster-identity.md#a-lost-history). Peers refuse such a folder and tell it so; it keeps its files aside and joins empty.
 - Group ids [leap](recovery-as-a-state.md), and a recovered map replaces every copy whole.
-- Two voters of the map that have both been stopped for over 35 s must hear from the third that they dropped.
+- Two voters of the map that have both been stopped for over 35 s must hear from the third that they dropped. That has since been [widened](#a-survivor-that-had-been-replaced).
 
 **What failed first.** An independent check found two holes in the last part, and each lost an acknowledged write.
 
@@ -26,8 +26,16 @@ A simulated folder made of the files that were set aside opened, and after a rec
 
 **Cost.** Such a recovery takes 30 s longer. Two servers that both stop for over 35 s wait for a written-off third that has not been removed, as for any dead one.
 
-**Open.** Three lost servers that had replaced the survivor in the map's group are a whole cluster. If they return while it is away, and no other server is silent or knows better, they serve, and what they
-acknowledge is set aside when it returns. `shouldWaitForASurvivorWhoseCopiesHadAllBeenReplaced` is expected to fail.
+## A survivor that had been replaced
 
-To them this is a power cut beside one dead server, with the same disks and the same messages, so only waiting in both can help. We tried that: two lines in `MapWitnesses` make the map wait for every server that is down,
-and the test passes. But five servers with one dead and replaced then stayed impaired after a two-minute power cut, until a forced recovery. That is far commoner, and the manual promises that it needs no operator. So it was not kept.
+**How it showed.** Three lost servers that had replaced the survivor in the map's group are a whole cluster. If they returned while it was away they served, and what they acknowledged was set aside when it returned.
+
+**Fix.** After a long stop the map [waits for every server that has ever held it](waiting-after-a-power-cut.md), until that answers or is removed, or the operator says that no recovery was forced.
+
+**What failed first.** A first fix waited for every server that is down, and left only a forced recovery as the way on. It was dropped for that cost, and the bug stayed open for a while.
+
+**Test.** `shouldWaitForASurvivorWhoseCopiesHadAllBeenReplaced` fails with only the wait taken out, and `shouldWaitForASurvivorThatHeldTheMapOnlyForAWhile` with only the upkeep of the list. `PowerCutTest` has the cases that must not wait.
+
+**Checked.** Not yet.
+
+**Cost.** A power cut beside a dead server that held the map, and was not removed, needs one command.

@@ -19,7 +19,7 @@ A map that lacks a copy lists no more, so that it is copied at once after a reco
 The case of copies that are minutes old now waits 50 s before it moves the map. An independent check found that as strict. Its assertions are the same, and without the wait it fails only on its premise, that the map has moved,
 which the fix forbids so soon. The younger copies that it no longer makes are in the new cases of 10, 25 and 60 s.
 
-**Left.** The age is by the wall clock. Two copies of the map's folders, started on clocks that are wrong by just the copies' age, still pass for restarts.
+The age was by the wall clock, which [has been fixed](bug-stop-looks-short.md) since.
 
 **Attempts to break it.** An independent check ran 30 seeds with servers idle by death or by a drain, some with a restart of a voter, and copies taken at random moments. The map never moved within 50 s of a copy,
 and none served the old map.

@@ -23,7 +23,8 @@ Any change of members reaches two voters, so one that is no old copy would know 
 
 **Checked.** An independent check broke it with [copies under 35 s old](bug-recent-copies-pass-the-gate.md). The five real servers still went on when it ran them again.
 
-**Still open.** After two of the map's servers were stopped for longer, or at the upgrade from 0.1.0, it waits as before, until one of the absent servers starts or the operator recovers.
+**Still open.** After two of the map's servers were stopped for longer, or [rebooted](bug-stop-looks-short.md), or at an upgrade, it waits until one of the absent servers starts or the operator [tells it to go on](waiting-after-a-power-cut.md), which no longer forces anything.
+The list of servers that have held the map cannot help, since old copies have an old list.
 `IdleWitnessesTest.shouldNotWaitForRetiredServersAfterALongPowerCut` is expected to fail. Removing absent servers avoids it.
 
 **Cost.** One small synced file every 5 s, on three servers.

@@ -1,20 +1,18 @@
-# Lost servers return beside a survivor with a new disk (open)
+# Lost servers return beside a survivor with a new disk
 
 **How it showed.** In burn seed 10000593 a server that a recovery had written off started on its folder. The survivor's disk had been wiped, and the server that had taken the lost one's place
 was down. For four seconds the two served as the old cluster: complete answers lacked sensors, and writes that they acknowledged were gone once the third was back.
 
 **Cause.** Only a folder that went on knows of a recovery. The survivor's was gone, and the lost server did not know that there was another to ask.
 
-**Why it is open.** To these servers it is a power cut that cost one disk, with the same disks and the same messages, so only waiting in both can help. We tried that: three lines in `MapWitnesses` make voters that
-were stopped for long wait while another is empty, and the test passes. But a cluster that lost one disk in a power cut then stays down until a forced recovery, and `CreateLeftOnTest` fails. That is far commoner, and the manual
-promises that it needs no operator. So it was not kept. It is the twin of the open case of [a lost server that returns](bug-lost-server-returns.md).
+**Fix.** To these servers it is a power cut that cost one disk, so they [wait in both](waiting-after-a-power-cut.md): after a long stop, each server that has held the map must answer from the folder that it had.
+`servers recover` without `--lost` ends the wait, and forces nothing. A survivor that has lost its log and its map, but not its `server` file, gives the recovery away by its epoch.
 
-It takes a forced recovery, a lost server that starts on its folder, the loss of the survivor's disk, and silence from every server that has joined since. That is two bad disks at once, an old and a wiped one, where the promises
-assume one. So for a while the burn counted such a folder as its one bad disk, and did not draw both.
+**What failed first.** A first fix left only a forced recovery as the way on, and was dropped for that cost. For a while the burn counted a written-off folder as its one bad disk, and so did the guarantees.
+An independent check found the burn **weaker** for it, so it draws both again. The words in the guarantees are deleted.
 
-An independent check read that change, and found the burn **weaker** for it: it dropped the faults of a seed that failed, and the bug is still there. The release's burn never drew them either, and its manual already assumed
-one bad disk, but the words that count a written-off folder as one were added since. The burn draws both again, so a wide seed can fail on this.
+**Test.** `WipedSurvivorTest`. Its first case fails with only the look at the folder taken out, and its second with only the look at the epoch. `PowerCutTest` has the way on.
 
-**Test.** `WipedSurvivorTest` is expected to fail.
+**Checked.** Not yet.
 
-**To avoid it,** empty a lost server's folder, or start it while the cluster is healthy.
+**Cost.** A power cut that costs the disk of a server that has held the map needs one command. In a cluster of three that is any disk.

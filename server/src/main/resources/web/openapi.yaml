@@ -421,7 +421,8 @@ paths:
       summary: Go on without servers that are lost for good
       description: >-
         Stop them first. Writes that only they held are lost, and the affected budgets count as spent. Until it has
-        finished, no answer is complete and requests about sensors wait. If it fails, send it again.
+        finished, no answer is complete and requests about sensors wait. If it fails, send it again. With no lost
+        servers, it also ends a wait after a power cut when the status says so, and then forces and loses nothing.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryInput"}}}

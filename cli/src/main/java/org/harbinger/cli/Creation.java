@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What {@code --create} does. Seeds can say whether a cluster exists. A server without any cannot tell its first start
- * from one on a new disk, so it leaves a mark beside its credentials, and creates nothing while that is there.
+ * from one on a new disk, so it leaves a mark beside its credentials, and creates nothing while that is there. Nor
+ * can it tell its own cluster from an earlier one that calls, so the mark names its own.
  */
 final class Creation {
     private static final Logger LOG = LoggerFactory.getLogger(Creation.class);
@@ -25,7 +26,16 @@ final class Creation {
     Creation(Path credentials, NodeConfig config) {
         this.credentials = credentials;
         this.name = config.name();
-        this.alone = config.seeds().keySet().stream().allMatch(name::equals);
+        this.alone = isAlone(config);
+    }
+
+    /** Ties a server without seeds to the cluster in its mark, if it has one. */
+    static NodeConfig asMarked(Path credentials, NodeConfig config) {
+        return isAlone(config) ? config.withClusterId(ClusterFolder.markedCluster(credentials, config.name())) : config;
+    }
+
+    private static boolean isAlone(NodeConfig config) {
+        return config.seeds().keySet().stream().allMatch(config.name()::equals);
     }
 
     /** Completes once the server is ready, in a cluster that it has created or joined. */
@@ -35,11 +45,11 @@ final class Creation {
         if (!alone) {
             return node.createCluster(founding);
         } else if (node.topology().version() > 0) {
-            markUnless(marked);
+            mark(node);
         } else if (marked) {
             LOG.warn(
-                    "{} has created a cluster before, and waits for its other servers. To create another, delete {}"
-                            + " and start again.",
+                    "{} has created a cluster before, and waits for its other servers. To create or join another, delete"
+                            + " {} and start again.",
                     name,
                     mark);
         } else if (!Files.isWritable(credentials)) {
@@ -49,15 +59,16 @@ final class Creation {
                     name,
                     credentials);
         } else {
-            return node.createCluster(founding).thenRun(() -> markUnless(false));
+            return node.createCluster(founding).thenRun(() -> mark(node));
         }
         return node.ready();
     }
 
-    private void markUnless(boolean marked) {
+    private void mark(IndexNode node) {
+        long id = node.topology().clusterId();
         try {
-            if (!marked) {
-                ClusterFolder.markCreation(credentials, name);
+            if (ClusterFolder.markedCluster(credentials, name) != id) {
+                ClusterFolder.markCreation(credentials, name, id);
             }
         } catch (IOException failure) {
             LOG.warn(

@@ -33,8 +33,10 @@ final class ServersCommand {
     }
 
     @Command(
-            description = "Goes on without servers that are lost for good, when groups have no majority left."
-                    + " Stop them first. Writes that only they held are lost, and the affected budgets count as spent.",
+            description =
+                    "Goes on without servers that are lost for good, when groups have no majority left."
+                            + " Stop them first. Writes that only they held are lost, and the affected budgets count as spent."
+                            + " Without --lost, it also ends a wait after a power cut, when `status` says so; that loses nothing.",
             footer = "  harbinger servers recover --lost s2,s3")
     void recover(
             @Option(

@@ -55,8 +55,42 @@ class CreationTest {
         assertThat(becomesReady(credentials.resolve("unwritable"))).isFalse();
     }
 
+    @Test
+    void shouldJoinOnlyTheClusterThatItCreatedOnANewDisk() throws IOException {
+        Machine earlier = growAndStop("earlier");
+        Files.delete(ClusterFolder.creationMark(credentials, CONFIG.name()));
+        Machine own = growAndStop("own");
+
+        IndexNode node = IndexNode.start(machine.boot(), Creation.asMarked(credentials, CONFIG));
+        join(earlier);
+        sim.runFor(Duration.ofSeconds(10));
+        assertThat(node.topology().version()).isZero();
+
+        join(own);
+        sim.runFor(Duration.ofSeconds(10));
+        assertThat(node.topology().serverNames()).contains("own");
+    }
+
+    /** Creates a cluster, adds a server, stops both, and wipes the founder. */
+    private Machine growAndStop(String name) {
+        new Creation(credentials, CONFIG).run(IndexNode.start(machine.boot(), CONFIG), Founding.withDefaults("hash"));
+        Machine added = sim.addMachine(name, Role.SERVER, 1);
+        join(added);
+        sim.runFor(Duration.ofSeconds(20));
+        added.crash();
+        machine.crash();
+        machine.disk().wipe();
+        return added;
+    }
+
+    private static void join(Machine added) {
+        IndexNode.start(
+                added.boot(),
+                new NodeConfig(added.name(), added.name() + ":1", "", "", Map.of(CONFIG.name(), CONFIG.address())));
+    }
+
     private boolean becomesReady(Path folder) {
-        IndexNode node = IndexNode.start(machine.boot(), CONFIG);
+        IndexNode node = IndexNode.start(machine.boot(), Creation.asMarked(folder, CONFIG));
         new Creation(folder, CONFIG).run(node, Founding.withDefaults("hash"));
         sim.runFor(Duration.ofSeconds(20));
         boolean ready = node.ready().isDone();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param tailBytes the heap that the log since the last snapshot takes
  * @param waiting why this replica cannot serve, in words for the operator; null when it can
  * @param lostData whether it waits because most voters have lost their data, which only the operator can get over
+ * @param awaitsWitnesses whether its members would do, and its gate waits only because of its {@link Witnesses}
  * @param incomplete whether it is new or damaged, and has not caught up since
  */
 public record GroupStatus(
@@ -27,4 +28,5 @@ public record GroupStatus(
         long snapshotBytes,
         @Nullable String waiting,
         boolean lostData,
+        boolean awaitsWitnesses,
         boolean incomplete) {}

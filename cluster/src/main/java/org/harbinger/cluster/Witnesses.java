@@ -9,12 +9,21 @@ import java.util.concurrent.CompletableFuture;
  */
 @FunctionalInterface
 public interface Witnesses {
+    /** The failure that says, in words for the operator, why no witnesses will do just now. */
+    final class Doubt extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public Doubt(String why) {
+            super(why, null, false, false);
+        }
+    }
+
     /**
      * Called on any loop, about once a second for each replica that has no leader. Must complete or fail in bounded time.
      *
      * @return for a group that a map places, its last confirmed servers and those it is moving to, from a read of the
      *     map that was confirmed after this call; for the map's own group, every known server that can have held it. Fails if the map cannot
-     *     be read or has no such group.
+     *     be read or has no such group, or with a {@link Doubt}.
      */
     CompletableFuture<List<String>> of(long groupId);
 }

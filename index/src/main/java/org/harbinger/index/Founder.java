@@ -84,9 +84,10 @@ final class Founder {
 
     private static List<Entry> firstEntries(long id, Founding founding, List<WatchReply> founders) {
         List<Entry> entries = new ArrayList<>();
-        entries.add(Entries.of(Entries.withSettings(ClusterEntry.getDefaultInstance(), founding.settings())
+        ClusterEntry.Builder cluster = Entries.withSettings(ClusterEntry.getDefaultInstance(), founding.settings())
                 .setId(id)
-                .setOperatorTokenHash(founding.operatorTokenHash())));
+                .setOperatorTokenHash(founding.operatorTokenHash());
+        entries.add(Entries.of(cluster));
         founders.forEach(reply -> entries.add(Entries.of(Entries.server(reply.getServer()))));
         PlacementDraft layout = new PlacementDraft(draft(entries), Map.of(), _ -> true);
         layout.add(GroupEntry.newBuilder().setCreated(true));
@@ -98,6 +99,11 @@ final class Founder {
             layout.addKind(kind);
         }
         entries.addAll(layout.changes());
+        entries.set(
+                0,
+                Entries.of(cluster.addAllMapHolders(draft(entries).membersOf(Topology.MAP_GROUP).stream()
+                        .sorted()
+                        .toList())));
         return entries;
     }
 

@@ -48,7 +48,7 @@ class CreateLeftOnTest {
                 .handle((_, _) -> true));
         cluster.runSeconds(30);
 
-        List.of("s1", "s2").forEach(cluster::start);
+        startTheOthers();
         cluster.runSeconds(300);
 
         assertThat(keptOn("s1")).as("the first cluster's sensors on s1").isEqualTo(120);
@@ -62,10 +62,17 @@ class CreateLeftOnTest {
     void shouldNotHaltWithAnotherNumberOfPartitions() {
         create(16);
 
-        List.of("s1", "s2").forEach(cluster::start);
+        startTheOthers();
         cluster.runSeconds(60);
 
         assertThat(keptOn("s1")).isEqualTo(120);
+    }
+
+    /** They cannot know that no recovery went on from the disk that is lost. */
+    private void startTheOthers() {
+        List.of("s1", "s2").forEach(cluster::start);
+        cluster.runSeconds(5);
+        MapWaits.goOn(cluster, cluster.node("s1"));
     }
 
     private long keptOn(String server) {

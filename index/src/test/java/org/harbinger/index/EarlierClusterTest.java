@@ -10,6 +10,7 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.map.Settings;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +59,40 @@ class EarlierClusterTest {
                     .as("on %s: complete, the new cluster's sensors, and the earlier cluster's", server)
                     .isEqualTo(List.of(true, (long) saved.size(), 0L));
         }
+    }
+
+    @Test
+    void shouldNotLetAWipedServerJoinTheEarlierClusterWhileItsSeedsAreAway() {
+        TestCluster cluster = new TestCluster(1, 5);
+        cluster.register(20);
+        cluster.running().forEach(server -> cluster.machine(server).crash());
+        List<Sensor> saved = createAnew(cluster);
+        cluster.runSeconds(10);
+        EMPTIED.forEach(server -> cluster.machine(server).crash());
+        cluster.machine("s2").disk().wipe();
+
+        List.of("s2", "s3", "s4").forEach(cluster::start);
+        cluster.runSeconds(15);
+
+        assertThat(cluster.node("s2").topology().version()).isZero();
+        KEPT.forEach(server -> cluster.machine(server).crash());
+        List.of("s0", "s1").forEach(cluster::start);
+        cluster.settle();
+        cluster.assertHolds(saved);
+    }
+
+    /** No seed has a cluster, so there is no other that could be meant. */
+    @Test
+    void shouldJoinTheClusterThatCallsIfEverySeedIsEmptyToo() {
+        TestCluster cluster = new TestCluster(1, 5);
+        EMPTIED.forEach(server -> cluster.machine(server).crash());
+        EMPTIED.forEach(server -> cluster.machine(server).disk().wipe());
+
+        EMPTIED.forEach(cluster::start);
+        cluster.runSeconds(15);
+
+        long id = cluster.node("s3").topology().clusterId();
+        assertThat(EMPTIED).allMatch(server -> cluster.node(server).topology().clusterId() == id);
     }
 
     /** A power cut after which one machine does not boot. */

@@ -1,12 +1,16 @@
 package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.MapWaits.assertWaitsFor;
+import static org.harbinger.index.MapWaits.goOn;
+import static org.harbinger.index.MapWaits.powerCut;
+import static org.harbinger.index.MapWaits.restart;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.map.Topology;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
@@ -24,9 +28,34 @@ class IdleWitnessesTest {
         List<Sensor> sensors = cluster.register(100);
         retire(cluster, List.of("s3", "s4"));
 
-        powerCut(cluster, FIRST, 20);
+        restart(cluster, FIRST, 20);
 
         cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldGoOnWithoutRetiredServersAfterAPowerCutAtTheOperatorsWord() {
+        TestCluster cluster = new TestCluster(1, 5);
+        List<Sensor> sensors = cluster.register(100);
+        retire(cluster, List.of("s3", "s4"));
+
+        powerCut(cluster, FIRST, 20);
+
+        assertWaitsFor(cluster, "s3, s4");
+        goOn(cluster);
+        cluster.assertHolds(sensors);
+    }
+
+    /** Their wall clocks say that the copies are new. */
+    @Test
+    void shouldNotTakeOldCopiesForRestartsWhenTheClocksAreBehind() {
+        TestCluster cluster = new TestCluster(1, 6);
+        Duration age = putCopiesBackAfterTheMapHasMoved(cluster);
+        FIRST.forEach(server -> cluster.machine(server).clock().jump(age.negated()));
+
+        powerCut(cluster, FIRST, 0);
+
+        assertWaitsFor(cluster, "s3, s4, s5");
     }
 
     /** The servers cannot tell this from {@link #shouldWaitForRetiredServersThatHaveHeldTheMapSince}. */
@@ -47,12 +76,12 @@ class IdleWitnessesTest {
         TestCluster cluster = new TestCluster(1, 5);
         List<Sensor> sensors = cluster.register(100);
         retire(cluster, List.of("s3", "s4"));
-        FIRST.forEach(server -> cluster.machine(server).losePower());
+        FIRST.forEach(server -> cluster.machine(server).crash());
         cluster.machine("s2").disk().wipe();
 
-        powerCut(cluster, FIRST, 0);
+        restart(cluster, FIRST, 0);
 
-        assertMapWaitsFor(cluster, "s3,s4");
+        assertWaitsFor(cluster, "s3, s4");
         cluster.start("s3");
         cluster.runSeconds(20);
         cluster.assertHolds(sensors);
@@ -61,10 +90,20 @@ class IdleWitnessesTest {
     @Test
     void shouldWaitForRetiredServersThatHaveHeldTheMapSince() {
         TestCluster cluster = new TestCluster(1, 6);
+        putCopiesBackAfterTheMapHasMoved(cluster);
+
+        powerCut(cluster, FIRST, 0);
+
+        assertWaitsFor(cluster, "s3, s4, s5");
+    }
+
+    /** Gives the age of the copies. */
+    private static Duration putCopiesBackAfterTheMapHasMoved(TestCluster cluster) {
         List<String> later = List.of("s3", "s4", "s5");
         retire(cluster, later);
         Map<String, SimDisk.Image> old = new HashMap<>();
         FIRST.forEach(server -> old.put(server, cluster.machine(server).disk().copy()));
+        long copiedNanos = cluster.sim.nowNanos();
         for (String server : later) {
             cluster.start(server);
             cluster.await(cluster.admin().drain(server, false));
@@ -76,9 +115,7 @@ class IdleWitnessesTest {
         cluster.running().forEach(server -> cluster.machine(server).losePower());
 
         old.forEach((server, image) -> cluster.machine(server).disk().restore(image));
-        powerCut(cluster, FIRST, 0);
-
-        assertMapWaitsFor(cluster, "s3,s4,s5");
+        return Duration.ofNanos(cluster.sim.nowNanos() - copiedNanos);
     }
 
     /** Such copies pass for folders that were only restarted, so the map must not have moved meanwhile. */
@@ -97,16 +134,16 @@ class IdleWitnessesTest {
         FIRST.forEach(server -> cluster.await(cluster.admin().drain(server, true)));
         cluster.runSeconds(seconds);
         List<String> holders = cluster.node().topology().membersOf(Topology.MAP_GROUP);
-        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        cluster.running().forEach(server -> cluster.machine(server).crash());
 
         old.forEach((server, image) -> cluster.machine(server).disk().restore(image));
-        powerCut(cluster, FIRST, 0);
+        restart(cluster, FIRST, 0);
 
         if (seconds < 35) {
             assertThat(holders).hasSameElementsAs(FIRST);
         } else {
             assertThat(holders).hasSameElementsAs(later);
-            assertMapWaitsFor(cluster, "s3,s4,s5");
+            assertWaitsFor(cluster, "s3, s4, s5");
         }
     }
 
@@ -117,7 +154,7 @@ class IdleWitnessesTest {
         cluster.machine("s2").losePower();
         cluster.runSeconds(100);
 
-        powerCut(cluster, List.of("s0", "s1"), 25);
+        restart(cluster, List.of("s0", "s1"), 25);
 
         cluster.assertHolds(sensors);
     }
@@ -129,10 +166,10 @@ class IdleWitnessesTest {
         cluster.machine("s2").losePower();
         cluster.runSeconds(100);
 
-        powerCut(cluster, List.of("s0", "s1"), 60);
-        powerCut(cluster, List.of("s0", "s1"), 0);
+        restart(cluster, List.of("s0", "s1"), 60);
+        restart(cluster, List.of("s0", "s1"), 0);
 
-        assertMapWaitsFor(cluster, "s2");
+        assertWaitsFor(cluster, "s2");
         cluster.await(cluster.admin().forceRecovery(List.of("s2")));
         cluster.runSeconds(20);
         cluster.assertHolds(sensors);
@@ -144,18 +181,5 @@ class IdleWitnessesTest {
         cluster.settle();
         servers.forEach(server -> cluster.machine(server).crash());
         cluster.runSeconds(5);
-    }
-
-    private static void powerCut(TestCluster cluster, List<String> servers, int seconds) {
-        servers.forEach(server -> cluster.machine(server).losePower());
-        cluster.runSeconds(seconds);
-        servers.forEach(cluster::start);
-        cluster.runSeconds(20);
-    }
-
-    private static void assertMapWaitsFor(TestCluster cluster, String servers) {
-        ClusterStatus status = cluster.status();
-        assertThat(status.groups().getFirst().leader()).isEmpty();
-        assertThat(status.problems().getFirst().action()).contains("recover --lost " + servers);
     }
 }

@@ -22,6 +22,7 @@ import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.placement.MapWitnesses;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -41,6 +42,9 @@ class RandomDisastersTest {
     private Random random;
     private Traffic traffic;
     private List<String> servers;
+
+    /** Whether a disk has been wiped or damaged since the cluster was last healthy. */
+    private boolean diskLost;
 
     static LongStream seeds() {
         long first = Long.getLong("recoveries.first", 0);
@@ -142,6 +146,7 @@ class RandomDisastersTest {
         if (random.nextBoolean()) {
             wipe(server);
         } else {
+            diskLost = true;
             tell("damage " + server + " " + cluster.machine(server).disk().damage());
         }
         start(server);
@@ -305,8 +310,20 @@ class RandomDisastersTest {
             }
             tell("refused: " + run.exceptionNow().getMessage());
             traffic.run(3_000);
+            if (diskLost && lost.isEmpty()) {
+                goOnIfAsked();
+            }
         }
         throw new AssertionError(what + " keeps failing: " + cluster.status());
+    }
+
+    /** Every server runs, so any that went on from a recovery has had its say. The step excuses no loss. */
+    private void goOnIfAsked() {
+        if (cluster.status().problems().stream()
+                .anyMatch(problem -> problem.action().equals(MapWitnesses.WAY_ON))) {
+            tell("go on");
+            traffic.runUntil(cluster.admin().forceRecovery(List.of())::isDone, 400_000);
+        }
     }
 
     private void awaitHealth() {
@@ -316,6 +333,7 @@ class RandomDisastersTest {
             status = cluster.status();
         }
         assertThat(isSound(status)).as("%s", status).isTrue();
+        diskLost = false;
     }
 
     private boolean isSound(ClusterStatus status) {
@@ -353,6 +371,7 @@ class RandomDisastersTest {
 
     private void wipe(String server) {
         tell("wipe " + server);
+        diskLost = true;
         cluster.machine(server).disk().wipe();
     }
 

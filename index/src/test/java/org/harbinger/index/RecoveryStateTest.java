@@ -42,7 +42,15 @@ class RecoveryStateTest {
             cluster.machine(server).disk().wipe();
             cluster.start(server);
         }
-        cluster.runSeconds(60);
+        cluster.runSeconds(10);
+        // The map needs the operator's word. The run that gives it is interrupted too.
+        cluster.node("s0").admin().forceRecovery(List.of());
+        assertThat(cluster.sim.runUntil(
+                        () -> cluster.node("s2").groups().getFirst().isSound(), Duration.ofSeconds(10)))
+                .isTrue();
+        cluster.machine("s0").crash();
+        cluster.start("s0");
+        cluster.runSeconds(40);
 
         assertThat(cluster.status().groups()).allMatch(group -> group.copies() == 3);
         assertThat(cluster.status().problems().getFirst().what()).contains("recovery has not finished");
@@ -62,6 +70,22 @@ class RecoveryStateTest {
                     .filteredOn(line -> line.contains("goes on from its replica on s2"))
                     .hasSameSizeAs(cluster.node().topology().groups());
         }
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldFinishInOneRunAfterAPowerCutThatLeavesTheMapWaiting() {
+        TestCluster cluster = new TestCluster(1, 3);
+        List<Sensor> sensors = cluster.register(20);
+        loseTwo(cluster);
+        cluster.admin().forceRecovery(LOST);
+        assertThat(cluster.sim.runUntil(() -> hasSurvivors(cluster.node().topology()), Duration.ofMinutes(1)))
+                .isTrue();
+        LOST.forEach(server -> cluster.machine(server).disk().wipe());
+        MapWaits.powerCut(cluster, List.of("s0", "s1", "s2"), 0);
+
+        cluster.await(cluster.admin().forceRecovery(List.of()));
+
         cluster.assertHolds(sensors);
     }
 

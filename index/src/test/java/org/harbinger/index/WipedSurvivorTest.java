@@ -2,9 +2,12 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import org.harbinger.api.Sensor;
+import org.harbinger.runtime.Disk;
+import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -16,26 +19,68 @@ class WipedSurvivorTest {
     private final TestCluster cluster = new TestCluster(1, 3);
 
     @Test
-    @ExpectedToFail("to those three, this is a power cut that cost one disk")
     void shouldAcknowledgeNothingThatIsThenSetAside() {
+        recoverAndStop();
+        cluster.machine("s2").disk().wipe();
+
+        boolean acknowledged = writeOnTheFirstThree();
+        if (!acknowledged) {
+            // The three that went on have now had a power cut that cost one disk.
+            MapWaits.goOn(cluster, cluster.node("s3"));
+        }
+
+        assertKept(acknowledged);
+    }
+
+    @Test
+    void shouldAcknowledgeNothingBesideASurvivorThatHasKeptOnlyItsName() throws IOException {
+        recoverAndStop();
+        Disk disk = cluster.machine("s2").boot().disk();
+        for (String file : disk.list()) {
+            if (!file.equals("server")) {
+                disk.delete(file);
+            }
+        }
+        cluster.machine("s2").crash();
+
+        assertKept(writeOnTheFirstThree());
+    }
+
+    @Test
+    @ExpectedToFail("those three disks are just what a power cut of the whole cluster leaves")
+    void shouldAcknowledgeNothingBesideASurvivorOnACopyFromBeforeTheRecovery() {
+        SimDisk.Image before = recoverAndStop();
+        cluster.machine("s2").disk().restore(before);
+
+        assertKept(writeOnTheFirstThree());
+    }
+
+    /** Gives the survivor's disk as it was when the others were lost. */
+    private SimDisk.Image recoverAndStop() {
         cluster.register(20);
         cluster.settle();
         cluster.runSeconds(15);
         LOST.forEach(server -> cluster.machine(server).losePower());
+        SimDisk.Image before = cluster.machine("s2").disk().copy();
         cluster.await(cluster.admin().forceRecovery(LOST));
         SUCCESSORS.forEach(cluster::start);
         cluster.runSeconds(40);
         cluster.running().forEach(server -> cluster.machine(server).losePower());
-        cluster.machine("s2").disk().wipe();
+        return before;
+    }
 
+    private boolean writeOnTheFirstThree() {
         List.of("s0", "s1", "s2").forEach(cluster::start);
         cluster.runSeconds(20);
         Sensor late = TestCluster.sensor("late", new Random(3));
         boolean acknowledged = cluster.await(cluster.registry().put(late).handle((_, failure) -> failure == null));
         SUCCESSORS.forEach(cluster::start);
         cluster.runSeconds(60);
+        return acknowledged;
+    }
 
-        assertThat(cluster.await(cluster.node("s3").registry().getAll(List.of(late.id()), false)))
+    private void assertKept(boolean acknowledged) {
+        assertThat(cluster.await(cluster.node("s3").registry().getAll(List.of("late"), false)))
                 .hasSize(acknowledged ? 1 : 0);
     }
 }

@@ -33,9 +33,6 @@ public final class Doorkeeper implements Roster {
     private static final Logger LOG = LoggerFactory.getLogger(Doorkeeper.class);
     private static final long ASK_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
 
-    /** How long an empty folder waits for its seeds' cluster, before it joins any that calls. */
-    private static final long SEEDS_FIRST_NANOS = Duration.ofSeconds(3).toNanos();
-
     /** What a change in this server's standing does to its replicas. */
     public interface Folder {
         /** Starts each replica again behind its gate. */
@@ -51,12 +48,10 @@ public final class Doorkeeper implements Roster {
         void send(String server, String address, Frame frame);
     }
 
-    private final Clock clock;
     private final ServerIdentity identity;
     private final ClusterMark mark;
     private final String name;
-    private final Set<String> seeds;
-    private final long startedNanos;
+    private final Seeds seeds;
     private final Dialler dialler;
     private final OwnName own;
     private final Epochs epochs;
@@ -74,13 +69,12 @@ public final class Doorkeeper implements Roster {
             ServerIdentity identity,
             Folder folder,
             Dialler dialler) {
-        this.clock = host.clock();
+        Clock clock = host.clock();
         this.identity = identity;
         this.mark = new ClusterMark(config.clusterId());
         this.name = config.server();
-        this.seeds =
-                Set.copyOf(seeds.stream().filter(seed -> !seed.equals(name)).toList());
-        this.startedNanos = clock.monotonicNanos();
+        this.seeds = new Seeds(
+                clock, seeds.stream().filter(seed -> !seed.equals(name)).toList());
         this.dialler = dialler;
         this.own = new OwnName(clock, identity, name, address, folder::restartReplicas);
         this.epochs = new Epochs(
@@ -124,9 +118,12 @@ public final class Doorkeeper implements Roster {
                 && !frame.getFrom().equals(name);
     }
 
-    /** Whether the frame is of another cluster. A folder that belongs to none joins the first that it hears of. */
+    /** Whether the frame is of another cluster. A folder that belongs to none joins the one that its {@link Seeds} allow. */
     boolean isForeign(Frame frame) {
         long theirs = frame.getClusterId();
+        if (theirs == 0) {
+            seeds.heardWithoutCluster(frame.getFrom());
+        }
         if (theirs == 0 || theirs == identity.cluster()) {
             return false;
         }
@@ -142,10 +139,7 @@ public final class Doorkeeper implements Roster {
     }
 
     private synchronized void join(Frame frame) {
-        boolean trusted = seeds.isEmpty()
-                || seeds.contains(frame.getFrom())
-                || clock.monotonicNanos() - startedNanos > SEEDS_FIRST_NANOS;
-        if (trusted && identity.cluster() == 0) {
+        if (identity.cluster() == 0 && seeds.allowJoining(frame.getFrom(), frame.getClusterId())) {
             identity.setCluster(frame.getClusterId());
         }
     }
@@ -236,6 +230,16 @@ public final class Doorkeeper implements Roster {
     @Override
     public long clusterId() {
         return identity.cluster();
+    }
+
+    @Override
+    public long epoch() {
+        return identity.epoch();
+    }
+
+    @Override
+    public void expect(long clusterId) {
+        seeds.expect(clusterId);
     }
 
     @Override

@@ -68,6 +68,9 @@ public interface Admin {
      * reached, without {@code lostServers}, which must be stopped. Writes that only those held are lost. The affected
      * budgets count as spent and sequence numbers jump ahead. Until it ends the registry waits and no
      * answer is complete; an interrupted one is finished by another call. Gives a line for each thing done or found missing.
+     *
+     * <p>With no lost servers, it is also the operator's word to a map that waits only because it may have gone on somewhere
+     * else. That call forces nothing.
      */
     CompletableFuture<List<String>> forceRecovery(List<String> lostServers);
 

@@ -14,6 +14,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.Directory;
 import org.harbinger.index.directory.DirectoryMachine;
 import org.harbinger.index.directory.Registry;
@@ -32,7 +33,9 @@ import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.Forced;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.Outset;
+import org.harbinger.index.placement.MapHolders;
 import org.harbinger.index.placement.PlacementDraft;
+import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.runtime.Host;
 
 /**
@@ -51,6 +54,9 @@ import org.harbinger.runtime.Host;
 final class ForcedRecovery {
     /** Long enough for any election that can succeed. */
     private static final long ELECTION_NANOS = 5_000_000_000L;
+
+    /** Well under the 5 s for which a server must run before its next stop counts from then. */
+    private static final long WATCH_NANOS = 1_000_000_000;
 
     private static final int MOST_ROUNDS = 8;
 
@@ -109,8 +115,21 @@ final class ForcedRecovery {
         return Futures.each(
                         map.topology().serverNames(),
                         server -> watch.consult(server).handle((_, _) -> server))
-                .thenCompose(_ -> examine())
-                .thenCompose(found -> outlastRestart(found, startNanos))
+                .thenCompose(_ -> lookTwice())
+                .thenCompose(found -> lost.isEmpty() && found.last().isMapInDoubt()
+                        ? resume(found.last())
+                        : force(checked(found), startNanos));
+    }
+
+    /** An earlier run that was interrupted is finished too. */
+    private CompletableFuture<List<String>> resume(Diagnosis found) {
+        return new Resumption(host, map, watch, surveys)
+                .run(found)
+                .thenCompose(lines -> map.topology().isRecovering() ? run() : CompletableFuture.completedFuture(lines));
+    }
+
+    private CompletableFuture<List<String>> force(Findings first, long startNanos) {
+        return outlastRestart(first, startNanos)
                 .thenCompose(this::begin)
                 .thenCompose(found -> recoverStuck(found, MOST_ROUNDS))
                 .thenCompose(_ -> refitting.finish(epoch));
@@ -118,34 +137,54 @@ final class ForcedRecovery {
 
     /** Looks twice, an election apart, and refuses unless every silent server of a stuck group is named as lost. */
     private CompletableFuture<Findings> examine() {
+        return lookTwice().thenApply(this::checked);
+    }
+
+    private CompletableFuture<Findings> lookTwice() {
         return Diagnosis.firstHand(map.topology(), surveys)
                 .thenCompose(first -> first.leaderless().isEmpty()
                         ? CompletableFuture.completedFuture(new Findings(first, first))
                         : Futures.after(map.loop(), ELECTION_NANOS)
                                 .thenCompose(_ -> Diagnosis.firstHand(map.topology(), surveys))
-                                .thenApply(last -> new Findings(first, last)))
-                .thenApply(this::checked);
+                                .thenApply(last -> new Findings(first, last)));
     }
 
     /**
-     * Two servers that have only been restarted go on without a third that they had dropped. So the map is not forced
-     * until the lost ones have been stopped for too long for that: see {@link Absence}.
+     * Servers that have only been restarted go on without asking whether they were written off. So if the lost ones could,
+     * the map is not forced until they have been stopped for too long for that: see {@link Absence}.
      */
     private CompletableFuture<Findings> outlastRestart(Findings found, long startNanos) {
-        if (lost.size() < 2 || found.last().leaderless().stream().noneMatch(ForcedRecovery::isMap)) {
+        boolean couldGoOn = found.last().leaderless().stream()
+                .filter(ForcedRecovery::isMap)
+                .anyMatch(group -> lost.size() >= (group.getMembersCount() < Replicas.MAX_VOTERS ? 1 : 2));
+        if (!couldGoOn) {
             return CompletableFuture.completedFuture(found);
         }
-        long dueNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(Absence.LONG_MILLIS);
-        return Futures.after(map.loop(), Math.max(0, dueNanos - host.clock().monotonicNanos()))
+        return watchLost(startNanos + TimeUnit.MILLISECONDS.toNanos(Absence.LONG_MILLIS))
                 .thenCompose(_ -> Diagnosis.firstHand(map.topology(), surveys))
                 .thenApply(last -> checked(new Findings(found.last(), last)));
     }
 
+    private CompletableFuture<Void> watchLost(long untilNanos) {
+        long leftNanos = untilNanos - host.clock().monotonicNanos();
+        return leftNanos <= 0
+                ? Futures.done()
+                : Futures.after(map.loop(), Math.min(leftNanos, WATCH_NANOS))
+                        .thenCompose(_ -> surveys.of(lost, Service.REPORT, Heartbeat.parser()))
+                        .thenAccept(reports -> requireNone(List.copyOf(reports.keySet())))
+                        .thenCompose(_ -> watchLost(untilNanos));
+    }
+
+    private static void requireNone(List<String> running) {
+        if (!running.isEmpty()) {
+            throw new Refusal(Refusal.Code.CONFLICT, "lost", "these servers still answer: " + running);
+        }
+    }
+
     private Findings checked(Findings found) {
         // Once it is written off, a lost server comes back empty.
-        List<String> running = lost.stream().filter(found.last()::answers).toList();
-        if (epoch == 0 && !running.isEmpty()) {
-            throw new Refusal(Refusal.Code.CONFLICT, "lost", "these servers still answer: " + running);
+        if (epoch == 0) {
+            requireNone(lost.stream().filter(found.last()::answers).toList());
         }
         List<String> full = found.last().fullDisksOf(found.stuck());
         if (!full.isEmpty()) {
@@ -264,7 +303,8 @@ final class ForcedRecovery {
 
     /** Enters the stuck groups as forced, raises the floor of numbers, and replaces the groups that are wholly gone. */
     private List<Entry> writeOff(Topology seen, Findings found) {
-        ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
+        ClusterEntry.Builder cluster =
+                Recoveries.heldBy(epoch, seen).clearMapHolders().addAllMapHolders(MapHolders.of(seen));
         for (GroupEntry group : found.stuck()) {
             GroupEntry now = seen.group(group.getId());
             if (found.isGone(group) && now != null && !now.equals(group)) {

@@ -13,6 +13,8 @@ public enum Service {
     SPLIT_BUSIEST(6),
     /** The map's leader puts one question to every server. */
     SURVEY(7),
+    /** The operator says that the map has not gone on anywhere else. */
+    EXCUSE_ABSENCE(8),
     /** A coordinator asks a replica for its part of an answer. */
     PART(16),
     /** Waiting queries ask their shards' leaders to read sensors. */

@@ -3,94 +3,129 @@ package org.harbinger.index.map;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.runtime.AppendFile;
 import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Uptime;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * For how long this server, as a holder of the map, was stopped. After a mere restart its folder is no old copy, and no
+ * Whether this server, as a holder of the map, was stopped for long. After a mere restart its folder is no old copy, and no
  * operator has written it off. A file has the time at which it last ran with no such doubt. Thread-safe.
+ *
+ * <p>Only the machine's {@link Uptime} can show that a stop was short, so every reboot counts as long: a machine without a
+ * battery sets its wall clock to about when it stopped. The wall clock must agree, since it alone shows some suspends.
  */
 public final class Absence {
-    /** It is {@code SHORT} again once this server's replica of the map has been found sound. */
-    public enum Length {
-        SHORT,
-        LONG,
-        /** The folder has never held the map, or not since an upgrade from 0.1.0. */
-        UNKNOWN
-    }
-
     /** Half a minute, and the most by which the file lags. No recovery forces the map sooner after losing two servers. */
     public static final long LONG_MILLIS = Duration.ofSeconds(35).toMillis();
 
     private static final Logger LOG = LoggerFactory.getLogger(Absence.class);
     private static final String FILE = "map.held";
     private static final String DRAFT = "map.held.draft";
+    private static final int FILE_BYTES = 3 * Long.BYTES;
     private static final long PERIOD_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private record Moment(Uptime uptime, long wallMillis) {
+        boolean isSoonAfter(Moment earlier) {
+            long passedMillis = uptime.millis() - earlier.uptime.millis();
+            return uptime.boot() == earlier.uptime.boot()
+                    && passedMillis >= 0
+                    && passedMillis <= LONG_MILLIS
+                    && Math.abs(wallMillis - earlier.wallMillis) <= LONG_MILLIS;
+        }
+    }
 
     private final Host host;
     private final Replicas replicas;
-    private volatile Length length;
+    private final Optional<Moment> lastRan;
+    private volatile boolean isLong = true;
+    private volatile boolean excused;
 
     Absence(Host host, Replicas replicas) {
         this.host = host;
         this.replicas = replicas;
-        this.length = read();
+        this.lastRan = read();
     }
 
+    /** Call it once this server answers a recovery that looks for it. Only then has its absence ended. */
     void start() {
+        isLong = lastRan.flatMap(then -> now().filter(now -> now.isSoonAfter(then)))
+                .isEmpty();
+        noteLater();
+    }
+
+    /** False again once this server's replica of the map has been found sound. */
+    public boolean isLong() {
+        forgetIfSound();
+        return isLong;
+    }
+
+    /** Whether the operator has said that the map went on nowhere else, and the replica has not been sound since. */
+    public boolean isExcused() {
+        forgetIfSound();
+        return excused;
+    }
+
+    void excuse() {
+        excused = true;
+    }
+
+    private void forgetIfSound() {
+        Group replica = replicas.local(Topology.MAP_GROUP);
+        if (replica != null && replica.isSound()) {
+            isLong = false;
+            excused = false;
+        }
+    }
+
+    private Optional<Moment> now() {
+        return host.uptime().map(uptime -> new Moment(uptime, host.clock().wallMillis()));
+    }
+
+    private Optional<Moment> read() {
+        try (InputStream in = host.disk().read(FILE)) {
+            ByteBuffer bytes = ByteBuffer.wrap(in.readAllBytes());
+            return bytes.remaining() == FILE_BYTES
+                    ? Optional.of(new Moment(new Uptime(bytes.getLong(), bytes.getLong()), bytes.getLong()))
+                    : Optional.empty();
+        } catch (IOException missingOrUnreadable) {
+            return Optional.empty();
+        }
+    }
+
+    private void noteLater() {
         host.loops().getFirst().schedule(PERIOD_NANOS, this::note);
     }
 
-    Length length() {
-        return length;
-    }
-
-    private Length read() {
-        try (InputStream in = host.disk().read(FILE)) {
-            byte[] bytes = in.readAllBytes();
-            boolean recent = bytes.length == Long.BYTES
-                    && Math.abs(host.clock().wallMillis()
-                                    - ByteBuffer.wrap(bytes).getLong())
-                            <= LONG_MILLIS;
-            return recent ? Length.SHORT : Length.LONG;
-        } catch (NoSuchFileException neverHeld) {
-            return Length.UNKNOWN;
-        } catch (IOException unreadable) {
-            return Length.LONG;
-        }
-    }
-
     private void note() {
-        Group replica = replicas.local(Topology.MAP_GROUP);
-        if (replica != null && replica.isSound()) {
-            length = Length.SHORT;
-        }
-        if (replica == null || length != Length.SHORT) {
-            start();
+        if (isLong() || replicas.local(Topology.MAP_GROUP) == null) {
+            noteLater();
             return;
         }
-        CompletableFuture.allOf()
-                .thenComposeAsync(_ -> write(), host.background())
+        Futures.done()
+                .thenComposeAsync(_ -> now().map(this::write).orElseGet(Futures::done), host.background())
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         LOG.debug("Cannot write {}", FILE, failure);
                     }
-                    start();
+                    noteLater();
                 });
     }
 
-    private CompletableFuture<Void> write() {
+    private CompletableFuture<Void> write(Moment now) {
         try (AppendFile draft = host.disk().append(DRAFT)) {
             draft.truncate(0);
-            draft.write(ByteBuffer.allocate(Long.BYTES)
-                    .putLong(host.clock().wallMillis())
+            draft.write(ByteBuffer.allocate(FILE_BYTES)
+                    .putLong(now.uptime().boot())
+                    .putLong(now.uptime().millis())
+                    .putLong(now.wallMillis())
                     .array());
             return draft.sync().thenCompose(_ -> host.disk().rename(DRAFT, FILE));
         } catch (IOException failure) {

@@ -172,6 +172,11 @@ public final class MapCache {
     public synchronized CompletableFuture<Void> forget() {
         timesForgotten.incrementAndGet();
         topology = Topology.EMPTY;
+        return flush();
+    }
+
+    /** Completes once the disk has this copy, which it otherwise gets within a second. */
+    public CompletableFuture<Void> flush() {
         return Futures.discard(save());
     }
 

@@ -66,6 +66,10 @@ public final class MapWatch {
         this.loop = map.loop();
         this.random = host.newRandom();
         rpc.register(Service.WATCH_MAP.number(), (from, request) -> answer(Futures.parse(Watch.parser(), request)));
+        rpc.register(Service.EXCUSE_ABSENCE.number(), (_, _) -> {
+            absence.excuse();
+            return CompletableFuture.completedFuture(ByteString.EMPTY);
+        });
         map.listen(delta -> releaseHeld());
     }
 
@@ -104,8 +108,13 @@ public final class MapWatch {
                 : replica.status().voters();
     }
 
-    public Absence.Length absence() {
-        return absence.length();
+    public Absence absence() {
+        return absence;
+    }
+
+    /** Gives {@code server} the operator's word that the map has not gone on anywhere else. */
+    public CompletableFuture<Void> excuse(String server) {
+        return Futures.discard(rpc.call(server, Service.EXCUSE_ABSENCE.number(), ByteString.EMPTY, TIMEOUT));
     }
 
     /** The server that is believed to lead the map. Any thread may ask. */
@@ -198,7 +207,8 @@ public final class MapWatch {
                     .setLeader(leader == null ? "" : leader)
                     .setServer(Entries.of(self()).getServer())
                     .addAllMapVoters(soundVoters())
-                    .setWasAway(absence() != Absence.Length.SHORT)
+                    .setWasAway(absence.isLong())
+                    .setEpoch(roster.epoch())
                     .build()
                     .toByteString();
         });

@@ -168,6 +168,7 @@ public final class Reporter {
                 .setSound(group.isSound())
                 .setHeapBytes(HeapBudget.stateBytes(group))
                 .setLostData(status.lostData())
+                .setAwaitsWitnesses(status.awaitsWitnesses())
                 .setIncomplete(status.incomplete())
                 .setWaiting(Objects.requireNonNullElse(status.waiting(), ""));
         if (group.isLeading()) {

@@ -1,0 +1,191 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.MapWaits.assertWaitsFor;
+import static org.harbinger.index.MapWaits.goOn;
+import static org.harbinger.index.MapWaits.powerCut;
+import static org.harbinger.index.MapWaits.restart;
+import static org.harbinger.index.MapWaits.startAfter;
+
+import java.util.List;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.map.Topology;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A power cut beside a dead or wiped server waits only where a forced recovery would look the same. */
+class PowerCutTest {
+    private TestCluster cluster;
+    private List<Sensor> sensors;
+
+    @Test
+    void shouldNotWaitForADeadServerThatNeverHeldTheMap() {
+        create(5);
+        kill(stranger());
+
+        powerCut(cluster, cluster.running(), 120);
+
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldNotWaitForTheDiskOfAServerThatNeverHeldTheMap() {
+        create(5);
+
+        powerCutThatWipes(stranger());
+
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldNeverWaitForADeadServerThatWasRemoved() {
+        create(4);
+        String dead = holder();
+        kill(dead);
+        cluster.await(cluster.admin().removeServer(dead));
+
+        powerCut(cluster, cluster.running(), 120);
+
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldNotWaitIfOneOfTheMapsServersHasStayed() {
+        create(5);
+        kill(holder());
+
+        powerCut(
+                cluster, cluster.node().topology().membersOf(Topology.MAP_GROUP).subList(0, 2), 120);
+
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldNotWaitForAWipedDiskAfterAMereRestart() {
+        create(3);
+        cluster.machine("s2").crash();
+        cluster.machine("s2").disk().wipe();
+
+        restart(cluster, List.of("s0", "s1", "s2"), 20);
+
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldNotWaitForADiskThatWasReplacedEarlier() {
+        create(3);
+        cluster.machine("s2").crash();
+        cluster.machine("s2").disk().wipe();
+        cluster.start("s2");
+        cluster.settle();
+
+        powerCut(cluster, cluster.running(), 120);
+
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldWaitForADeadHolderOfTheMapUntilItStarts() {
+        create(5);
+        String dead = holder();
+        kill(dead);
+
+        powerCut(cluster, cluster.running(), 120);
+
+        assertWaitsFor(cluster, dead + ", which does not answer");
+        startAfter(cluster, List.of(dead), 0);
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldGoOnWithoutADeadHolderAtTheOperatorsWordWhichCountsOnce() {
+        create(5);
+        String dead = holder();
+        kill(dead);
+
+        for (int cut = 0; cut < 2; cut++) {
+            powerCut(cluster, cluster.running(), 120);
+            assertWaitsFor(cluster, dead + ", which does not answer");
+            goOn(cluster);
+            cluster.assertHolds(sensors);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void shouldGoOnWithoutAHoldersDiskAtTheOperatorsWordAndSpendNoBudget(int servers) {
+        create(servers);
+        String wiped = holder();
+
+        powerCutThatWipes(wiped);
+
+        assertWaitsFor(cluster, wiped + ", which has lost its data");
+        goOn(cluster);
+        cluster.settle();
+        cluster.assertHolds(sensors);
+        sensors.forEach(cluster::demand);
+        cluster.runSeconds(2);
+        assertThat(cluster.transmissions).hasSameSizeAs(sensors);
+    }
+
+    /** Only a recovery that names it may give up the writes that a voter can hold. */
+    @Test
+    void shouldNotTakeTheOperatorsWordForAVoterThatDoesNotBoot() {
+        create(3);
+        cluster.machine("s2").losePower();
+        powerCut(cluster, cluster.running(), 120);
+
+        assertThat(cluster.status().problems().getFirst().action()).endsWith("recover --lost s2");
+        assertThat(cluster.refusal(cluster.admin().forceRecovery(List.of()))).hasMessageContaining("do not answer");
+        cluster.machine("s2").disk().wipe();
+        startAfter(cluster, List.of("s2"), 0);
+
+        assertWaitsFor(cluster, "s2, which has lost its data");
+    }
+
+    /** One of two goes on beside an empty disk after a mere restart, so a recovery must outlast that too. */
+    @Test
+    void shouldWaitForTheWipedSurvivorOfTwoHoweverSoonTheOtherReturns() {
+        create(2);
+        cluster.machine("s0").crash();
+        cluster.await(cluster.admin().forceRecovery(List.of("s0")));
+        cluster.machine("s1").crash();
+        cluster.machine("s1").disk().wipe();
+
+        startAfter(cluster, List.of("s0", "s1"), 0);
+
+        assertWaitsFor(cluster, "s1, which has lost its data");
+    }
+
+    private void create(int servers) {
+        cluster = new TestCluster(1, servers);
+        sensors = cluster.register(20);
+        cluster.runSeconds(10);
+        cluster.settle();
+    }
+
+    private String holder() {
+        return cluster.node().topology().membersOf(Topology.MAP_GROUP).getLast();
+    }
+
+    private String stranger() {
+        List<String> holders = cluster.node().topology().membersOf(Topology.MAP_GROUP);
+        return cluster.running().stream()
+                .filter(server -> !holders.contains(server))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void kill(String server) {
+        cluster.machine(server).losePower();
+        cluster.runSeconds(60);
+    }
+
+    private void powerCutThatWipes(String server) {
+        List<String> all = cluster.running();
+        all.forEach(one -> cluster.machine(one).losePower());
+        cluster.machine(server).disk().wipe();
+        startAfter(cluster, all, 120);
+    }
+}

@@ -1,0 +1,15 @@
+# A wiped server joined an earlier cluster
+
+**How it showed.** An independent check [wiped a server beside an earlier cluster](bug-earlier-cluster-folder.md) with the same credentials. In 8 of 20 seeds it joined that one, and had to be emptied again.
+
+**Cause.** After 3 s without a seed, an empty folder joined whoever called. An earlier cluster calls on a name and address just as the right one does. A server without seeds did so at once.
+
+**Fix.** An empty folder joins only the cluster of a seed. It joins another caller only if every seed has just said that it has no cluster either. A founder without seeds has its cluster's id in `created-NAME`, and joins no other.
+
+**Test.** `EarlierClusterTest.shouldNotLetAWipedServerJoinTheEarlierClusterWhileItsSeedsAreAway` fails with the 3 s put back, and `CreationTest.shouldJoinOnlyTheClusterThatItCreatedOnANewDisk` with only the id taken out.
+
+**Checked.** Not yet.
+
+**Cost.** A wiped server whose seeds are all gone must be given a running one, as its log says. The burn's operator now does that.
+
+**Left.** A server with neither seeds nor a mark has nothing to go by, and joins the first that calls. An older mark gets its id at the next start with `--create`.
