@@ -36,6 +36,7 @@ final class CsvRows {
 
     private final WantedColumns wanted;
     private final Row.Sink rows;
+    private final Paging paging;
     private final CsvHeader first;
 
     /** Rows wait here until the shape is known, and the latest until it is known not to be the file's last. */
@@ -49,7 +50,8 @@ final class CsvRows {
     /** An export's first cell is an id, whatever it starts with, unless that is an unquoted #. */
     private boolean exported;
 
-    CsvRows(WantedColumns wanted, Row.Sink rows, String head) {
+    CsvRows(WantedColumns wanted, Row.Sink rows, Paging paging, String head) {
+        this.paging = paging;
         this.wanted = wanted;
         this.rows = rows;
         this.first = CsvHeader.find(head, wanted);
@@ -166,6 +168,7 @@ final class CsvRows {
                         && ((hasNumbers(fields) && dates < 2)
                                 || cell(fields, Column.URL).contains("://")));
         if (data) {
+            paging.noteRecord(() -> joined(fields));
             Refusal flaw = Refusal.invalid(
                     "row",
                     "is above the header on line " + first.line()
@@ -193,6 +196,7 @@ final class CsvRows {
         Layout.Cells record = (position, _) -> position < fields.size() ? textAt(fields, position) : "";
         // In a ragged row, the filter may be looking at the wrong cell.
         if (ragged == null && !wanted.selects(layout, record)) {
+            paging.noteRecord(() -> joined(fields));
             rows.skip(Skipped.Why.FILTER, line);
             return;
         }
@@ -209,7 +213,13 @@ final class CsvRows {
             cells.put(Column.ID, CellText.unguard(cell(fields, Column.ID)));
         }
         boolean open = unended && fields.size() == names.size();
-        rows.accept(new Row(line, cells, layout, layout.readOthers(record), first.separator() == ';', open, flaw));
+        Row row = new Row(line, cells, layout, layout.readOthers(record), first.separator() == ';', open, flaw);
+        if (flaw == null) {
+            paging.noteRow(row, () -> joined(fields));
+        } else if (width(fields) > 1) {
+            paging.noteRecord(() -> joined(fields));
+        }
+        rows.accept(row);
     }
 
     private String textAt(List<String> fields, int position) {

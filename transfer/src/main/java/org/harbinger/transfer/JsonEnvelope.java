@@ -30,7 +30,7 @@ final class JsonEnvelope {
         } else if (value.isObject()) {
             // As in {"next": {"href": ...}} and {"total": {"value": 9}}.
             value.valueStream().limit(1).forEach(held -> paging.note(name, held.asString("")));
-        } else if (!value.isNull()) {
+        } else {
             paging.note(name, value.asString(""));
         }
     }

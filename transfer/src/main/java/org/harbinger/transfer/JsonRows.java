@@ -157,6 +157,7 @@ final class JsonRows {
     private void takeLine(long line, String json) {
         JsonNode record = parse(json);
         if (record.isMissingNode()) {
+            paging.noteRecord(() -> json);
             rows.accept(new Row(line, Map.of(), false, Refusal.invalid("row", "is not valid JSON")));
         } else {
             take(line, record);
@@ -269,8 +270,8 @@ final class JsonRows {
     }
 
     private void take(long line, @Nullable JsonNode record) {
-        paging.noteRecord(record == null ? MissingNode.getInstance() : record);
         if (record == null || !record.isObject()) {
+            paging.noteRecord(() -> String.valueOf(record));
             rows.accept(new Row(line, Map.of(), false, Refusal.invalid("row", "is not a JSON object")));
             return;
         }
@@ -289,6 +290,7 @@ final class JsonRows {
         Layout layout = layoutOf(names, feature && record.get("geometry").isObject());
         Layout.Cells properties = (position, meaning) -> text(meaning, values.get(position));
         if (!wanted.selects(layout, properties)) {
+            paging.noteRecord(record::toString);
             rows.skip(Skipped.Why.FILTER, line);
             return;
         }
@@ -305,7 +307,9 @@ final class JsonRows {
         } catch (Refusal why) {
             flaw = why;
         }
-        rows.accept(new Row(line, cells, layout, layout.readOthers(properties), false, false, flaw));
+        Row row = new Row(line, cells, layout, layout.readOthers(properties), false, false, flaw);
+        paging.noteRow(row, record::toString);
+        rows.accept(row);
     }
 
     private Layout layoutOf(List<String> names, boolean placed) {

@@ -1,12 +1,20 @@
 package org.harbinger.transfer;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what a file says about being one page of several. Pages may have been joined, and then they add up. */
@@ -24,25 +32,34 @@ final class Paging {
             + "|total(num(ber)?(of)?)?" + THINGS + "?(count|value)?|" + THINGS + "total");
     private static final Pattern PAGES = Pattern.compile("(total|num|nb|numberof)?pages|lastpage|(total)?pages?count");
     private static final Pattern PAGE = Pattern.compile("(current)?page(number|no)?");
+    private static final Pattern PAGE_SIZE = Pattern.compile("limit|perpage|pagesize");
     private static final Pattern COUNT = Pattern.compile("(>?)\\s*+(\\d[\\d,]{0,14})(\\.0+)?");
     private static final Pattern PAGE_OF = Pattern.compile("(?i)\\bpage (\\d{1,9}) ?(?:of|/) ?(\\d{1,9})\\b");
     private static final Pattern ROWS_OF = Pattern.compile(
-            "(?i)\\b(?:showing|displaying|first|rows|records|results):? [\\d,–-]++(?: to [\\d,]++)? of ([\\d,]++)");
+            "(?i)\\b(?:showing|displaying|first|rows|records|results):? ([\\d,]++)(?:(?: ?[–-] ?| to )[\\d,]++)? of ([\\d,]++)");
+    private static final List<Column> IDENTITY = List.of(Column.ID, Column.DATE, Column.TIME, Column.VALUE);
     private static final Set<String> NO = Set.of("", "false", "no", "none", "null", "0", "-1");
 
-    private final Set<String> pagesNamed = new HashSet<>();
-    private final Set<Object> firstRecords = new HashSet<>();
+    /** No record is shorter, so a size below this many for each does not count bytes. */
+    private static final int LEAST_RECORD_BYTES = 16;
 
-    /** By the total that a document states, the records of those that hold all of it. */
+    private final Set<Long> pagesNamed = new HashSet<>();
+
+    /** The digests of the records so far. Null if each is taken to be new. */
+    private final @Nullable LongSet seen;
+
+    /** By the total that a document states, the new records of those that hold all of it. */
     private final Map<Long, Long> recordsOfWholes = new HashMap<>();
 
-    private long repeatedRecords;
-    private boolean repeating;
+    private long records;
     private long recordsHere;
+    private long newHere;
     private long totalHere;
     private long documents;
+    private long repeatedDocuments;
     private long pages;
     private long total;
+    private long totalOfParts;
 
     /** Without a limit, an offset may be a gauge's. */
     private long offset;
@@ -54,7 +71,24 @@ final class Paging {
 
     private @Nullable String more;
     private @Nullable String next;
+    private long nextNumber;
     private @Nullable String previous;
+
+    /** A total size may be that of the records or of their bytes. Beside a word on pages, it is the first. */
+    private long size;
+
+    private boolean speaksOfPages;
+    private long captions;
+
+    /** Only one that {@code comparesRecords} notices pages that overlap. That takes memory for each record. */
+    Paging(boolean comparesRecords) {
+        seen = comparesRecords ? new LongOpenHashSet() : null;
+    }
+
+    /** Whether the file has several pages, which must add up. Their records have to be compared. */
+    boolean isJoined() {
+        return (documents > 1 || captions > 1) && (total > 0 || pages > 0 || size > 0);
+    }
 
     /** Only the last document's word on the next page counts, and the first one's on the previous. */
     void beginDocument() {
@@ -64,22 +98,34 @@ final class Paging {
         next = null;
     }
 
-    /** A download that ignores its page number repeats one page, which must not count twice. */
-    void noteRecord(Object record) {
-        if (recordsHere++ == 0) {
-            repeating = !firstRecords.add(record);
+    /** Counts a record by its id and, if it is a reading, its time and value. The rest may change between two pages. */
+    void noteRow(Row row, Supplier<String> whole) {
+        noteRecord(() -> row.text(Column.ID).isEmpty()
+                ? whole.get()
+                : IDENTITY.stream().map(row::text).collect(Collectors.joining("\n")));
+    }
+
+    /** Counts a record by all of its text. */
+    void noteRecord(Supplier<String> text) {
+        recordsHere++;
+        if (seen == null
+                || seen.add(UUID.nameUUIDFromBytes(text.get().getBytes(StandardCharsets.UTF_8))
+                        .getMostSignificantBits())) {
+            newHere++;
         }
     }
 
     private void endDocument() {
-        if (repeating) {
-            repeatedRecords += recordsHere;
-            documents--;
-        } else if (totalIsSure && totalHere == recordsHere) {
-            recordsOfWholes.merge(totalHere, recordsHere, Long::sum);
+        if (recordsHere > 0 && newHere == 0) {
+            repeatedDocuments++;
+        } else if (documents > 0 && totalIsSure && totalHere == recordsHere) {
+            recordsOfWholes.merge(totalHere, newHere, Long::sum);
+        } else {
+            totalOfParts = Math.max(totalOfParts, totalHere);
         }
-        repeating = false;
+        records += newHere;
         recordsHere = 0;
+        newHere = 0;
         totalHere = 0;
     }
 
@@ -88,10 +134,16 @@ final class Paging {
         String plain = ColumnName.of(name).plain();
         String text = value.strip().toLowerCase(Locale.ROOT);
         boolean yes = !NO.contains(text);
+        speaksOfPages |= Stream.of(MORE, LAST, NEXT, PREVIOUS, PAGE, PAGES, PAGE_SIZE)
+                .anyMatch(word -> word.matcher(plain).matches());
+        if (PAGE.matcher(plain).matches() && COUNT.matcher(text).matches()) {
+            pagesNamed.add(countIn(text));
+        }
         if ((MORE.matcher(plain).matches() && yes) || (LAST.matcher(plain).matches() && text.equals("false"))) {
             more = name + "=" + text;
         } else if (NEXT.matcher(plain).matches() && yes) {
             next = name;
+            nextNumber = countIn(text);
         } else if ((PREVIOUS.matcher(plain).matches() && yes)
                 || (PAGE.matcher(plain).matches() && countIn(text) > 1)) {
             previous = documents == 1 ? name + "=" + text : previous;
@@ -101,6 +153,8 @@ final class Paging {
             limit = countIn(text);
         } else if (PAGES.matcher(plain).matches()) {
             pages = Math.max(pages, countIn(text));
+        } else if (plain.equals("totalsize") || plain.equals("sizetotal")) {
+            size = Math.max(size, countIn(text));
         } else if (plain.equals("count") || TOTAL.matcher(plain).matches()) {
             noteTotal(countIn(text), !plain.equals("count"));
         }
@@ -110,28 +164,38 @@ final class Paging {
     void note(String line) {
         Matcher page = PAGE_OF.matcher(line);
         if (page.find()) {
-            pagesNamed.add(page.group(1));
+            pagesNamed.add(countIn(page.group(1)));
             pages = Math.max(pages, countIn(page.group(2)));
         }
         Matcher rows = ROWS_OF.matcher(line);
-        if (rows.find()) {
-            noteTotal(countIn(rows.group(1)), true);
+        if (rows.find() && countIn(rows.group(1)) <= countIn(rows.group(2))) {
+            captions++;
+            noteTotal(countIn(rows.group(2)), true);
         }
     }
 
-    /** Refuses a file of so many {@code rows} that is only a part. Those of another, whole listing make up for nothing. */
-    void requireWhole(long rows) {
+    /** Refuses a file that is only a part. The records of another, whole listing make up for nothing. */
+    void requireWhole() {
         endDocument();
-        recordsOfWholes.remove(total);
-        long records = rows
-                - repeatedRecords
+        if (speaksOfPages || size < LEAST_RECORD_BYTES * records) {
+            noteTotal(size, true);
+        }
+        long due = recordsOfWholes.containsKey(total) ? totalOfParts : total;
+        recordsOfWholes.remove(due);
+        long held = records
                 - recordsOfWholes.values().stream().mapToLong(Long::longValue).sum();
         String advice = "; fetch the rest, or give --allow-partial to load this part";
-        long pagesHeld = Math.max(documents, pagesNamed.size());
-        String link = next != null ? next : offset > 1 && limit > 0 ? "offset=" + offset : previous;
+        long pagesHeld = documents - repeatedDocuments;
+        if (!pagesNamed.isEmpty()) {
+            pagesHeld = documents > 1 ? Math.min(pagesHeld, pagesNamed.size()) : pagesNamed.size();
+        }
+        // Some servers give the last page's own number as the next.
+        boolean onward = next != null && (nextNumber == 0 || nextNumber > pages || pagesHeld < pages);
+        String link = onward ? next : offset > 1 && limit > 0 ? "offset=" + offset : previous;
         String sign = more != null || totalIsSure ? more : link;
-        if (total > records) {
-            throw new BadFile("the file says that it has " + records + " of " + total + " records" + advice);
+        if (due > held) {
+            throw new BadFile("the file says that it has " + held + " of " + due + " records"
+                    + (seen == null ? "" : ", if each counts once") + advice);
         } else if (sign != null) {
             throw new BadFile("the file has " + sign + ", so it is one page of several" + advice);
         } else if (pages > pagesHeld && !totalIsSure) {
@@ -139,11 +203,11 @@ final class Paging {
         }
     }
 
-    private void noteTotal(long records, boolean sure) {
-        totalHere = sure ? records : totalHere;
-        if (records > 0 && records >= total) {
-            totalIsSure = sure || (totalIsSure && records == total);
-            total = records;
+    private void noteTotal(long stated, boolean sure) {
+        totalHere = sure ? stated : totalHere;
+        if (stated > 0 && stated >= total) {
+            totalIsSure = sure || (totalIsSure && stated == total);
+            total = stated;
         }
     }
 

@@ -56,12 +56,12 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         private final Text text;
         private final Consumer<Row> rows;
         private final Skipped skipped = new Skipped();
-        private final Paging paging = new Paging();
+        private final Paging paging;
         private final Remarks remarks = new Remarks();
         private long taken;
-        private long filtered;
 
-        Meter(Text text, Consumer<Row> rows) {
+        Meter(Text text, Paging paging, Consumer<Row> rows) {
+            this.paging = paging;
             this.text = text;
             this.rows = rows;
         }
@@ -76,7 +76,6 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         @Override
         public void skip(Skipped.Why why, long line) {
             text.endRow();
-            filtered += why == Skipped.Why.FILTER ? 1 : 0;
             skipped.add(why, line);
         }
 
@@ -92,26 +91,32 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         WantedColumns wanted = new WantedColumns(required, optional, choices);
         try {
             String head = head();
-            try (Text text = Text.open(this)) {
-                Meter meter = new Meter(text, rows);
-                if (JsonRows.startsLikeJson(head)) {
-                    JsonIds ids = new JsonIds(() -> hasProperId(required, head));
-                    new JsonRows(wanted, meter, ids, meter.paging).read(head, text, this);
-                } else {
-                    new CsvRows(wanted, meter, head).read(text);
-                }
-                if (!choices.allowPartial) {
-                    meter.paging.requireWhole(meter.taken + meter.filtered);
-                }
-                wanted.requireAll();
-                if (meter.taken == 0) {
-                    throw meter.skipped.nothingLeft();
-                }
-                wanted.requireFiltersMet();
-                return new Contents(wanted.describeUsed(), wanted.others(), meter.skipped, meter.remarks);
+            Meter meter = pass(wanted, head, new Paging(false), rows);
+            if (!choices.allowPartial) {
+                Meter counted = meter.paging.isJoined() ? pass(wanted, head, new Paging(true), _ -> {}) : meter;
+                counted.paging.requireWhole();
             }
+            wanted.requireAll();
+            if (meter.taken == 0) {
+                throw meter.skipped.nothingLeft();
+            }
+            wanted.requireFiltersMet();
+            return new Contents(wanted.describeUsed(), wanted.others(), meter.skipped, meter.remarks);
         } catch (UncheckedIOException e) {
             throw e.getCause();
+        }
+    }
+
+    private Meter pass(WantedColumns wanted, String head, Paging paging, Consumer<Row> rows) throws IOException {
+        try (Text text = Text.open(this)) {
+            Meter meter = new Meter(text, paging, rows);
+            if (JsonRows.startsLikeJson(head)) {
+                JsonIds ids = new JsonIds(() -> hasProperId(wanted.required(), head));
+                new JsonRows(wanted, meter, ids, paging).read(head, text, this);
+            } else {
+                new CsvRows(wanted, meter, paging, head).read(text);
+            }
+            return meter;
         }
     }
 
@@ -120,8 +125,9 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         WantedColumns wanted =
                 new WantedColumns(required, List.of(), new Choices(choices.columns, Map.of(), choices.ignored));
         JsonIds ids = new JsonIds(() -> false);
+        Paging paging = new Paging(false);
         try (Text text = Text.open(this)) {
-            new JsonRows(wanted, new Meter(text, _ -> {}), ids, new Paging()).read(head, text, this);
+            new JsonRows(wanted, new Meter(text, paging, _ -> {}), ids, paging).read(head, text, this);
             return ids.seenProper();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -107,11 +107,68 @@ class EveryRowCountsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a page's first record is compared", withExceptions = AssertionError.class)
     void pagesThatOverlapDoNotAddUpToTheirTotal() {
         String b = "{'id':'b','lat':1,'lon':3}";
         assertThatThrownBy(() -> load("{'total':3,'data':[" + ROW + "," + b + "]}~{'total':3,'data':[" + b + "]}"))
                 .hasMessageContaining("--allow-partial");
+    }
+
+    /** A capital stands for a record, and X for that of A as it was a moment later. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        {'total':4,'data':[A,B]}~{'total':4,'data':[B,A]}                 | 2 of 4 records
+        {'total':4,'data':[A,B]}~{'total':4,'data':[C,X]}                 | 3 of 4 records
+        {'data':[A,B],'count':4}~{'data':[B,C],'count':4}                 | 3 of 4 records
+        {'total':3,'data':[A,B]}~{'error':'too many requests'}            | 2 of 3 records
+        {'total':3,'data':[A,B,C]}~{'total':2,'data':[{'id':'d'}]}        | 1 of 2 records
+        {'pages':2,'data':[A,B]}~{'pages':2,'data':[B,X]}                 | 1 of 2 pages
+        {'page':1,'pages':2,'data':[A]}~{'page':1,'pages':2,'data':[B]}   | 1 of 2 pages
+        {'totalSize':4096,'done':true,'data':[A]}                         | 1 of 4096 records
+        {'total_size':4096,'next_page_token':null,'data':[A]}             | 1 of 4096 records
+        {'total_size':9,'data':[A]}                                       | 1 of 9 records
+        {'page':1,'last_page':1,'next_page':2,'data':[A]}                 | next_page
+        Rows 1-2 of 3~id,lat,lon~a,1,2~b,1,3~# Rows 3-3 of 3~id,lat,lon~b,1,3~ | 2 of 3 records
+        id,lat,lon~a,1,2~b,1,3~Showing 1 - 2 of 3~                        | 2 of 3 records
+        """)
+    void onlyDifferentRecordsMakeUpAListing(String file, String cause) {
+        assertThatThrownBy(() -> load(withRecords(file))).hasMessageContainingAll(cause, "--allow-partial");
+        assertThat(desk.registry.sensors).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'total':3,'data':[A,B]}~{'total':3,'data':[B,C]}",
+                "{'total':3,'data':[A]}~{'total':3,'data':[A,B,C]}",
+                "{'total':2,'data':[A,B]}~{'total':3,'data':[A,B,C]}",
+                "{'total':4,'data':[A,B,C,A]}",
+                "{'total_size':4096,'data':[A,B,C]}",
+                "{'page':1,'last_page':1,'next_page':1,'data':[A,B,C]}",
+                "Records 2026 of 12 districts~id,lat,lon~a,1,2~b,1,3~c,1,4~"
+            })
+    void aListingWithEveryRecordLoads(String file) throws IOException {
+        assertThat(load(withRecords(file)).refused()).isZero();
+        assertThat(desk.registry.sensors).containsOnlyKeys("a", "b", "c");
+    }
+
+    @Test
+    void theReadingsOfOneSensorAreDifferentRecordsAndSoAreThoseLeftOut() throws IOException {
+        desk.register(Sensor.of("a", "bike-dock", "g", 1, 2));
+        desk.where.put("type", Set.of("bikes"));
+        String page =
+                "{'total':4,'data':[{'id':'a','time':%1$d,'value':3,'type':'bikes'},{'id':'a','time':%1$d,'value':3,'type':'docks'}]}"
+                        .replace('\'', '"');
+        String first = page.formatted(1_790_000_000);
+        assertThat(desk.loadHistory(first + page.formatted(1_790_000_060)).summary())
+                .contains("2 readings");
+        assertThatThrownBy(() -> desk.loadHistory(first + first)).hasMessageContaining("2 of 4 records");
+    }
+
+    private static String withRecords(String file) {
+        return file.replaceAll("\\bA\\b", ROW)
+                .replaceAll("\\bB\\b", "{'id':'b','lat':1,'lon':3}")
+                .replaceAll("\\bC\\b", "{'id':'c','lat':1,'lon':4}")
+                .replaceAll("\\bX\\b", "{'id':'a','lat':1,'lon':2,'bikes':7}");
     }
 
     @Test
