@@ -8,36 +8,64 @@ import org.harbinger.api.Kind;
 
 /** The units that a file's titles and comments name. They may be about anything, so they only stop a guess. */
 final class Remarks {
-    private static final int LONGEST_CHARS = 400;
+    private static final int CONTEXT_CHARS = 40;
+    private static final Pattern WORD = Pattern.compile("[^\\s\\h,;:=|()\\[\\]#_\"]++");
 
-    /** A word that follows no number: "values in cm" names a unit, and "zero at 350 cm" does not. */
-    private static final Pattern WORD =
-            Pattern.compile("(?<!\\d\\h?|hh:|HH:|dd )(?<![^\\s,;:=|(\\[#_\"])[^\\s,;:=|()\\[\\]#_\"]++");
+    /** What comes before an amount's unit or a time's minutes: "zero at 350 cm" says nothing of the values. */
+    private static final Pattern AFTER_AMOUNT = Pattern.compile("(?:(?<![\\p{L}\\d.])\\d[\\d.,]*+\\h?|hh:|HH:|dd )$");
+
+    /** What announces a unit, perhaps with a factor, as in "in 0.01 m" or "stage (CM)". */
+    private static final Pattern ANNOUNCED = Pattern.compile(
+            "(?i)(?:\\b(?:in|units?(?: of)?|levels?|stage|height|depth|elevation|values?|readings?)\\W++|[(\\[])"
+                    + "(?<factor>(?:0[.,]0*+1|1/10++)\\h?)?$");
+
+    private static final Pattern OF_VALUES =
+            Pattern.compile("(?i)(?:^\\W*+|[.;] |\\ball )(?:values?|readings?|units?)\\W++(?:(?:are|is) )?(?:in )?$");
+
+    /** As in "Ft. Collins" and "foot bridge", but not "foot above datum". */
+    private static final Pattern NAME = Pattern.compile(
+            "(?:Ft\\.?(?= \\p{Lu}\\p{Ll})|(?i:foot|inch|meter|metre)) (?!(?i:above|below|over|from|rel|datum|unit))\\p{L}");
 
     private final Map<String, Long> lines = new LinkedHashMap<>();
 
+    /** Those that are said to be the values' own, and so count whatever they measure. */
+    private final Map<String, Long> ofValues = new LinkedHashMap<>();
+
     void note(long line, String text) {
-        Matcher words = WORD.matcher(text).region(0, Math.min(text.length(), LONGEST_CHARS));
+        Matcher words = WORD.matcher(text);
         while (words.find()) {
             String word = words.group().replaceFirst("\\.$", "");
-            // In capitals, MM is more likely a month, unless the values are "IN MM".
-            boolean abbreviation =
-                    word.matches("[A-Z]{1,2}") && !text.regionMatches(true, words.start() - 3, "in ", 0, 3);
-            if (Units.isUnit(word) && !word.matches("(?i:in|c|f)") && !abbreviation) {
-                lines.putIfAbsent(Units.canonical(word), line);
+            if (!Units.isUnit(word)) {
+                continue;
+            }
+            String before = text.substring(Math.max(0, words.start() - CONTEXT_CHARS), words.start());
+            Matcher announcement = ANNOUNCED.matcher(before);
+            boolean announced = announcement.find();
+            // In capitals, MM is more likely a month.
+            boolean otherwiseAWord = word.matches("[A-Z]{1,2}|c|f")
+                    || AFTER_AMOUNT.matcher(before).find()
+                    || NAME.matcher(text).region(words.start(), text.length()).lookingAt();
+            boolean preposition = word.equalsIgnoreCase("in")
+                    && !(announced && text.substring(words.end()).matches("(?s)\\h*+([^\\h\\p{L}\\d(\\[:].*)?"));
+            if ((announced || !otherwiseAWord) && !preposition) {
+                String factor = announced ? announcement.group("factor") : null;
+                String unit = (factor == null ? "" : factor.strip() + " ") + Units.canonical(word);
+                lines.putIfAbsent(unit, line);
+                if (OF_VALUES.matcher(before).find()) {
+                    ofValues.putIfAbsent(unit, line);
+                }
             }
         }
     }
 
-    /** Refuses to take values that state no unit for the kind's, if the remarks name only others of that quantity. */
+    /** Refuses to take values that state no unit for the kind's, if the remarks name another that they may be in. */
     void requireNoOtherUnit(Kind kind) {
-        if (lines.containsKey(Units.canonical(kind.unit()))) {
-            return;
-        }
+        String own = Units.canonical(Units.within(kind.unit()));
         lines.forEach((unit, line) -> {
-            if (Units.areComparable(unit, kind.unit())) {
+            String unscaled = unit.substring(unit.indexOf(' ') + 1);
+            if (!unit.equals(own) && (ofValues.containsKey(unit) || Units.areComparable(unscaled, own))) {
                 throw new BadFile(
-                        line,
+                        ofValues.getOrDefault(unit, line),
                         "the values may be in " + unit + ", but " + kind.name() + " reads in " + kind.unit()
                                 + "; give " + Units.advice(unit, kind.unit()).replace(unit + "=", "")
                                 + ", or --convert 1 if they are not");

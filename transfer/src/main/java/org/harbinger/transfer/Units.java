@@ -44,8 +44,8 @@ public final class Units {
     private static final Pattern FACTOR = Pattern.compile(
             "(?i)\\b0[.,]0*1\\b|/\\s*+10++\\b|10\\^|\\b1e-?\\d|[x×*]\\s*+10++\\b|\\b10++\\s*+[x×*]|(ten|hundred|thousand)ths?");
     private static final Pattern SPACED_PER_CUBIC_METER = Pattern.compile("\\s++m\\^?[-−]3\\b");
-    private static final Pattern RUN_TOGETHER =
-            Pattern.compile("(?<=level|stage|height|depth|value)(?=[cm]m\\b|ft\\b)");
+    private static final Pattern RUN_TOGETHER = Pattern.compile("(?<=level|stage|height|depth|value)(?=[cm]m\\b|ft\\b)"
+            + "|(?<=\\b(?:[cm]m|ft))(?=\\d{4}\\b)|\\bper (?=gauge|station|site|sensor)");
     private static final Pattern MAY_BE_A_WORD = Pattern.compile("(?i)in|c|f|m");
     private static final Set<String> TEMPERATURES = Set.of("°c", "°f");
     private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\s,;:_()\\[\\]]++");

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A history is learnt as it is meant, or refused with advice that works. In the tables, ~ ends a line and T is a time. */
 class HistoryMeaningTest {
@@ -143,7 +142,7 @@ class HistoryMeaningTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cm", "cm_level", "levelcm"})
+    @ValueSource(strings = {"cm", "cm_level", "levelcm", "level_cm2026", "level_cm_per_gauge"})
     void aUnitCountsAnywhereInTheValuesName(String name) {
         Desk desk = desk();
         give(desk, "value=" + name);
@@ -342,10 +341,45 @@ class HistoryMeaningTest {
     }
 
     @Test
-    @ExpectedToFail(value = "any mention of the kind's unit ends the doubt", withExceptions = AssertionError.class)
     void aRemarkInTheKindsUnitDoesNotHideTheValuesOwn() throws IOException {
         Desk desk = desk();
         String file = text("# Levels in cm~# Gauge zero (m): 80.1~id,time,value~river,T,152");
         assertThatThrownBy(() -> desk.loadHistory(file)).isInstanceOf(BadFile.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        river | Gauge zero in m, levels in cm      | cm
+        river | Stage in Ft. Source: the survey    | ft
+        river | Gage height, Ft Above Datum        | ft
+        river | Unit: foot NAVD88                  | ft
+        river | UNITS: CM                          | cm
+        river | Stage (in)                         | in
+        river | Levels in 0.01 m                   | 0.01 m
+        river | Levels in 0.1 mm                   | 0.1 mm
+        air   | PM2.5 mg/m3                        | mg/m3
+        air   | All values are in ppb              | ppb
+        """)
+    void aUnitThatOnlyARemarkStatesNeedsAFactor(String id, String remark, String unit) throws IOException {
+        Desk desk = desk();
+        String file = "# " + "From the archive. ".repeat(30) + remark + "~id,time,value~" + id + ",T,8";
+        assertThatThrownBy(() -> desk.loadHistory(text(file))).hasMessageContaining("may be in " + unit + ",");
+        give(desk, "convert 0.5");
+        assertLearns(desk, file, id + ",T,4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Gauge at Ft. Collins",
+                "Poudre River, Ft Collins",
+                "Gauge at the foot bridge",
+                "Levels in m, battery in %",
+                "Levels in the river (in spring), in (m)",
+                "Accuracy 0.01 m, at 12.5 km, zero at 350 cm",
+                "Times as DD MM YYYY (c) the city"
+            })
+    void aRemarkThatStatesNoOtherUnitIsPassedOver(String remark) throws IOException {
+        assertLearns(desk(), "# " + remark + "~id,time,value~river,T,2", "river,T,2");
     }
 }
