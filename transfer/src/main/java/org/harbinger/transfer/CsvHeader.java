@@ -53,15 +53,27 @@ record CsvHeader(char separator, long line, List<String> names, long required, b
     /** A record, taken for a header. A comment's quotes mean nothing. */
     static CsvHeader of(CsvRecord record, char separator, WantedColumns wanted) {
         List<String> names = record.isComment()
-                ? splitter(separator)
-                        .commentStrategy(CommentStrategy.NONE)
-                        .ofSingleCsvRecord((record.getField(0).indexOf(separator) == 0 ? "#" : " ")
-                                + record.getField(0).replace("\"", ""))
-                        .getFields()
+                ? cellsOf(
+                        (record.getField(0).indexOf(separator) == 0 ? "#" : " ")
+                                + record.getField(0).replace("\"", ""),
+                        separator)
                 : record.getFields();
         Set<Column> named = names.size() > 1 ? wanted.namedBy(names) : Set.of();
         return new CsvHeader(
                 separator, record.getStartingLineNumber(), names, wanted.requiredAmong(named), record.isComment());
+    }
+
+    /** A comment's text, split as a row would be. */
+    static List<String> cellsOf(String text, char separator) {
+        try {
+            return splitter(separator)
+                    .commentStrategy(CommentStrategy.NONE)
+                    .allowUnclosedQuote(true)
+                    .ofSingleCsvRecord(text)
+                    .getFields();
+        } catch (CsvParseException e) {
+            return List.of(text);
+        }
     }
 
     boolean isWhole(WantedColumns wanted) {

@@ -25,6 +25,9 @@ final class CsvRows {
     private static final Pattern BRACKETS = Pattern.compile("[\\[\\]()]");
     private static final Pattern INDENTED_COMMENT = Pattern.compile("[\\s\\h\\uFEFF]++#");
     private static final Pattern OTHER_COMMENT = Pattern.compile("\\s*+(//|/\\*|;|[%#]\\s|--\\s*+\\p{Alnum})");
+    private static final Pattern PLAIN_COMMENT = Pattern.compile("[^#]*+#[#\\s]");
+    private static final Pattern DATUM = Pattern.compile("\\d|://");
+    private static final Pattern PLACEHOLDER = Pattern.compile("(?i)\\s*+(tb[acd]|todo|unknown|missing|pending)\\s*+");
     private static final Pattern GUARDED_COMMENT = Pattern.compile("'++(//|/\\*|;|[%#]\\s)");
     private static final Pattern PLACE =
             Pattern.compile("(?i)point\\s*+\\(\\s*+-?\\d|\\d\\.\\d{3,}+\\D{1,5}\\d++\\.\\d{3}");
@@ -46,6 +49,9 @@ final class CsvRows {
     private List<String> names = List.of();
     private Layout layout = Layout.NONE;
     private boolean underHeader;
+
+    /** The first line under the latest header that may be another, with unknown names. 0 if there is none. */
+    private long lineOfWords;
 
     /** An export's first cell is an id, whatever it starts with, unless that is an unquoted #. */
     private boolean exported;
@@ -96,17 +102,20 @@ final class CsvRows {
             throw new BadFile(
                     line, "the comment may be the header of the rows below; take off its # if so, or else take it out");
         } else if (isComment(record)) {
-            rows.skip(Skipped.Why.COMMENT, line);
-            rows.remark(line, joined(fields));
+            takeComment(line, record);
         } else if (line < first.line()) {
             takeAboveHeader(line, fields);
         } else if (fields.equals(names) || (!hasNumbers(fields) && isHeader(fields))) {
-            useAnother(fields, line);
+            takeHeader(line, fields);
         } else if (underHeader && (fields.stream().allMatch(RDB_FORMAT.asMatchPredicate()) || takeUnits(fields))) {
             rows.skip(Skipped.Why.LEGEND, line);
         } else {
             if (width(fields) == 1) {
                 rows.remark(line, fields.getFirst());
+            } else if (lineOfWords > 0) {
+                throw new BadFile("line " + lineOfWords
+                        + " is another header whose columns are unknown, or a row of words; name them as in"
+                        + " the first header, or else start the line with # and a space");
             }
             underHeader = false;
             waiting.add(record);
@@ -114,6 +123,68 @@ final class CsvRows {
                 handOver(1, false);
             }
         }
+    }
+
+    /** Where the first column is free text, "#1 Mill St" may be a row's name as well as a row that is commented out. */
+    private void takeComment(long line, CsvRecord record) {
+        String text = record.isComment() ? "#" + record.getField(0) : joined(record.getFields());
+        List<String> cells = record.isComment() ? CsvHeader.cellsOf(text, first.separator()) : record.getFields();
+        boolean below = line > first.line();
+        if (below && mayBeRow(cells)) {
+            refuse(
+                    line,
+                    cells,
+                    "starts with #, and may be a comment or a row; put a space after the # to skip it,"
+                            + " or quotes round the cell to take it, or make the id the first column");
+        } else if (below && underHeader && hasDegrees(uncommented(cells)) && takeUnits(uncommented(cells))) {
+            rows.skip(Skipped.Why.LEGEND, line);
+        } else {
+            rows.skip(Skipped.Why.COMMENT, line);
+            rows.remark(line, joined(record.getFields()));
+        }
+    }
+
+    private boolean mayBeRow(List<String> cells) {
+        List<Column> required = wanted.required().stream()
+                .map(column -> layout.positions().containsKey(column) ? column : column.standIn())
+                .toList();
+        return !PLAIN_COMMENT.matcher(cells.getFirst()).lookingAt()
+                && cells.size() >= width(names)
+                && width(cells) <= names.size()
+                && Stream.concat(required.stream(), Stream.of(Column.DATE))
+                        .noneMatch(column -> layout.positions()
+                                .getOrDefault(column, List.of())
+                                .contains(0))
+                && required.stream()
+                        .anyMatch(column -> column != Column.ID
+                                && DATUM.matcher(cell(cells, column)).find());
+    }
+
+    private static List<String> uncommented(List<String> cells) {
+        List<String> bare = new ArrayList<>(cells);
+        bare.set(0, cells.getFirst().substring(cells.getFirst().indexOf('#') + 1));
+        return bare;
+    }
+
+    /** Words that name hardly a column may be a row. That matters only if rows follow. */
+    private void takeHeader(long line, List<String> fields) {
+        if (fields.equals(names) || wanted.namedBy(fields).size() >= 2) {
+            useAnother(fields, line);
+            return;
+        }
+        if (lineOfWords == 0 && fields.stream().noneMatch(PLACEHOLDER.asMatchPredicate())) {
+            lineOfWords = line;
+        }
+        refuse(line, fields, "has words where numbers belong");
+    }
+
+    private void refuse(long line, List<String> fields, String cause) {
+        paging.noteRecord(() -> joined(fields));
+        rows.accept(new Row(
+                line,
+                Map.of(Column.ID, CellText.unguard(cell(fields, Column.ID))),
+                false,
+                Refusal.invalid("row", cause)));
     }
 
     private boolean hasSameOrder(List<String> header) {
@@ -241,6 +312,7 @@ final class CsvRows {
                 header.stream().map(name -> name.replace("\uFEFF", "").strip()).toList(), Map.of(), Set.of());
         wanted.requireAll(layout, where);
         underHeader = true;
+        lineOfWords = 0;
         exported = Drafts.isExported(layout.positions().keySet());
     }
 
@@ -280,9 +352,7 @@ final class CsvRows {
         boolean ofValues = !startsLikeNumber(cell(fields, Column.TIME) + cell(fields, Column.DATE))
                 && (!Units.within(value).isEmpty()
                         || (value.chars().anyMatch(Character::isLetter) && Numbers.isBlank(cell(fields, Column.ID))));
-        boolean ofPlaces = Stream.of(Column.LAT, Column.LON)
-                .allMatch(axis -> DEGREES.matcher(remarkIn(fields, axis)).matches());
-        if (!ofValues && !ofPlaces) {
+        if (!ofValues && !hasDegrees(fields)) {
             return false;
         }
         List<ColumnName> named = new ArrayList<>(layout.names());
@@ -293,6 +363,11 @@ final class CsvRows {
         });
         layout = new Layout(named, layout.positions(), layout.others(), layout.filters());
         return true;
+    }
+
+    private boolean hasDegrees(List<String> fields) {
+        return Stream.of(Column.LAT, Column.LON)
+                .allMatch(axis -> DEGREES.matcher(remarkIn(fields, axis)).matches());
     }
 
     private String remarkIn(List<String> fields, Column column) {

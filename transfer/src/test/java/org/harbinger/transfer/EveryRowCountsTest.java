@@ -54,6 +54,10 @@ class EveryRowCountsTest {
         id,lat,lon,height~a,48.851,2.351,35.125~b,48,2.362,36.125~  | a b | 0 | 2 created
         id,lat,lon~a,1,2~//b,1,2~-- c,1,2~;d,1,2~% e,1,2~           | a   | 4 | commented out
         id,lat,lon~a,1,2~\u00a0#b,1,2~                              | a   | 0 | Skipped 1 lines
+        `lat,lon,id~1,2,a~#1,3,b~`                                 | a   | 0 | Skipped 1 lines
+        `name,id,lat,lon~A,a,1,2~#checked 5 May, all 3~##B,b,1,3~#x,'y'z,'~` | a | 0 | Skipped 3 lines
+        id,lat,lon~a,1,2~new,to come,not surveyed~                  | a   | 1 | words where numbers belong
+        id,lat,lon~a,1,2~new,tbd,unknown~sensor,TBC,TBC~b,1,3~      | a b | 2 | words where numbers belong
         id,geom~a,POINT (2 1)~b,POINT EMPTY~                        | a   | 1 | must be like POINT
         id,lat,lon~a,1,2~NULL,1,3~N/A,1,4~                          | a   | 2 | a missing value
         x 48.851 2.351~y,Point (2 1)~id,lat,lon~a,1,2~              | a   | 2 | above the header
@@ -171,11 +175,19 @@ class EveryRowCountsTest {
                 .replaceAll("\\bX\\b", "{'id':'a','lat':1,'lon':2,'bikes':7}");
     }
 
-    @Test
-    @ExpectedToFail(value = "any line that starts with # is a comment", withExceptions = AssertionError.class)
-    void aNameInTheFirstColumnMayStartWithAHash() throws IOException {
-        load("name,id,lat,lon~#1 Mill St,a,1,2~Park,b,1,3~");
-        assertThat(desk.registry.sensors).containsOnlyKeys("a", "b");
+    /** The same bytes are the row of "1 Mill St", commented out. So it may be neither skipped nor taken unasked. */
+    @ParameterizedTest
+    @ValueSource(strings = {"#1 Mill St", "#N/A", "#Quay", " #12A"})
+    void aNameInTheFirstColumnMayStartWithAHash(String name) throws IOException {
+        String file = "name,id,note,lat,lon~%s,a,'x, y',1,2~Park,b,,1,3~";
+        assertThat(load(file.formatted(name)).summary()).contains("1 refused: row starts with #", "line 2, id a");
+        assertThat(desk.registry.sensors).containsOnlyKeys("b");
+
+        assertThat(load(file.formatted("# " + name)).refused()).isZero();
+        assertThat(desk.registry.sensors).containsOnlyKeys("b");
+
+        assertThat(load(file.formatted("'" + name.strip() + "'")).refused()).isZero();
+        assertThat(desk.sensor("a").name()).isEqualTo(name.strip());
     }
 
     @Test
@@ -246,6 +258,8 @@ class EveryRowCountsTest {
         id,lat,lon,ns,direction~a,37.5,122.5,city,W          | 37.5  | 122.5
         id,lat,lon,latest_wind,long_name~a,37.5,122.5,S,West  | 37.5  | 122.5
         id,lat,lon,lon_dir~a,37.5,-122.5,W                   | 37.5  | -122.5
+        id,lat,lon~#,°S,°W~a,37.5,122.5                      | -37.5 | -122.5
+        lat,lon,id~# [deg N], [deg W]~37.5,122.5,a           | 37.5  | -122.5
         id,lat,lon~,°S,degrees_west~a,37.5,122.5             | -37.5 | -122.5
         """)
     void aHemisphereCountsWhereverItIsStated(String file, double lat, double lon) throws IOException {
