@@ -10,9 +10,9 @@ The fix had caused it, and it was never released.
 
 **Test.** Six new rows in `EveryRowCountsTest` and `HistoryMeaningTest`, which all failed before.
 
-**Attempts to break it.** None yet. A single letter under such a name, and a word under `E/W`, still count as a hemisphere.
+**The second fix.** A single letter under such a name, and a word under `E/W`, still counted as a hemisphere; reading the code showed that. Now the cell's length plays no part.
+Such a column counts if a side stands between the two coordinates, as a GPS receiver writes them. Otherwise it refuses the file, but only where it disagrees with the number's sign. Four new cases of `EveryRowCountsTest.aFileThatYieldsNothingSureFails` fail without the fix.
 
-**Cost.** Such a file loaded with aa481e6, and now needs its column renamed.
+**Checked.** Not yet.
 
-**Left of that check's finds.** Three have tests that are expected to fail, and no fix was tried: [pages that overlap](bug-partial-download.md), [a name that starts with `#`](bug-commented-rows.md), and [a remark that hides a unit](bug-unheeded-units.md).
-The others are in the files of the bugs concerned.
+**Cost.** Such a file loaded with aa481e6, and now needs its column renamed. So does a true hemisphere under `lat,lon,N/S,E/W`.

@@ -1,12 +1,16 @@
 package org.harbinger.transfer;
 
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 
 /** Finds the hemisphere that a file states for a coordinate outside its cell: in its column's name, or in another column. */
@@ -27,6 +31,7 @@ final class Hemispheres {
     /** East in German and Dutch, and west in French and Spanish. Alone in brackets, it stands for a degree sign. */
     private static final Pattern EITHER_SIDE = Pattern.compile(word("o"));
 
+    private static final Pattern OWN_SIDE = Pattern.compile("[NSEW]\\h*+\\z");
     private static final Pattern RADIANS = Pattern.compile(word("rad|radians?"));
     private static final Pattern RUN_TOGETHER = Pattern.compile("(?:lat|latitude|long?|lng|longitude)?([sw])");
     private static final String SIDE = "(?:hem\\p{L}*|dir\\p{L}*|ref|ind\\p{L}*)";
@@ -38,25 +43,39 @@ final class Hemispheres {
     /** Columns that count only where they hold a side. A bare direction may be that of a road, and never does. */
     private static final Pattern PERHAPS_SIDE =
             Pattern.compile("hem(?:i|isph\\p{L}*)?\\d?|(?:gps)?(?:lat|latitude|long?|lng|longitude)"
-                    + "(?:ref|sign|card\\p{L}*|units?|side|letter|suffix)"
-                    + "|(?:n|s|north|south)(?:or)?(?:n|s|north|south)|(?:e|w|east|west)(?:or)?(?:e|w|east|west)");
+                    + "(?:ref|sign|card\\p{L}*|units?|side|letter|suffix)");
+
+    /** Under such a name, or none, "South" or "S" is as likely a part of town as a hemisphere. */
+    private static final Pattern PERHAPS_DISTRICT =
+            Pattern.compile("(?:n|s|north|south)(?:or)?(?:n|s|north|south)|(?:e|w|east|west)(?:or)?(?:e|w|east|west)"
+                    + "|eo|ow|nz|estouest|esteoeste|oo?stwest|nords[uü]d|nortesu[rl]");
 
     private static final Pattern UNNAMED = Pattern.compile("(?:unnamed|column|field)?\\d*");
     private static final Pattern LAT_CELL = Pattern.compile("([NS])(?:(?:ORTH|OUTH)(?:ERN)?|[EW]|\\.)?");
     private static final Pattern LON_CELL = Pattern.compile("[NS]?([EW])(?:A?E?ST(?:ERN)?|\\.)?");
 
-    /** Under such a name, or none, "South" is as likely a part of town as a hemisphere. */
-    private static final Pattern PERHAPS_DISTRICT =
-            Pattern.compile("(?:north|south|east|west|or)+|" + UNNAMED.pattern());
+    /** Cells that may mean south or west in another language. */
+    private static final Pattern OTHER_LAT_CELL = Pattern.compile("z|zuid|" + SOUTH);
+
+    private static final Pattern OTHER_LON_CELL = Pattern.compile("o|" + WEST);
 
     /**
      * What the records of one layout say about one axis.
      *
      * @param named whether the coordinate's own name says south or west
      * @param reversed whether it says that those are positive
+     * @param silent whether it says nothing of sides or signs
      * @param others the indices among {@link Row#others} of the columns that may state the side
      */
-    private record Side(Column axis, boolean named, boolean reversed, List<Integer> others) {}
+    private record Side(Column axis, boolean named, boolean reversed, boolean silent, List<Integer> others) {}
+
+    /** Numbers of one sign in one column, for which no side was stated. */
+    private record Bare(Column axis, String column, boolean negative) {}
+
+    private final Set<Bare> bare = new LinkedHashSet<>();
+
+    /** The columns that a header, or a row of units under it, has put south or west. */
+    private final Set<String> sided = new HashSet<>();
 
     /** By column, whether its first number was negative. */
     private final Map<ColumnName, Boolean> firstNegative = new HashMap<>();
@@ -76,8 +95,17 @@ final class Hemispheres {
         Side side = axis == Column.LAT ? lat : lon;
         String text = row.text(axis);
         double written = Numbers.degrees(axis, text);
-        String stated = statedBeside(side, row);
-        if ((stated.isEmpty() && !side.named && !side.reversed) || written == 0 || text.matches(".*[NSEW]\\h*")) {
+        if (written == 0 || OWN_SIDE.matcher(text).find()) {
+            return written;
+        }
+        String stated = statedBeside(side, row, written);
+        ColumnName name = layout.nameOf(axis);
+        if (name != null && (side.named || side.reversed)) {
+            sided.add(name.text());
+        } else if (name != null && side.silent && stated.isEmpty()) {
+            bare.add(new Bare(axis, name.text(), written < 0));
+        }
+        if (stated.isEmpty() && !side.named && !side.reversed) {
             return written;
         } else if (!stated.isEmpty()) {
             boolean negative = stated.equals("S") || stated.equals("W");
@@ -87,7 +115,6 @@ final class Hemispheres {
             return -written;
         }
         // Under "°W", -122 is west too: nobody heads a column so if all of it is east.
-        ColumnName name = layout.nameOf(axis);
         if (name != null && firstNegative.computeIfAbsent(name, _ -> written < 0) != written < 0) {
             throw new BadFile(
                     row.line(),
@@ -97,26 +124,68 @@ final class Hemispheres {
         return -Math.abs(written);
     }
 
-    private String statedBeside(Side side, Row row) {
+    /** Once all rows are read, refuses a file in which a side that is stated elsewhere may hold for bare numbers too. */
+    void requireSettled(SideRemarks remarks) {
+        for (Bare numbers : bare) {
+            String sides = numbers.axis == Column.LAT ? "(°S) or (°N)" : "(°W) or (°E)";
+            String cure = "; put " + sides + " after the column's name, to say on which side a positive number is";
+            long line = remarks.against(numbers.axis, numbers.negative);
+            if (line > 0) {
+                throw new BadFile(line, "the remark may state the hemisphere of " + numbers.column + cure);
+            } else if (!numbers.negative && sided.contains(numbers.column)) {
+                throw new BadFile("the hemisphere of " + numbers.column + " is stated under only some headers" + cure);
+            }
+        }
+    }
+
+    private String statedBeside(Side side, Row row, double written) {
         for (int other : side.others) {
-            String cell = row.others().get(other).strip().toUpperCase(Locale.ROOT);
+            String cell = sideIn(row, other);
             Matcher letter = (side.axis == Column.LAT ? LAT_CELL : LON_CELL).matcher(cell);
             ColumnName name = layout.names().get(layout.others().get(other));
             if (letter.matches()) {
-                if (cell.length() > 2 && PERHAPS_DISTRICT.matcher(name.plain()).matches()) {
+                boolean agrees = "SW".contains(letter.group(1)) == written < 0;
+                boolean plain = isSure(side.axis, name)
+                        || PERHAPS_SIDE.matcher(name.plain()).matches();
+                if (!agrees && !plain && !hasSideBetweenAxes(row)) {
                     throw new BadFile(
                             row.line(),
                             "the column " + name.text() + " may hold a hemisphere or a part of town; call it "
-                                    + side.axis.key() + "_hemisphere if it is the first, and anything else if not");
+                                    + side.axis.key()
+                                    + "_hemisphere if it is the first, and a name such as district if not");
                 }
                 return letter.group(1);
             }
+            Pattern foreign = side.axis == Column.LAT ? OTHER_LAT_CELL : OTHER_LON_CELL;
             Refusal.require(
-                    Numbers.isBlank(cell) || !isSure(side.axis, name),
+                    isSure(side.axis, name)
+                            ? Numbers.isBlank(cell)
+                            : written < 0
+                                    || !foreign.matcher(cell.toLowerCase(Locale.ROOT))
+                                            .matches(),
                     side.axis.key(),
-                    "has a hemisphere that is none of N, S, E and W, or is the other axis's");
+                    "has a hemisphere that is none of N, S, E and W, or is the other axis's; correct it, or give --ignore-column");
         }
         return "";
+    }
+
+    /** As a GPS receiver writes them: 37.5,S,122.5,W. Nobody puts a part of town there. */
+    private boolean hasSideBetweenAxes(Row row) {
+        int latPlace = placeOf(Column.LAT, layout);
+        int lonPlace = placeOf(Column.LON, layout);
+        int between = layout.others().indexOf((latPlace + lonPlace) / 2);
+        return Math.abs(latPlace - lonPlace) == 2
+                && between >= 0
+                && Stream.of(LAT_CELL, LON_CELL)
+                        .anyMatch(cell -> cell.matcher(sideIn(row, between)).matches());
+    }
+
+    private static String sideIn(Row row, int other) {
+        return row.others()
+                .get(other)
+                .toUpperCase(Locale.ROOT)
+                .replace("HEMISPHERE", "")
+                .strip();
     }
 
     private static boolean isSure(Column axis, ColumnName name) {
@@ -126,7 +195,7 @@ final class Hemispheres {
     private static Side of(Column axis, Layout layout) {
         ColumnName name = layout.nameOf(axis);
         if (name == null) {
-            return new Side(axis, false, false, List.of());
+            return new Side(axis, false, false, true, List.of());
         }
         List<Integer> others = IntStream.range(0, layout.others().size())
                 .filter(other -> mayStateSide(axis, layout, layout.others().get(other)))
@@ -151,15 +220,25 @@ final class Hemispheres {
         Matcher reversal = REVERSED.matcher(said);
         Matcher usual = USUAL.matcher(said);
         boolean reversed = reversal.find() && (!usual.find() || reversal.start() < usual.start());
-        return new Side(axis, named, reversed, others);
+        boolean silent = Stream.of(NAMES_SOUTH_OR_WEST, NAMES_NORTH_OR_EAST)
+                .noneMatch(sides -> sides.matcher(said).find());
+        return new Side(axis, named, reversed, silent, others);
     }
 
     private static boolean mayStateSide(Column axis, Layout layout, int position) {
         ColumnName name = layout.names().get(position);
-        boolean follows = layout.positions().getOrDefault(axis, List.of()).contains(position - 1);
+        int lat = placeOf(Column.LAT, layout);
+        int lon = placeOf(Column.LON, layout);
+        boolean follows = position == placeOf(axis, layout) + 1
+                || (Math.abs(lat - lon) == 1 && position == placeOf(axis, layout) + 2);
         return isSure(axis, name)
                 || PERHAPS_SIDE.matcher(name.plain()).matches()
+                || PERHAPS_DISTRICT.matcher(name.plain()).matches()
                 || (follows && UNNAMED.matcher(name.plain()).matches());
+    }
+
+    private static int placeOf(Column axis, Layout layout) {
+        return layout.positions().getOrDefault(axis, List.of(-1)).getFirst();
     }
 
     /** As "+W", "W+", "west is positive" or "pos = west". */

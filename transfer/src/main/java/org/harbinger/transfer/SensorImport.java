@@ -139,6 +139,7 @@ public final class SensorImport {
                 // The second pass reports it.
             }
         });
+        sides.requireSettled(contents.sides());
         if (!options.allowReplace()) {
             Namesakes.requireFew(sample.stream().map(this::asItWillBeSent).toList(), registry);
         }

@@ -43,7 +43,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
      * @param used in words
      * @param others the names of the columns that held no field
      */
-    record Contents(String used, List<String> others, Skipped skipped, Remarks remarks) {
+    record Contents(String used, List<String> others, Skipped skipped, Remarks remarks, SideRemarks sides) {
         void describe(ImportReport report) {
             if (!used.isEmpty()) {
                 report.note("Columns: %s.", CellText.printable(used, 400));
@@ -58,6 +58,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         private final Skipped skipped = new Skipped();
         private final Paging paging;
         private final Remarks remarks = new Remarks();
+        private final SideRemarks sides = new SideRemarks();
         private long taken;
 
         Meter(Text text, Paging paging, Consumer<Row> rows) {
@@ -83,6 +84,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         public void remark(long line, String remark) {
             paging.note(remark);
             remarks.note(line, remark);
+            sides.note(line, remark);
         }
     }
 
@@ -101,7 +103,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
                 throw meter.skipped.nothingLeft();
             }
             wanted.requireFiltersMet();
-            return new Contents(wanted.describeUsed(), wanted.others(), meter.skipped, meter.remarks);
+            return new Contents(wanted.describeUsed(), wanted.others(), meter.skipped, meter.remarks, meter.sides);
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }

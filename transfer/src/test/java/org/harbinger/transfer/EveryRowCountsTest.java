@@ -224,6 +224,15 @@ class EveryRowCountsTest {
         id,lat,lon,north_south~a,51.5,-0.12,South       | part of town
         id,lat,lon,East/West~a,52.5,13.3,West           | part of town
         id,lat,lon,Column1~a,52.5,13.3,West             | part of town
+        id,lat,lon,north_south~a,51.5,-0.12,S           | part of town
+        id,lat,lon,E/W~a,52.5,13.3,E~b,52.5,13.2,West   | part of town
+        id,lat,lon,N/S,E/W~a,41.8,-87.6,S,W             | part of town
+        id,lat,lon,,~a,37.5,122.5,S,E                   | part of town
+        All longitudes are degrees west~id,lat,lon~a,45.5,122.5 | (°W) or (°E)
+        `#,°N,°W~id,lat,lon~a,45.5,122.5`               | (°W) or (°E)
+        `id,lat,lon~a,37.5,144.5~# Latitude: south`     | (°S) or (°N)
+        Longitude is positive west~id,lat,lon~a,48.8,-2.3 | (°W) or (°E)
+        id,lat,lon~,°N,°W~a,45.5,122.5~id,lat,lon~b,45.5,122.6 | only some headers
         """)
     void aFileThatYieldsNothingSureFails(String file, String cause) {
         assertThatThrownBy(() -> load(file)).isInstanceOf(BadFile.class).hasMessageContaining(cause);
@@ -260,11 +269,26 @@ class EveryRowCountsTest {
         id,lat,lon,lon_dir~a,37.5,-122.5,W                   | 37.5  | -122.5
         id,lat,lon~#,°S,°W~a,37.5,122.5                      | -37.5 | -122.5
         lat,lon,id~# [deg N], [deg W]~37.5,122.5,a           | 37.5  | -122.5
+        id,lat,N/S,lon,E/W~a,37.5,S,122.5,W                  | -37.5 | -122.5
+        id,lat,lon,north_south,E/W~a,51.5,-0.12,North,W      | 51.5  | -0.12
+        id,lat,lon,hemisphere~a,37.5,122.5,Southern Hemisphere | -37.5 | 122.5
+        In degrees west~id,lat,lon (°W)~a,37.5,122.5         | 37.5  | -122.5
+        From the western hemisphere~id,lat,lon (°E)~a,37.5,122.5 | 37.5 | 122.5
+        In degrees west~id,lat,lon~a,37.5,-122.5             | 37.5  | -122.5
+        Degrees west are negative~id,lat,lon~a,37.5,122.5    | 37.5  | 122.5
+        Each dock’s latitude in degrees~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
+        South West docks out to 5°W~id,lat,lon~a,37.5,122.5  | 37.5  | 122.5
         id,lat,lon~,°S,degrees_west~a,37.5,122.5             | -37.5 | -122.5
         """)
     void aHemisphereCountsWhereverItIsStated(String file, double lat, double lon) throws IOException {
         load(file);
         assertThat(desk.sensor("a")).extracting(Sensor::lat, Sensor::lon).containsExactly(lat, lon);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hemisphere~a,33.8,151.2,Sud", "E/O~a,48.4,4.5,O", "est_ouest~a,48.4,4.5,Ouest"})
+    void aSideInAnotherLanguageIsNotPassedOver(String rest) throws IOException {
+        assertThat(load("id,lat,lon," + rest).summary()).contains("1 refused", "none of N, S, E and W");
     }
 
     @Test
