@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
+import org.harbinger.transfer.CsvShape.End;
 import org.jspecify.annotations.Nullable;
 
 /** Reads delimited text. Files that were joined have more headers than the first, and each rules the rows below it. */
@@ -49,6 +50,7 @@ final class CsvRows {
     private List<String> names = List.of();
     private Layout layout = Layout.NONE;
     private boolean underHeader;
+    private boolean anySound;
 
     /** The first line under the latest header that may be another, with unknown names. 0 if there is none. */
     private long lineOfWords;
@@ -82,8 +84,13 @@ final class CsvRows {
             }
             throw new BadFile("the row after line " + line + " has a quote that is misplaced or never closed");
         }
-        handOver(1, false);
-        handOver(0, !text.endsCell() && !waiting.isEmpty() && waiting.getLast().getStartingLineNumber() == line);
+        handOver(1, End.CLOSED);
+        boolean unended =
+                !text.endsCell() && !waiting.isEmpty() && waiting.getLast().getStartingLineNumber() == line;
+        // One refused row keeps a gateway from starting, and its list of devices is kept by hand.
+        boolean doubtful =
+                text.mayHaveBrokenOff() && anySound && !wanted.required().contains(Column.URL);
+        handOver(0, !unended ? End.CLOSED : doubtful ? End.DOUBTFUL : End.LIKELY_WHOLE);
     }
 
     private void sort(long line, CsvRecord record) {
@@ -120,7 +127,7 @@ final class CsvRows {
             underHeader = false;
             waiting.add(record);
             if (shape != null || waiting.size() == CsvShape.OPENING_ROWS) {
-                handOver(1, false);
+                handOver(1, End.CLOSED);
             }
         }
     }
@@ -251,7 +258,7 @@ final class CsvRows {
         }
     }
 
-    private void handOver(int kept, boolean unended) {
+    private void handOver(int kept, End end) {
         if (shape == null) {
             shape = new CsvShape(
                     names, waiting.stream().map(CsvRecord::getFields).toList());
@@ -259,11 +266,12 @@ final class CsvRows {
         while (waiting.size() > kept) {
             CsvRecord record = waiting.remove();
             List<String> fields = record.getFields();
-            take(record.getStartingLineNumber(), fields, unended, shape.flawOf(fields, layout, unended));
+            take(record.getStartingLineNumber(), fields, end != End.CLOSED, shape.flawOf(fields, layout, end));
         }
     }
 
     private void take(long line, List<String> fields, boolean unended, @Nullable Refusal ragged) {
+        anySound |= ragged == null;
         Layout.Cells record = (position, _) -> position < fields.size() ? textAt(fields, position) : "";
         // In a ragged row, the filter may be looking at the wrong cell.
         if (ragged == null && !wanted.selects(layout, record)) {
@@ -283,7 +291,7 @@ final class CsvRows {
         } else {
             cells.put(Column.ID, CellText.unguard(cell(fields, Column.ID)));
         }
-        boolean open = unended && fields.size() == names.size();
+        boolean open = unended && flaw == null && fields.size() == width(names);
         Row row = new Row(line, cells, layout, layout.readOthers(record), first.separator() == ';', open, flaw);
         if (flaw == null) {
             paging.noteRow(row, () -> joined(fields));
@@ -301,7 +309,7 @@ final class CsvRows {
     }
 
     private void useAnother(List<String> header, long line) {
-        handOver(0, false);
+        handOver(0, End.CLOSED);
         use(header, "line " + line + " is another header, in which ");
     }
 

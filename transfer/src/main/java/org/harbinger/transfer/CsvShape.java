@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -21,23 +20,25 @@ final class CsvShape {
     static final int OPENING_ROWS = 20;
 
     static final String CUT_SHORT =
-            "seems to be cut short where the file ends; if it is whole, end it with a line break";
+            "may be cut short, since the file ends in it with no line break; if it is whole, add one at the file's end";
 
-    private static final Pattern FRACTION = Pattern.compile("[.,](\\d++)");
+    /** How a row ends. */
+    enum End {
+        /** In a line break or a closing quote. */
+        CLOSED,
+        /** With the file, which is unlikely to have broken off. The row is whole unless it looks cut. */
+        LIKELY_WHOLE,
+        /** With the file. The row is cut unless it looks whole. */
+        DOUBTFUL
+    }
 
     private static final Pattern PRECISE = Pattern.compile("\\s*+-?1?\\d?\\d[.,]\\d{3,}+\\s*+");
     private static final Pattern WHOLE = Pattern.compile("\\s*+-?\\d++\\s*+");
-    private static final Pattern NUMERIC = Pattern.compile("[\\d\\s.,:+TZ/-]*+");
 
     private final List<String> header;
     private final int cells;
 
-    /** Of the last cells of the rows so far. */
-    private int fewestChars = Integer.MAX_VALUE;
-
-    private int fewestDecimals = Integer.MAX_VALUE;
-    private boolean endsInNumbers = true;
-    private long rows;
+    private final LastCells lastCells = new LastCells();
 
     /** The positions beside the coordinates in which sound rows have had numbers like coordinates. */
     private final BitSet preciseBeside = new BitSet();
@@ -57,13 +58,9 @@ final class CsvShape {
                         .thenComparingInt(size -> -Math.abs(size - header.size())));
     }
 
-    /**
-     * Judges each row in turn.
-     *
-     * @param unended whether the file ends in this row, with no line break
-     */
+    /** Judges each row in turn. */
     @Nullable
-    Refusal flawOf(List<String> row, Layout layout, boolean unended) {
+    Refusal flawOf(List<String> row, Layout layout, End end) {
         if (row.size() > cells || width(row) > header.size()) {
             return Refusal.invalid(
                     "row", "has more cells than the header or the other rows; quote text that holds the separator");
@@ -75,14 +72,10 @@ final class CsvShape {
         } else if (looksShifted(row, layout)) {
             return Refusal.invalid(
                     "row", "seems to have a cell too many or too few, since a coordinate is in the next column");
-        } else if (unended && looksCut(row, layout)) {
+        } else if (end != End.CLOSED && looksCut(row, layout, end)) {
             return Refusal.invalid("row", CUT_SHORT);
         }
-        rows++;
-        endsInNumbers &=
-                NUMERIC.matcher(row.getLast()).matches() && !row.getLast().isBlank();
-        fewestChars = Math.min(fewestChars, row.getLast().length());
-        fewestDecimals = Math.min(fewestDecimals, decimals(row.getLast()));
+        lastCells.add(row.getLast());
         return null;
     }
 
@@ -111,23 +104,28 @@ final class CsvShape {
         return shifted;
     }
 
-    /** Many writers leave out the last line break, so that alone shows nothing. Nor does the length of a text. */
-    private boolean looksCut(List<String> row, Layout layout) {
-        if (row.getLast().endsWith("\0")) {
+    /** Many writers leave out the last line break, so that alone shows nothing. */
+    private boolean looksCut(List<String> row, Layout layout, End end) {
+        String cell = row.getLast();
+        if (cell.endsWith("\0")) {
             return true;
+        } else if (!isRead(cells - 1, layout)) {
+            return false;
+        } else if (end == End.DOUBTFUL) {
+            return !lastCells.showWhole(cell);
         }
         List<Integer> lat = layout.positions().get(Column.LAT);
         List<Integer> lon = layout.positions().get(Column.LON);
         if (lat != null && lon != null && Math.max(lat.getFirst(), lon.getFirst()) == cells - 1) {
-            int other = decimals(row.get(Math.min(lat.getFirst(), lon.getFirst())));
-            return rows > 0 && decimals(row.getLast()) < Math.min(other, fewestDecimals);
+            return lastCells.showShortCoordinate(cell, row.get(Math.min(lat.getFirst(), lon.getFirst())));
         }
-        return rows >= OPENING_ROWS && endsInNumbers && row.getLast().length() < fewestChars;
+        return lastCells.showShortNumber(cell);
     }
 
-    private static int decimals(String cell) {
-        Matcher fraction = FRACTION.matcher(cell);
-        return fraction.find() ? fraction.group(1).length() : 0;
+    private static boolean isRead(int position, Layout layout) {
+        return layout.others().contains(position)
+                || layout.filters().containsKey(position)
+                || layout.positions().values().stream().anyMatch(places -> places.contains(position));
     }
 
     /** The number of fields up to the last that is not blank. */

@@ -67,7 +67,7 @@ final class Drafts {
     /** Refuses a file's {@link Row#open} row if its last cell is only the start of what the sensor has there. */
     static void requireUncut(Row row, Sensor sensor) {
         Layout layout = row.layout();
-        int last = layout.names().size() - 1;
+        int last = CsvShape.width(layout.names().stream().map(ColumnName::text).toList()) - 1;
         Map<Column, Object> fields = Map.of(
                 Column.NAME, sensor.name(),
                 Column.GATEWAY, sensor.gateway(),
@@ -85,7 +85,9 @@ final class Drafts {
         });
         if (layout.others().contains(last)) {
             String key = layout.names().get(last).text();
-            requireUncut(row.others().getLast(), sensor.attributes().getOrDefault(key, ""));
+            requireUncut(
+                    row.others().get(layout.others().indexOf(last)),
+                    sensor.attributes().getOrDefault(key, ""));
         }
     }
 

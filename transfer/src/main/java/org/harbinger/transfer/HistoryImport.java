@@ -94,13 +94,16 @@ public final class HistoryImport {
 
     public void run(Source source) throws IOException {
         try (Spill spill = new Spill(source.unpackedBytes())) {
-            check(source, spill);
+            Source.Contents contents = check(source, spill);
             for (int part = 0; part < spill.parts(); part++) {
                 progress.at("Grouping", part, spill.parts());
                 usable(spill.read(part), report).forEach(this::sample);
             }
             report.note(
                     "%,d rows: %,d readings of %,d sensors, %,d refused.", rows, readings, sensors, report.refused());
+            if (readings > 0) {
+                contents.describeEnd(report);
+            }
             samples.forEach(this::describeSampling);
             if (!options.dryRun()) {
                 Map<Kind, Fitter> fitters = new HashMap<>();
@@ -111,7 +114,7 @@ public final class HistoryImport {
         }
     }
 
-    private void check(Source source, Spill spill) throws IOException {
+    private Source.Contents check(Source source, Spill spill) throws IOException {
         RowNumbers rowNumbers = new RowNumbers();
         Source.Contents contents = source.read(COLUMNS, List.of(), row -> {
             rowNumbers.add(row, source.idPrefix().length());
@@ -130,6 +133,7 @@ public final class HistoryImport {
         if (!contents.others().isEmpty()) {
             report.note("Other columns: %s.", CellText.printable(String.join(", ", contents.others()), 400));
         }
+        return contents;
     }
 
     private void take(Row row, Spill spill) {

@@ -86,7 +86,8 @@ public final class SensorImport {
     }
 
     public void run(Source source) throws IOException {
-        survey(source).describe(report);
+        Source.Contents contents = survey(source);
+        contents.describe(report);
         if (!options.dryRun()) {
             arrivals.announce(registry);
         }
@@ -103,6 +104,9 @@ public final class SensorImport {
             pipeline.finish();
         }
         report.note("%,d rows: %s", rows, report.totals());
+        if (report.accepted() > 0) {
+            contents.describeEnd(report);
+        }
         extras.describe(report);
         if (copies > 0) {
             report.note("%,d rows repeat an earlier one and were skipped.", copies);

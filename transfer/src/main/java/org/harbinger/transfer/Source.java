@@ -42,13 +42,23 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
      *
      * @param used in words
      * @param others the names of the columns that held no field
+     * @param openLine that of the {@link Row#open} row; 0 if there is none
      */
-    record Contents(String used, List<String> others, Skipped skipped, Remarks remarks, SideRemarks sides) {
+    record Contents(
+            String used, List<String> others, Skipped skipped, Remarks remarks, SideRemarks sides, long openLine) {
         void describe(ImportReport report) {
             if (!used.isEmpty()) {
                 report.note("Columns: %s.", CellText.printable(used, 400));
             }
             skipped.describe(report);
+        }
+
+        /** For an import that took any row. */
+        void describeEnd(ImportReport report) {
+            if (openLine > 0) {
+                report.note(
+                        "The file ends in line %d with no line break. Check that its last cell is whole.", openLine);
+            }
         }
     }
 
@@ -60,6 +70,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         private final Remarks remarks = new Remarks();
         private final SideRemarks sides = new SideRemarks();
         private long taken;
+        private long openLine;
 
         Meter(Text text, Paging paging, Consumer<Row> rows) {
             this.paging = paging;
@@ -71,6 +82,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         public void accept(Row row) {
             text.endRow();
             taken++;
+            openLine = row.open() ? row.line() : openLine;
             rows.accept(idPrefix.isEmpty() ? row : row.withIdPrefix(idPrefix));
         }
 
@@ -103,7 +115,8 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
                 throw meter.skipped.nothingLeft();
             }
             wanted.requireFiltersMet();
-            return new Contents(wanted.describeUsed(), wanted.others(), meter.skipped, meter.remarks, meter.sides);
+            return new Contents(
+                    wanted.describeUsed(), wanted.others(), meter.skipped, meter.remarks, meter.sides, meter.openLine);
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }

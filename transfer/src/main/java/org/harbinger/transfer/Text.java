@@ -21,6 +21,9 @@ final class Text extends Reader {
     static final int MAX_ROW_CHARS = 8 << 20;
     static final int USUAL_GZIP_RATIO = 8;
 
+    /** A smaller file fits one packet and one block of a disk, so a transfer or a write leaves all of it or none. */
+    private static final int LEAST_BREAKABLE_BYTES = 1024;
+
     private static final int GZIP_BUFFER_BYTES = 1 << 16;
     private static final String DAMAGED_GZIP = "the gzipped file is damaged or cut short; fetch it again";
 
@@ -29,10 +32,12 @@ final class Text extends Reader {
 
     private final Reader decoded;
     private final String encoding;
+    private final boolean breakable;
     private long rowChars;
     private char last;
 
-    private Text(Reader decoded, String encoding) {
+    private Text(Reader decoded, String encoding, boolean breakable) {
+        this.breakable = breakable;
         this.decoded = decoded;
         this.encoding = encoding;
     }
@@ -49,7 +54,10 @@ final class Text extends Reader {
                     .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                     .get();
             Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : source.encoding();
-            return new Text(new InputStreamReader(bytes, charset.newDecoder()), charset.name());
+            return new Text(
+                    new InputStreamReader(bytes, charset.newDecoder()),
+                    charset.name(),
+                    !isGzip(file) && Files.size(file) >= LEAST_BREAKABLE_BYTES);
         } catch (ZipException | EOFException e) {
             raw.close();
             throw new BadFile(DAMAGED_GZIP);
@@ -69,6 +77,11 @@ final class Text extends Reader {
     /** Whether what has been read ends with a line break or a quote, as a cell that is cut short does not. */
     boolean endsCell() {
         return last == '\n' || last == '\r' || last == '"';
+    }
+
+    /** Whether a download or a full disk could have cut the file unnoticed. A gzipped one ends in its checksum. */
+    boolean mayHaveBrokenOff() {
+        return breakable;
     }
 
     void endRow() {

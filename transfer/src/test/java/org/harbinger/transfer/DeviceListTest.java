@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,15 @@ class DeviceListTest {
         assertThat(read(text, StandardCharsets.UTF_8))
                 .containsOnlyKeys(desk.registry.sensors.keySet())
                 .containsEntry("007", URI.create("coap://a/x"));
+    }
+
+    @Test
+    void aLongListNeedsNoLastLineBreak() throws IOException {
+        String rows = IntStream.range(0, 200)
+                .mapToObj(n -> n + ",coap://a/" + n + "\n")
+                .collect(Collectors.joining());
+        assertThat(read("id,url\n" + rows + "z,coap://b", StandardCharsets.UTF_8))
+                .hasSize(201);
     }
 
     @ParameterizedTest
