@@ -12,6 +12,10 @@
 
 **Attempts to break it.** An independent check imported 18 other files. If `station_id` was null in every feature, row numbers still stood in; those rows are now refused. So are ids such as `NULL` and `#N/A`, which were registered. `EveryRowCountsTest` has the cases.
 
-**A second attempt.** Another independent check tried 19b62442 against one real server. The ids `NA-12`, `NULL-1`, `NaN7`, `none2` and `N/A-3` pass a dry run, and `NA` and `NULL` come back from an export in each format, also from one by aa481e6. A true id `NA`, as for Naples, is refused in a plain CSV file, with exit 3, where aa481e6 takes it. The message names no way out, and `'NA` registers a sensor with the apostrophe in its id. That is not mended.
+**A second attempt.** Another independent check tried 19b62442 against one real server. The ids `NA-12`, `NULL-1`, `NaN7`, `none2` and `N/A-3` pass a dry run, and `NA` and `NULL` come back from an export in each format, also from one by aa481e6. A true id `NA`, as for Naples, is refused in a plain CSV file, with exit 3, where aa481e6 takes it. The message names no way out, and `'NA` registers a sensor with the apostrophe in its id.
+
+**The second fix.** `NA` may be either, so the row is still refused, but the message names a way on that works in every format and needs no editing: `--allow-id NA`. `EveryRowCountsTest.aWordForAMissingValueIsAnIdOnRequest` has CSV and JSON, and fails if the option is not heeded.
+
+**Checked.** Not yet.
 
 **Cost.** GeoJSON whose ids are the features' own is parsed twice as often. Not timed.

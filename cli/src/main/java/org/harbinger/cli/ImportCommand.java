@@ -80,6 +80,13 @@ final class ImportCommand implements Callable<Integer> {
 
     // Lets a file move sensors far or change their kind; the gain was not measured. Off, since another feed with the
     // same ids would overwrite them. Turn it on when they really changed. See journal/bug-overlapping-feeds.md.
+    @Option(
+            names = "--allow-id",
+            paramLabel = "ID",
+            showDefaultValue = Visibility.NEVER,
+            description = "Take this word for a missing value, such as NA, as a real id.")
+    List<String> allowedIds = new ArrayList<>();
+
     @Option(names = "--allow-replace", description = "Let rows move a sensor over 1 km, or change its kind.")
     boolean allowReplace;
 
@@ -202,7 +209,14 @@ final class ImportCommand implements Callable<Integer> {
                 new SensorImport(
                                 registry,
                                 new SensorImport.Options(
-                                        kind, gateway, allowOrigin, allowReplace, swapped(), dryRun, attributes),
+                                        kind,
+                                        gateway,
+                                        allowOrigin,
+                                        allowReplace,
+                                        swapped(),
+                                        dryRun,
+                                        attributes,
+                                        allowedIds),
                                 report,
                                 bar)
                         .run(source);

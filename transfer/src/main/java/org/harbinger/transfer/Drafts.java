@@ -57,11 +57,15 @@ final class Drafts {
                 .checked();
     }
 
-    /** Refuses a word that stands for a missing id, such as NULL. */
-    static void requireId(Row row, String prefix) {
+    /** Refuses a word that stands for a missing id, such as NULL, unless it is {@code allowed}. */
+    static void requireId(Row row, String prefix, List<String> allowed) {
         String id = row.text(Column.ID).substring(prefix.length());
         Refusal.require(
-                !Numbers.isBlank(id) || isExported(row.cells().keySet()), "id", "is a word for a missing value");
+                !Numbers.isBlank(id)
+                        || allowed.contains(id)
+                        || isExported(row.cells().keySet()),
+                "id",
+                "is a word for a missing value; if it is a true id, give --allow-id '" + id + "'");
     }
 
     /** Refuses a file's {@link Row#open} row if its last cell is only the start of what the sensor has there. */

@@ -28,6 +28,7 @@ public final class SensorImport {
      * @param allowOrigin whether 0,0 is a real place
      * @param allowReplace whether the file may take over the ids of sensors that seem to be others
      * @param attributes the other columns to keep; null for all
+     * @param allowedIds true ids that are also words for a missing value, such as NA
      */
     public record Options(
             @Nullable String kind,
@@ -36,7 +37,19 @@ public final class SensorImport {
             boolean allowReplace,
             Swapped swapped,
             boolean dryRun,
-            @Nullable List<String> attributes) {
+            @Nullable List<String> attributes,
+            List<String> allowedIds) {
+        public Options(
+                @Nullable String kind,
+                @Nullable String gateway,
+                boolean allowOrigin,
+                boolean allowReplace,
+                Swapped swapped,
+                boolean dryRun,
+                @Nullable List<String> attributes) {
+            this(kind, gateway, allowOrigin, allowReplace, swapped, dryRun, attributes, List.of());
+        }
+
         public Options(
                 @Nullable String kind,
                 @Nullable String gateway,
@@ -44,7 +57,7 @@ public final class SensorImport {
                 boolean allowReplace,
                 Swapped swapped,
                 boolean dryRun) {
-            this(kind, gateway, allowOrigin, allowReplace, swapped, dryRun, null);
+            this(kind, gateway, allowOrigin, allowReplace, swapped, dryRun, null, List.of());
         }
     }
 
@@ -160,7 +173,7 @@ public final class SensorImport {
         Placed placed;
         try {
             placed = new Placed(row.line(), oriented(row, Drafts.of(row, sides, extras.of(row), options)));
-            Drafts.requireId(row, idPrefix);
+            Drafts.requireId(row, idPrefix, options.allowedIds());
             if (row.open()) {
                 registry.find(List.of(placed.draft.id())).values().forEach(sensor -> Drafts.requireUncut(row, sensor));
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -194,6 +195,16 @@ class EveryRowCountsTest {
     void anApostropheKeepsOnlyAFirstCellFromSeemingAComment() throws IOException {
         desk.load("id,lat,lon,name\n'//a,1,2,'// b\n");
         assertThat(desk.sensor("//a").name()).isEqualTo("'// b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,lat,lon~NA,1,2~NULL,1,3~", "{'id':'NA','lat':1,'lon':2}~{'id':'NULL','lat':1,'lon':3}"})
+    void aWordForAMissingValueIsAnIdOnRequest(String file) throws IOException {
+        assertThat(load(file).summary()).contains("2 refused", "--allow-id 'NA'");
+        desk.options = new SensorImport.Options(
+                "bike-dock", "g", false, false, SensorImport.Swapped.REFUSE, false, null, List.of("NA"));
+        load(file);
+        assertThat(desk.registry.sensors).containsOnlyKeys("NA");
     }
 
     @Test
