@@ -78,8 +78,6 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--allow-origin", description = "Take 0,0 as a real place.")
     boolean allowOrigin;
 
-    // Lets a file move sensors far or change their kind; the gain was not measured. Off, since another feed with the
-    // same ids would overwrite them. Turn it on when they really changed. See journal/bug-overlapping-feeds.md.
     @Option(
             names = "--allow-id",
             paramLabel = "ID",
@@ -87,6 +85,8 @@ final class ImportCommand implements Callable<Integer> {
             description = "Take this word for a missing value, such as NA, as a real id.")
     List<String> allowedIds = new ArrayList<>();
 
+    // Lets a file move sensors far or change their kind; the gain was not measured. Off, since another feed with the
+    // same ids would overwrite them. Turn it on when they really changed. See journal/bug-overlapping-feeds.md.
     @Option(names = "--allow-replace", description = "Let rows move a sensor over 1 km, or change its kind.")
     boolean allowReplace;
 

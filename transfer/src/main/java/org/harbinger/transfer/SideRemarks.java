@@ -7,22 +7,27 @@ import java.util.regex.Pattern;
 
 /** The titles and comments that put a file's coordinates south or west. They may be about anything, so they only stop a guess. */
 final class SideRemarks {
-    /** As "degrees west" or "west longitude", but not a place such as "122°W". */
-    private static final String STATED = "(?<!\\d)(?<!\\d )(?:[°º] ?|\\bdeg(?:rees?)?+[ _.]*+)%1$s"
-            + "|\\b%3$ss?[ :=,]++\\(?(?:(?:are|is|in|all) )*+%1$s|(?<![\\w'’])%1$s (?:%3$s|hemisphere)";
-
-    private static final String REVERSED = "\\bpositive\\W++(?:is |to the )?%1$s|\\b%1$s\\W++(?:is )?positive";
-
-    /** A remark that names both sides, or a minus, only explains the sign. */
-    private static final String EXPLAINED = "negative|minus|(?<![a-z])%2$s";
-
+    /**
+     * The ways to speak of one axis.
+     *
+     * @param stated as "degrees west" or "west longitude", but not a place such as "122°W"
+     * @param explained a minus or the other side, with which a remark only explains the sign
+     */
     private record Wording(Pattern stated, Pattern reversed, Pattern usual, Pattern explained) {
         Wording(String negative, String positive, String axis) {
             this(
-                    Pattern.compile(STATED.formatted(negative, positive, axis)),
-                    Pattern.compile(REVERSED.formatted(negative)),
-                    Pattern.compile(REVERSED.formatted(positive)),
-                    Pattern.compile(EXPLAINED.formatted(negative, positive)));
+                    Pattern.compile(String.join(
+                            "|",
+                            "(?<!\\d)(?<!\\d )(?:[°º] ?|\\bdeg(?:rees?)?+[ _.]*+)" + negative,
+                            "\\b" + axis + "s?[ :=,]++\\(?(?:(?:are|is|in|all) )*+" + negative,
+                            "(?<![\\w'’])" + negative + " (?:" + axis + "|hemisphere)")),
+                    isPositive(negative),
+                    isPositive(positive),
+                    Pattern.compile("negative|minus|(?<![a-z])" + positive));
+        }
+
+        private static Pattern isPositive(String side) {
+            return Pattern.compile("\\bpositive\\W++(?:is |to the )?%1$s|\\b%1$s\\W++(?:is )?positive".formatted(side));
         }
     }
 
