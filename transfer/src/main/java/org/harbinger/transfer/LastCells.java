@@ -40,9 +40,8 @@ final class LastCells {
                 && words.contains(cell)
                 && cell.chars().noneMatch(Character::isDigit)
                 && words.stream().filter(word -> word.startsWith(cell)).count() == 1;
-        boolean longest = isNumeric(cell) && decimals(cell) > 0
-                ? charsAfterMark(cell) >= mostCharsAfterMark
-                : cell.length() >= mostChars;
+        boolean fraction = isNumeric(cell) && decimals(cell) > 0;
+        boolean longest = fraction ? charsAfterMark(cell) >= mostCharsAfterMark : cell.length() >= mostChars;
         return rows >= FEWEST_TELLING && (knownWord || longest);
     }
 

@@ -1,6 +1,6 @@
 package org.harbinger.transfer;
 
-import java.io.EOFException;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -11,8 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -25,19 +24,20 @@ final class Text extends Reader {
     private static final int LEAST_BREAKABLE_BYTES = 1024;
 
     private static final int GZIP_BUFFER_BYTES = 1 << 16;
-    private static final String DAMAGED_GZIP = "the gzipped file is damaged or cut short; fetch it again";
 
     /** Zip, old Office, xz and zstd. */
     private static final List<String> OTHER_ARCHIVES = List.of("PK\3", "\320\317\21", "\3757zX", "(\265/\375");
 
     private final Reader decoded;
     private final String encoding;
-    private final boolean breakable;
+    private final boolean zipped;
+    private final long bytes;
     private long rowChars;
     private char last;
 
-    private Text(Reader decoded, String encoding, boolean breakable) {
-        this.breakable = breakable;
+    private Text(Reader decoded, String encoding, boolean zipped, long bytes) {
+        this.zipped = zipped;
+        this.bytes = bytes;
         this.decoded = decoded;
         this.encoding = encoding;
     }
@@ -47,21 +47,35 @@ final class Text extends Reader {
         if (OTHER_ARCHIVES.stream().anyMatch(magic(file)::startsWith)) {
             throw new BadFile("the file is a workbook, or an archive other than gzip; unpack it, or save it as CSV");
         }
+        boolean zipped = isGzip(file);
         InputStream raw = Files.newInputStream(file);
         try {
             BOMInputStream bytes = BOMInputStream.builder()
-                    .setInputStream(isGzip(file) ? new GZIPInputStream(raw, GZIP_BUFFER_BYTES) : raw)
+                    .setInputStream(zipped ? unzipped(raw) : raw)
                     .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                     .get();
             Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : source.encoding();
             return new Text(
-                    new InputStreamReader(bytes, charset.newDecoder()),
-                    charset.name(),
-                    !isGzip(file) && Files.size(file) >= LEAST_BREAKABLE_BYTES);
-        } catch (ZipException | EOFException e) {
+                    new InputStreamReader(bytes, charset.newDecoder()), charset.name(), zipped, Files.size(file));
+        } catch (IOException e) {
             raw.close();
-            throw new BadFile(DAMAGED_GZIP);
+            throw asDamage(e, zipped);
         }
+    }
+
+    /** Gzipped files may be joined. Java's own reader takes a later part's damaged header for the file's end. */
+    private static InputStream unzipped(InputStream raw) throws IOException {
+        return GzipCompressorInputStream.builder()
+                .setInputStream(new BufferedInputStream(raw, GZIP_BUFFER_BYTES))
+                .setDecompressConcatenated(true)
+                .get();
+    }
+
+    private static BadFile asDamage(IOException failure, boolean zipped) throws IOException {
+        if (!zipped) {
+            throw failure;
+        }
+        return new BadFile("the gzipped file is damaged or cut short; fetch it again");
     }
 
     static boolean isGzip(Path file) throws IOException {
@@ -81,7 +95,7 @@ final class Text extends Reader {
 
     /** Whether a download or a full disk could have cut the file unnoticed. A gzipped one ends in its checksum. */
     boolean mayHaveBrokenOff() {
-        return breakable;
+        return !zipped && bytes >= LEAST_BREAKABLE_BYTES;
     }
 
     void endRow() {
@@ -103,8 +117,8 @@ final class Text extends Reader {
         } catch (CharacterCodingException e) {
             throw new BadFile("the file is not " + encoding + " text; name its encoding, such as"
                     + " --encoding windows-1252 for a Western European spreadsheet, or save it as UTF-8");
-        } catch (ZipException | EOFException e) {
-            throw new BadFile(DAMAGED_GZIP);
+        } catch (IOException e) {
+            throw asDamage(e, zipped);
         }
     }
 

@@ -1,0 +1,17 @@
+# Joined gzip files loaded in part
+
+**How it showed.** A tester, on real servers, joined three gzipped CSV files and damaged or cut the header of the second. The import took the first file's rows, and exited with 0.
+
+**Cause.** Java's `GZIPInputStream` takes whatever follows a part, and is not a sound header, for the end of the file.
+
+**Fix.** Import unzips with Commons Compress, which refuses such bytes. A backup is written as one part, so its reader is left as it is.
+
+**What failed first.** The first attempt passed.
+
+**Test.** `JoinedGzipTest` cuts and zeroes a second part at every length. Both cases fail without the fix.
+
+**Checked.** Not yet.
+
+**What remains.** A file that is cut exactly between two parts is a whole gzip file.
+
+**Cost.** One more library, with two that it needs. A gzipped file with anything after its last part, even zeros, is refused; unpacking it is the way on. Not timed.
