@@ -8,7 +8,7 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** `JoinedGzipTest` cuts and zeroes a second part at every length. Both cases fail without the fix.
+**Test.** `JoinedGzipTest` cuts and zeroes a second part at every length. Both cases fail without the fix. The tester's five files were imported again into a real server: the whole one loaded, and the four others changed nothing.
 
 **Checked.** Not yet.
 

@@ -17,7 +17,7 @@
 **The second fix.** A new sensor's last cell, or a history's last value, could still be cut to something usual, as 35 to 3. Such a file is byte for byte a whole one that lacks its last line break, so the choice is only which way to err.
 The burden of proof is now reversed for a file that can have broken off: one of 1 KiB or more, with several rows, that is not gzipped. Its last row is refused, with the advice to add the line break, unless the last cell is quoted or ignored, or 20 rows above show it whole.
 They do if none has a longer cell (of a fraction, more decimals), or if the cell is one of the column's few words and starts no other. Other files keep the earlier tests, and the summary names a last row that was taken with no line break.
-Import reads only files, so it never sees a `Content-Length`. A twin was mended: under a header with a trailing separator, the last cell was not compared with what its sensor has.
+Import reads only files, so it never sees a `Content-Length`. A twin was mended: under a header with a trailing separator, the last cell was not compared with what its sensor has. The refusal of `a1,52,4.895,1.250` now names its way on.
 
 Measured on 300 real stations of Paris, written as CSV and ended in each of the last 200 rows, at every byte of the last cell:
 

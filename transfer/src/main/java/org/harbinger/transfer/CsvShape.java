@@ -71,7 +71,8 @@ final class CsvShape {
                             + " separator");
         } else if (looksShifted(row, layout)) {
             return Refusal.invalid(
-                    "row", "seems to have a cell too many or too few, since a coordinate is in the next column");
+                    "row",
+                    "seems to have a cell too many or too few, since a coordinate is in the next column; if it is right, write both coordinates with decimals");
         } else if (end != End.CLOSED && looksCut(row, layout, end)) {
             return Refusal.invalid("row", CUT_SHORT);
         }

@@ -52,6 +52,7 @@ class EveryRowCountsTest {
         {'stations':[{'id':2,'lat':1,'lon':2},{'id':3,'station_id':'2','lat':1,'lon':3}]} | 2 | 1 | id is missing
         id,name,lat,lon,n~a,A,48.851,2.351,9~b,48.862,2.362,15,~    | a   | 1 | in the next column
         id,name,lat,lon,n~a,A, 14,48.851,2.351,~b,B, 9,48.862,2.362,~c,C,48.873,2.373,,~ | c | 2 | in the next column
+        id,lat,lon,height~a,52,4.895,1.250~b,52.0,4.895,1.250~      | b   | 1 | with decimals
         id,lat,lon,height~a,48.851,2.351,35.125~b,48,2.362,36.125~  | a b | 0 | 2 created
         id,lat,lon~a,1,2~//b,1,2~-- c,1,2~;d,1,2~% e,1,2~           | a   | 4 | commented out
         id,lat,lon~a,1,2~\u00a0#b,1,2~                              | a   | 0 | Skipped 1 lines
