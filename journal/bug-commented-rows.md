@@ -21,6 +21,9 @@
 The message gives both ways on: a space after the `#`, or quotes round the cell. A line that starts with a coordinate, a time or an id is still a comment.
 
 **Its test.** `EveryRowCountsTest.aNameInTheFirstColumnMayStartWithAHash` was expected to fail, and asked that the row be taken, which would register a row that is commented out. It now asks that the row be refused by its id, and that each way on works. Its four cases fail without the fix.
+An independent check read the new test, and found it as strict on the bug.
+
+**What remains.** An unquoted name that starts with `#` and a space, or with `##`, is a comment by the manual's rule. It is skipped with exit 0, and the summary counts it.
 
 **Checked.** Not yet.
 
