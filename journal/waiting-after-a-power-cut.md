@@ -54,12 +54,15 @@ It also ends the wait for [two idle servers](bug-restart-waits-for-empty-servers
 
 | Test | Change |
 |---|---|
-| `CreateLeftOnTest`, `NewAddressTest`, `WipedSurvivorTest` | Give the word, and check that it forced nothing. Their faults and assertions are the same. |
+| `CreateLeftOnTest`, `NewAddressTest`, `WipedSurvivorTest` | Give the word, and check that it forced nothing. Their faults and other assertions are the same. |
 | `RecoveryStateTest`, the interruption | The same, by a run that is interrupted too |
 | `IdleWitnessesTest` | The cases of a short stop kill processes and no longer cut the power. A new case has the short power cut. `status` must name the same servers, and advise the plain command. |
 | `RandomDisastersTest` | Gives the word only if `status` asks, a disk was lost since the last health, and every server runs. It excuses nothing. |
 | The burn's operator | Gives the word after 15 s of calm, only if `status` asks and a server or disk was lost. It buys no time, and no budget counts as spent for it. |
 
-**Cost.** The two waits in bold, in which no group has a leader. A field in the map, and the servers' protocol is 5.
+An independent check read these, and ran nothing. It found them as strict on loss, sequence numbers and budgets, and **weaker on healing**, since they once needed no operator. At its request the word must now force nothing
+in the random tests too, and the short stops still lose unsynced writes; it has not seen those changes. The random tests would not notice a needless wait beside a lost disk. Only `PowerCutTest` does.
+
+**Cost.** The two waits in bold, in which no group has a leader: [an open bug](bug-power-cut-needs-operator.md). A field in the map, and the servers' protocol is 5.
 
 **Left.** [Two cases](bug-survivor-from-the-past.md) in which there is nobody to wait for.

@@ -72,6 +72,7 @@ class CreateLeftOnTest {
     private void startTheOthers() {
         List.of("s1", "s2").forEach(cluster::start);
         cluster.runSeconds(5);
+        MapWaits.assertWaitsFor(cluster.await(cluster.node("s1").admin().status()), "gone on from s0");
         MapWaits.goOn(cluster, cluster.node("s1"));
     }
 

@@ -15,9 +15,10 @@ final class MapWaits {
         startAfter(cluster, servers, seconds);
     }
 
-    /** Kills the processes, on machines that stay up. */
+    /** Kills the processes, on machines that stay up. Their disks lose what was not synced, as in a power cut. */
     static void restart(TestCluster cluster, List<String> servers, int seconds) {
         servers.forEach(server -> cluster.machine(server).crash());
+        servers.forEach(server -> cluster.machine(server).disk().losePower());
         startAfter(cluster, servers, seconds);
     }
 
@@ -29,7 +30,10 @@ final class MapWaits {
 
     /** The map has no leader, and {@code status} says for whom it waits and what to do. */
     static void assertWaitsFor(TestCluster cluster, String whom) {
-        ClusterStatus status = cluster.status();
+        assertWaitsFor(cluster.status(), whom);
+    }
+
+    static void assertWaitsFor(ClusterStatus status, String whom) {
         assertThat(status.groups().getFirst().leader()).isEmpty();
         assertThat(status.problems().getFirst().what()).contains(whom);
         assertThat(status.problems().getFirst().action()).endsWith("harbinger servers recover");

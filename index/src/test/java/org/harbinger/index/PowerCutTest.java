@@ -13,6 +13,7 @@ import org.harbinger.index.map.Topology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A power cut beside a dead or wiped server waits only where a forced recovery would look the same. */
 class PowerCutTest {
@@ -127,6 +128,16 @@ class PowerCutTest {
         sensors.forEach(cluster::demand);
         cluster.runSeconds(2);
         assertThat(cluster.transmissions).hasSameSizeAs(sensors);
+    }
+
+    @Test
+    @ExpectedToFail("the same disks and messages follow a recovery from the disk that is lost")
+    void shouldGoOnByItselfAfterAPowerCutThatCostsOneDisk() {
+        create(3);
+
+        powerCutThatWipes(holder());
+
+        cluster.assertHolds(sensors);
     }
 
     /** Only a recovery that names it may give up the writes that a voter can hold. */

@@ -313,6 +313,7 @@ class RandomDisastersTest {
             if (diskLost && lost.isEmpty()) {
                 goOnIfAsked();
             }
+            renewLostSeeds();
         }
         throw new AssertionError(what + " keeps failing: " + cluster.status());
     }
@@ -322,7 +323,27 @@ class RandomDisastersTest {
         if (cluster.status().problems().stream()
                 .anyMatch(problem -> problem.action().equals(MapWitnesses.WAY_ON))) {
             tell("go on");
+            Topology before = cluster.node().topology();
             traffic.runUntil(cluster.admin().forceRecovery(List.of())::isDone, 400_000);
+            if (!before.isRecovering()) {
+                assertThat(cluster.node().topology().epoch())
+                        .as("the epoch after going on")
+                        .isEqualTo(before.epoch());
+            }
+        }
+    }
+
+    /** An empty server joins only through its seeds, and its log asks for others if they are all lost. */
+    private void renewLostSeeds() {
+        for (String server : cluster.running()) {
+            if (cluster.node(server).topology().version() == 0
+                    && servers.stream()
+                            .filter(one -> isSeed(one) && !one.equals(server))
+                            .allMatch(lost::contains)) {
+                tell("new seeds for " + server);
+                cluster.machine(server).crash();
+                cluster.start(server, servers);
+            }
         }
     }
 

@@ -43,6 +43,8 @@ class RecoveryStateTest {
             cluster.start(server);
         }
         cluster.runSeconds(10);
+        assertThat(cluster.status().problems())
+                .anyMatch(problem -> problem.what().contains("gone on from s0"));
         // The map needs the operator's word. The run that gives it is interrupted too.
         cluster.node("s0").admin().forceRecovery(List.of());
         assertThat(cluster.sim.runUntil(

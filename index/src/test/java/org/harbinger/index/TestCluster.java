@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
@@ -102,6 +103,15 @@ public final class TestCluster {
 
     /** Starts a server, new or stopped. */
     public void start(String name) {
+        start(name, seeds);
+    }
+
+    /** The same with other seeds, which are at their usual addresses. */
+    public void start(String name, List<String> otherSeeds) {
+        start(name, otherSeeds.stream().collect(Collectors.toMap(seed -> seed, seed -> seed + ":1")));
+    }
+
+    private void start(String name, Map<String, String> addresses) {
         Host host = machines.computeIfAbsent(name, _ -> sim.addMachine(name, Role.SERVER, 2))
                 .boot();
         hosts.put(name, host);
@@ -109,7 +119,7 @@ public final class TestCluster {
                 name,
                 IndexNode.start(
                         host,
-                        new NodeConfig(name, name + ":1", "", "", seeds),
+                        new NodeConfig(name, name + ":1", "", "", addresses),
                         usual -> new ClusterConfig(
                                 usual.clusterId(),
                                 name,

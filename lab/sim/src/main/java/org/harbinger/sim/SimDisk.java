@@ -112,7 +112,8 @@ public final class SimDisk {
         return files.values().stream().mapToLong(SimFile::size).sum();
     }
 
-    void losePower() {
+    /** Loses unsynced writes. No process may be running. */
+    public void losePower() {
         syncNamesUpTo(nameChanges - random.nextInt(unsyncedNameChanges.size() + 1));
         syncedNames.values().forEach(file -> file.losePower(random));
         replaceFiles(syncedNames);

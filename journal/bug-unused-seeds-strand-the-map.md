@@ -1,0 +1,14 @@
+# Two seeds that never joined kept the cluster down after every restart
+
+**How it showed.** Found by a tester, on real servers. Two servers joined with a shared list of seeds, two of which had never been started. After a restart of all three, no group had a leader, and `status` said to wait.
+Nothing could remove the two names, and the next restart was the same.
+
+**Cause.** The map's witnesses were all the names in a server's address book. That keeps every seed of an empty folder, and every process that ever called, until the map removes it.
+
+**Fix.** A silent name counts only if the newest copy of the map has it. That also heals existing folders. A twin: such seeds kept a cluster from being created.
+
+**Test.** `UnusedSeedsTest`. All three cases fail with only the fix taken out.
+
+**Checked.** Not yet.
+
+**Cost.** The map's gate asks those names first, which takes up to 0.7 s.
