@@ -230,6 +230,10 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         }
 
         void write(ChannelHandlerContext writer) {
+            if (!codec.connection().local().canOpenStream()) {
+                overflow();
+                return;
+            }
             Http2Headers headers = new DefaultHttp2Headers(false)
                     .method(message.method())
                     .scheme(dialer.server().getScheme())
@@ -244,6 +248,12 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
                         }
                     });
             flushSoon(writer);
+        }
+
+        /** The other end allows no more streams, and has not seen this request. That says nothing against its health. */
+        void overflow() {
+            streams.remove(id);
+            moved = line.http1().send(message, listener);
         }
 
         void fail(Throwable cause) {
@@ -316,6 +326,15 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
             if (last && stream != null && stream.body != null) {
                 streams.remove(stream.id);
                 stream.body.deliverTo(stream.listener);
+            }
+        }
+
+        /** The first requests leave before the other end has said how many it allows. */
+        @Override
+        public void onRstStreamRead(ChannelHandlerContext reader, int id, long errorCode) {
+            Stream stream = streams.get(id);
+            if (stream != null && errorCode == Http2Error.REFUSED_STREAM.code()) {
+                stream.overflow();
             }
         }
 

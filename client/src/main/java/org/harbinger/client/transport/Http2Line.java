@@ -9,7 +9,7 @@ import java.util.List;
  *
  * <p>Writes go by HTTP/1.1. The close that calls one off then follows it directly, where a reset could queue behind
  * other streams while a paused server wakes and carries it out. So do the operator's reads, which a server then keeps
- * apart from searches; and all reads, for a while, if the other end turns out to speak nothing else.
+ * apart from searches; reads beyond the streams that a proxy allows; and all reads, for a while, if the other end turns out to speak nothing else.
  */
 final class Http2Line implements Line {
     private static final int MOST_CONNECTIONS = 8;
@@ -45,6 +45,10 @@ final class Http2Line implements Line {
             connections.add(best);
         }
         return best.send(message, listener);
+    }
+
+    Line http1() {
+        return http1;
     }
 
     /** The connection takes no more requests. */
