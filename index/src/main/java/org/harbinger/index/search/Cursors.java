@@ -1,15 +1,21 @@
 package org.harbinger.index.search;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.search.wire.Cursor;
 import org.harbinger.index.search.wire.Pin;
+import org.harbinger.index.search.wire.Pins;
 import org.harbinger.runtime.Checksum;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +46,32 @@ final class Cursors {
                 "cursor",
                 "belongs to a query with another kind, area, range or where");
         return cursor;
+    }
+
+    /** Takes the movers out of a cursor but for a bit each, and gives them in an order that is the same on every page. */
+    static List<String> foldMovers(Cursor.Builder cursor) {
+        List<String> movers = Stream.concat(
+                        cursor.getListedMoversList().stream(), cursor.getUnlistedMoversList().stream())
+                .sorted()
+                .toList();
+        BitSet listed = new BitSet();
+        cursor.getListedMoversList().forEach(id -> listed.set(Collections.binarySearch(movers, id)));
+        cursor.clearListedMovers().clearUnlistedMovers().setKeptMoversListed(ByteString.copyFrom(listed.toByteArray()));
+        return movers;
+    }
+
+    /** A cursor with what servers have kept for it put back. */
+    static Cursor unfolded(Cursor cursor, Pins kept) {
+        Cursor.Builder whole = cursor.toBuilder().clearPins().addAllPins(kept.getPinsList());
+        BitSet listed = BitSet.valueOf(cursor.getKeptMoversListed().toByteArray());
+        for (int i = 0; i < kept.getMoversCount(); i++) {
+            if (listed.get(i)) {
+                whole.addListedMovers(kept.getMovers(i));
+            } else {
+                whole.addUnlistedMovers(kept.getMovers(i));
+            }
+        }
+        return whole.build();
     }
 
     static Refusal expired() {

@@ -18,13 +18,12 @@ import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.search.wire.KeptPins;
-import org.harbinger.index.search.wire.Pin;
 import org.harbinger.index.search.wire.Pins;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the pins of listings over many shards, so that a cursor need only name them. Thread-safe.
+ * Keeps the pins of listings over many shards or movers, so that a cursor need only name them. Thread-safe.
  *
  * <p>They are named by their hash, so an app's listings with no registration between them share one copy. Each page sends them
  * to the memory of a few servers, which forget the least recently used of the app that has most. If all have, the cursor has expired.
@@ -58,22 +57,21 @@ final class PinStore {
     }
 
     /** Has this server keep some pins, and the first of {@code others}. */
-    KeptPins keep(List<Pin> pins, String app, List<String> others) {
-        ByteString encoded =
-                Pins.newBuilder().addAllPins(pins).setApp(app).build().toByteString();
+    KeptPins keep(Pins pins, List<String> others) {
+        ByteString encoded = pins.toByteString();
         List<String> keepers = Stream.concat(Stream.of(rpc.self()), others.stream())
                 .distinct()
                 .limit(MOST_KEEPERS)
                 .toList();
         keepers.stream().skip(1).forEach(keeper -> rpc.send(keeper, Service.KEEP_PINS.number(), encoded));
         return KeptPins.newBuilder()
-                .setHash(put(app, encoded))
+                .setHash(put(pins.getApp(), encoded))
                 .addAllKeepers(keepers)
                 .build();
     }
 
     /** Completes on {@code loop}, where it must be called, or fails with a {@link Refusal}. */
-    CompletableFuture<List<Pin>> find(KeptPins kept, Loop loop) {
+    CompletableFuture<Pins> find(KeptPins kept, Loop loop) {
         CompletableFuture<ByteString> found = new CompletableFuture<>();
         ByteString own = get(kept.getHash());
         if (own.isEmpty()) {
@@ -81,7 +79,7 @@ final class PinStore {
         } else {
             found.complete(own);
         }
-        return found.thenApply(pins -> Futures.parse(Pins.parser(), pins).getPinsList());
+        return found.thenApply(pins -> Futures.parse(Pins.parser(), pins));
     }
 
     private void askKeepers(KeptPins kept, Loop loop, CompletableFuture<ByteString> found) {
