@@ -47,14 +47,9 @@ public record Answer(
     public Answer demoteExpired(Query query, long nowNanos) {
         Counts updated = counts;
         for (int row = 0; row < rows.size(); row++) {
-            if (rows.label(row) == Label.VERIFIED_MATCH && rows.verifiedUntilNanos(row) - nowNanos <= 0) {
-                Label label = query.labelOnExpiry(rows.probability(row), nowNanos - rows.verifiedUntilNanos(row));
-                rows.setLabel(row, label);
-                rows.setReason(row, Reason.NOT_WAITED);
-                // Later pages carry the first page's counts, which need not include this row as verified.
-                if (query.cursor() == null && updated.verifiedMatch() > 0) {
-                    updated = updated.plus(Label.VERIFIED_MATCH, -1).plus(label, 1);
-                }
+            // Later pages carry the first page's counts, which need not include this row as verified.
+            if (rows.demoteIfExpired(row, query, nowNanos) && query.cursor() == null && updated.verifiedMatch() > 0) {
+                updated = updated.plus(Label.VERIFIED_MATCH, -1).plus(rows.label(row), 1);
             }
         }
         OptionalLong until = countedUntilNanos;

@@ -1,20 +1,12 @@
 package org.harbinger.cli;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
-import org.harbinger.api.Counts;
-import org.harbinger.api.Label;
-import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
-import org.harbinger.api.Rows;
-import org.harbinger.api.WireNames;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.wire.SearchUrl;
 import org.harbinger.wire.Url;
@@ -78,27 +70,7 @@ final class SearchCommand implements Callable<Integer> {
         try (HarbingerClient client = cluster.connect()) {
             client.newSession().forEachPage(query, pages::add).join();
         }
-        Rows candidates = new Rows(0);
-        for (Answer page : pages) {
-            Rows rows = page.demoteExpired(query, System.nanoTime()).rows();
-            IntStream.range(0, rows.size())
-                    .filter(row -> rows.label(row) != Label.REJECTED)
-                    .forEach(row -> candidates.add(rows, row));
-        }
-        if (candidates.size() > 0) {
-            print(candidates);
-        }
-        Counts counts = pages.getFirst().counts();
-        System.out.printf(
-                Locale.ROOT,
-                "%d %s: %d verified, %d predicted, %d unchecked, %d rejected; about %.1f match%n",
-                counts.inScope(),
-                query.mode() == Mode.TOP ? "listed" : "in scope",
-                counts.verifiedMatch(),
-                counts.predictedMatch(),
-                counts.unchecked(),
-                counts.rejected(),
-                pages.getFirst().expectedMatches());
+        new AnswerPrinter(query, System::nanoTime, System.out).print(pages);
         if (pages.stream().allMatch(Answer::complete)) {
             return 0;
         }
@@ -125,25 +97,5 @@ final class SearchCommand implements Callable<Integer> {
 
     private static String optionFor(String parameter) {
         return "--" + parameter.replace('_', '-');
-    }
-
-    private static void print(Rows rows) {
-        Table table = new Table("id", "distance_m", "label", "probability", "last value", "age_s");
-        IntStream.range(0, rows.size())
-                .boxed()
-                .sorted(Comparator.comparingDouble(rows::distanceMeters))
-                .forEach(row -> table.add(
-                        rows.id(row),
-                        Double.isNaN(rows.distanceMeters(row)) ? "" : Math.round(rows.distanceMeters(row)),
-                        WireNames.of(rows.label(row))
-                                + (rows.label(row) == Label.UNCHECKED
-                                        ? " (" + WireNames.of(rows.reason(row)) + ")"
-                                        : ""),
-                        Float.isNaN(rows.probability(row))
-                                ? ""
-                                : String.format(Locale.ROOT, "%.4f", rows.probability(row)),
-                        rows.hasReading(row) ? rows.value(row) : "",
-                        rows.ageSeconds(row) == Rows.NO_AGE ? "" : rows.ageSeconds(row)));
-        table.print();
     }
 }

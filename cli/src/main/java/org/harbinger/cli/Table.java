@@ -1,13 +1,15 @@
 package org.harbinger.cli;
 
+import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
 /** Text in aligned columns. Control characters are blanked, so that a sensor's name cannot drive the terminal. */
 final class Table {
-    private final List<List<String>> rows = new ArrayList<>();
+    private final List<List<Object>> rows = new ArrayList<>();
 
     Table(String... headings) {
         add((Object[]) headings);
@@ -34,27 +36,51 @@ final class Table {
         return value.isContainer() ? value.toString() : value.asString("");
     }
 
+    /** A cell whose text is asked for as its line is written. It should be no wider than {@code width}. */
+    record Late(int width, Supplier<String> text) {}
+
     void add(Object... cells) {
         rows.add(Arrays.stream(cells)
-                .map(cell -> cell.toString().replaceAll("\\p{Cc}", " "))
+                .map(cell -> cell instanceof Late ? cell : cell.toString().replaceAll("\\p{Cc}", " "))
                 .toList());
     }
 
     void print() {
+        print(System.out);
+    }
+
+    void print(PrintStream out) {
         int[] widths = new int[rows.getFirst().size()];
-        for (List<String> row : rows) {
-            Arrays.setAll(
-                    widths, column -> Math.max(widths[column], row.get(column).length()));
+        for (List<Object> row : rows) {
+            Arrays.setAll(widths, column -> Math.max(widths[column], widthOf(row.get(column))));
         }
         StringBuilder text = new StringBuilder();
-        for (List<String> row : rows) {
+        for (List<Object> row : rows) {
+            boolean late = row.stream().anyMatch(Late.class::isInstance);
+            if (late) {
+                flush(text, out);
+            }
             StringBuilder line = new StringBuilder();
             for (int column = 0; column < widths.length; column++) {
-                line.append(row.get(column))
-                        .repeat(' ', widths[column] - row.get(column).length() + 2);
+                Object cell = row.get(column);
+                String shown = cell instanceof Late asked ? asked.text().get() : cell.toString();
+                line.append(shown).repeat(' ', Math.max(0, widths[column] - shown.length()) + 2);
             }
             text.append(line.toString().stripTrailing()).append('\n');
+            if (late) {
+                flush(text, out);
+            }
         }
-        System.out.print(text);
+        flush(text, out);
+    }
+
+    private static int widthOf(Object cell) {
+        return cell instanceof Late late ? late.width() : cell.toString().length();
+    }
+
+    private static void flush(StringBuilder text, PrintStream out) {
+        out.print(text);
+        out.flush();
+        text.setLength(0);
     }
 }

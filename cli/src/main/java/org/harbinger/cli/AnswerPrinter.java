@@ -1,0 +1,65 @@
+package org.harbinger.cli;
+
+import java.io.PrintStream;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.harbinger.api.WireNames;
+
+/** Prints a search's pages as one table and its totals. A long one takes seconds, so a match is judged as its line is written. */
+record AnswerPrinter(Query query, LongSupplier nanoTime, PrintStream out) {
+    void print(List<Answer> pages) {
+        Rows rows = new Rows(0);
+        pages.forEach(page -> rows.addAll(page.rows()));
+        Table table = new Table("id", "distance_m", "label", "probability", "last value", "age_s");
+        List<Integer> candidates = IntStream.range(0, rows.size())
+                .filter(row -> rows.label(row) != Label.REJECTED)
+                .boxed()
+                .sorted(Comparator.comparingDouble(rows::distanceMeters))
+                .toList();
+        candidates.forEach(row -> table.add(
+                rows.id(row),
+                Double.isNaN(rows.distanceMeters(row)) ? "" : Math.round(rows.distanceMeters(row)),
+                rows.label(row) == Label.VERIFIED_MATCH
+                        ? new Table.Late(WireNames.of(Label.PREDICTED_MATCH).length(), () -> labelNow(rows, row))
+                        : label(rows, row),
+                Float.isNaN(rows.probability(row)) ? "" : String.format(Locale.ROOT, "%.4f", rows.probability(row)),
+                rows.hasReading(row) ? rows.value(row) : "",
+                rows.ageSeconds(row) == Rows.NO_AGE ? "" : rows.ageSeconds(row)));
+        if (!candidates.isEmpty()) {
+            table.print(out);
+        }
+        Answer first = pages.getFirst();
+        Counts counts = query.mode() == Mode.COUNT
+                ? first.demoteExpired(query, nanoTime.getAsLong()).counts()
+                : rows.counts();
+        out.printf(
+                Locale.ROOT,
+                "%d %s: %d verified, %d predicted, %d unchecked, %d rejected; about %.1f match%n",
+                first.counts().inScope(),
+                query.mode() == Mode.TOP ? "listed" : "in scope",
+                counts.verifiedMatch(),
+                counts.predictedMatch(),
+                counts.unchecked(),
+                counts.rejected(),
+                first.expectedMatches());
+    }
+
+    private String labelNow(Rows rows, int row) {
+        rows.demoteIfExpired(row, query, nanoTime.getAsLong());
+        return label(rows, row);
+    }
+
+    private static String label(Rows rows, int row) {
+        return WireNames.of(rows.label(row))
+                + (rows.label(row) == Label.UNCHECKED ? " (" + WireNames.of(rows.reason(row)) + ")" : "");
+    }
+}
