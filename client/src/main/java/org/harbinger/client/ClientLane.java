@@ -78,6 +78,14 @@ final class ClientLane {
         return transport.monotonicNanos();
     }
 
+    void schedule(long delayNanos, Runnable task) {
+        transport.schedule(delayNanos, task);
+    }
+
+    boolean hasOneServer() {
+        return links.size() == 1;
+    }
+
     RandomGenerator random() {
         return transport.random();
     }

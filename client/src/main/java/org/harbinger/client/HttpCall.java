@@ -24,6 +24,8 @@ final class HttpCall<T> extends Call<T, ServerLink> {
     private final ApiRequest<T> request;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final List<ServerLink> distrusted = new ArrayList<>(0);
+    /** It grows, in case it is the network that is slow. */
+    private long greetingNanos = 1_000_000_000;
 
     HttpCall(ClientLane lane, ApiRequest<T> request) {
         super(
@@ -49,6 +51,53 @@ final class HttpCall<T> extends Call<T, ServerLink> {
 
     @Override
     protected Runnable transmit(Attempt attempt) {
+        boolean greets = request.kind() == ApiRequest.Kind.WRITE
+                && !lane.hasOneServer()
+                && !attempt.link().wasHeardLately(lane.nowNanos());
+        return greets ? new Greeting(attempt).send() : sendRequest(attempt);
+    }
+
+    /** A write cannot leave a hung server, whose kernel still takes connections. So it first asks for a sign of life. */
+    private final class Greeting implements Line.Listener {
+        private final Attempt attempt;
+        private Runnable cancel = () -> {};
+        private boolean over;
+
+        Greeting(Attempt attempt) {
+            this.attempt = attempt;
+        }
+
+        Runnable send() {
+            cancel = attempt.link().line().send(ServerLink.PING, this)::cancel;
+            lane.schedule(greetingNanos, () -> {
+                if (!over) {
+                    callOff();
+                    greetingNanos *= 2;
+                    attempt.broke("it did not answer a health check");
+                }
+            });
+            return this::callOff;
+        }
+
+        private void callOff() {
+            over = true;
+            cancel.run();
+        }
+
+        @Override
+        public void replied(Line.Response response) {
+            over = true;
+            cancel = sendRequest(attempt);
+        }
+
+        @Override
+        public void failed(Throwable cause) {
+            over = true;
+            lose(cause, attempt);
+        }
+    }
+
+    private Runnable sendRequest(Attempt attempt) {
         Line.Message message = request.message().apply(waitLeftMillis());
         return attempt.link().line().send(message, new Line.Listener() {
             @Override

@@ -176,7 +176,7 @@ public final class Operator {
 
     private <T> CompletableFuture<T> send(String method, String target, byte[] body, Class<T> replyType) {
         ApiRequest<T> request = new ApiRequest<>(
-                method.equals("GET") ? ApiRequest.Kind.READ : ApiRequest.Kind.WRITE,
+                method.equals("GET") || isOnlyALook(target) ? ApiRequest.Kind.READ : ApiRequest.Kind.WRITE,
                 waitMillis -> new Line.Message(method, target, headers, body),
                 target.equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS,
                 (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), replyType),
@@ -184,6 +184,11 @@ public final class Operator {
                 null);
         ClientLane lane = lanes.get();
         return lane.submit(() -> lane.call(request));
+    }
+
+    /** These have a body, and change nothing. */
+    private static boolean isOnlyALook(String target) {
+        return target.startsWith("/v1/sensor-lookups") || target.equals("/v1/sensors?dry_run=true");
     }
 
     private static String sensorPath(String id) {

@@ -9,15 +9,27 @@ import org.harbinger.client.transport.Transport;
 
 /** One lane's line to one server. Any byte is a sign of life. Not thread-safe. */
 final class ServerLink extends Link implements Line.Listener {
-    private static final Line.Message PING = Line.Message.get("/healthz", Map.of());
+    static final Line.Message PING = Line.Message.get("/healthz", Map.of());
+
+    private static final long LATELY_NANOS = 1_000_000_000;
 
     private final URI server;
     private final Line line;
+    private long livelyUntilNanos;
 
     ServerLink(URI server, Transport transport, Caller caller, long patienceNanos) {
         super(caller, patienceNanos);
         this.server = server;
-        this.line = transport.lineTo(server, this::heard);
+        this.livelyUntilNanos = transport.monotonicNanos();
+        this.line = transport.lineTo(server, () -> {
+            livelyUntilNanos = transport.monotonicNanos() + LATELY_NANOS;
+            heard();
+        });
+    }
+
+    /** A server that is not down may only never have been asked. */
+    boolean wasHeardLately(long nowNanos) {
+        return livelyUntilNanos - nowNanos > 0;
     }
 
     URI server() {

@@ -121,9 +121,13 @@ class FailoverTest {
     @Test
     void aWriteIsNeverUnderWayOnTwoServersAndClosingFailsIt() throws IOException {
         CompletableFuture<?> writes;
-        try (HarbingerClient client = clientOf(Script.PAUSED, Script.WHOLE).build()) {
+        try (HarbingerClient client =
+                clientOf(Script.PAUSES_AT_A_WRITE, Script.WHOLE).build()) {
             Operator operator = client.operator("token");
-            writes = CompletableFuture.allOf(operator.deleteSensor("a"), operator.deleteSensor("b"));
+            do { // Until it is the first server's turn.
+                writes = operator.deleteSensor("a");
+                CompletableFuture.anyOf(writes, servers.getFirst().paused).join();
+            } while (!servers.getFirst().paused.isDone());
             for (int i = 0; i < 2; i++) {
                 client.search(QUERY).join(); // One of these finds the paused server out.
             }

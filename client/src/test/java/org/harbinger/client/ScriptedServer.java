@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,6 +21,8 @@ final class ScriptedServer implements AutoCloseable {
         CUT_OFF,
         /** Takes connections and says nothing, as a stopped process does. */
         PAUSED,
+        /** Stops as its first write arrives. */
+        PAUSES_AT_A_WRITE,
         /** Answers health checks, but no search. */
         STUCK,
         HANGS_UP,
@@ -30,9 +33,10 @@ final class ScriptedServer implements AutoCloseable {
     }
 
     final AtomicInteger requests = new AtomicInteger();
+    final CompletableFuture<Void> paused = new CompletableFuture<>();
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final Script script;
+    private volatile Script script;
 
     ScriptedServer(Script script) throws IOException {
         this.script = script;
@@ -46,6 +50,10 @@ final class ScriptedServer implements AutoCloseable {
     }
 
     private void handle(HttpExchange exchange) throws IOException {
+        if (script == Script.PAUSES_AT_A_WRITE && !exchange.getRequestMethod().equals("GET")) {
+            script = Script.PAUSED;
+            paused.complete(null);
+        }
         if (!exchange.getRequestURI().getPath().equals("/healthz")) {
             requests.incrementAndGet();
         } else if (script != Script.PAUSED) {
@@ -59,7 +67,7 @@ final class ScriptedServer implements AutoCloseable {
                 LockSupport.parkNanos(300_000_000);
                 reply(exchange, 200, "{\"counts\":{},\"complete\":false}");
             }
-            case PAUSED, STUCK -> {}
+            case PAUSED, PAUSES_AT_A_WRITE, STUCK -> {}
             case HANGS_UP -> exchange.close();
             case GARBAGE -> reply(exchange, 200, "{\"candidates\":[");
             case UNAVAILABLE -> reply(exchange, 503, "<html>from a proxy</html>");

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Field;
@@ -136,6 +137,48 @@ class VirtualTimeTest {
         world.runMillis(150);
 
         assertThat(answered(herd)).isEqualTo(3_000);
+    }
+
+    @Test
+    void writesKeepAwayFromAServerThatWasHungAlready() {
+        world.status = server -> server.getHost().equals("b") ? VirtualTransport.SILENCE : 200;
+
+        List<CompletableFuture<Boolean>> writes = Stream.of("1", "2", "3")
+                .map(client.operator("token")::deleteSensor)
+                .toList();
+        world.runMillis(1_200);
+
+        assertThat(writes).allMatch(write -> write.state() == Future.State.SUCCESS);
+        assertThat(world.targets.stream().filter(target -> target.startsWith("/v1/sensors")))
+                .hasSize(3);
+    }
+
+    @Test
+    void aWriteStaysWithAServerThatHangsOnceItHasIt() {
+        world.status = _ -> world.targets.contains("/v1/sensors/1") ? VirtualTransport.SILENCE : 200;
+
+        CompletableFuture<Boolean> write = client.operator("token").deleteSensor("1");
+        world.runMillis(36_000);
+
+        assertThat(write).isCompletedExceptionally();
+        assertThat(world.targets).containsOnlyOnce("/v1/sensors/1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/sensor-lookups?models=false", "/v1/sensors?dry_run=true"})
+    void aLookWithABodyLeavesAServerThatHangsOnceItHasIt(String target) {
+        List<String> hung = new ArrayList<>();
+        world.status = server -> {
+            if (hung.isEmpty() && world.targets.contains(target)) {
+                hung.add(server.getHost());
+            }
+            return hung.contains(server.getHost()) ? VirtualTransport.SILENCE : 200;
+        };
+
+        CompletableFuture<?> look = client.operator("token").call("POST", target, List.of());
+        world.runMillis(500);
+
+        assertThat(look).isCompleted();
     }
 
     private List<CompletableFuture<Answer>> offer(int eachMilli, int millis) {
