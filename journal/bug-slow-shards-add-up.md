@@ -11,6 +11,9 @@ Five simulated servers with the same faults took up to 13 s.
 
 **Test.** `SlowShardsTest` fails without the fix.
 
+To rule out a limit that is simply too short, it first asked that one of its 600 answers be whole, and failed on another change. At 30% loss that was luck: six seeds had 0 to 53 whole answers.
+It now asks that some search use all 7.5 s, which each of those seeds did, and that an answer be whole once the loss ends. Its limit, faults and seed are the same.
+
 **Checked.** Not yet.
 
 **Cost.** An answer that would have been whole more than 7.5 s after its wait may now be incomplete. The Java client gives up before that.

@@ -36,8 +36,14 @@ class SlowShardsTest {
         cluster.sim.network().rejoin(cluster.machine(COORDINATOR));
         search(sensors, 360, 600);
 
-        assertThat(searches.stream().map(cluster::await).toList()).anyMatch(Answer::complete);
+        searches.forEach(cluster::await);
         assertThat(millisPastWait).filteredOn(millis -> millis > 9_000).isEmpty();
+        assertThat(millisPastWait).as("some use all their patience").anyMatch(millis -> millis >= 7_500);
+
+        cluster.sim.network().losePackets(0);
+        cluster.settle();
+        assertThat(cluster.search(COORDINATOR, TestCluster.everything()).complete())
+                .isTrue();
     }
 
     /** Twenty searches a second, of every sort. */
