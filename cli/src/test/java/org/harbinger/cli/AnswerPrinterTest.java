@@ -34,7 +34,7 @@ class AnswerPrinterTest {
                 .print(List.of(new Answer(rows.counts(), 3, rows, true, List.of(), null, 0)));
 
         assertThat(lines().subList(1, 6))
-                .map(line -> line.split(" +")[2])
+                .map(line -> line.split(" +", -1)[2])
                 .containsExactly("verified-match", "verified-match", "unchecked", "unchecked", "unchecked");
         assertThat(lines().getLast()).startsWith("5 in scope: 2 verified, 0 predicted, 3 unchecked");
     }
