@@ -1,12 +1,36 @@
-# Ages too young after a clock was wrong (open)
+# Ages were too young after a clock was wrong
 
-**How it showed.** Two of the burn's seeds 10002001 to 10002130 failed the check of labels.
+**How it showed.** The burn, in two of its seeds 10002001 to 10002130.
 
-| Seed | Seen | Before it |
+| Seed | Seen | Cause |
 |---|---|---|
-| 10002112 | A lone server gave `age_s` 0 for words that were 356 s old. The examples that we looked at were `unchecked`. | It restored the backup of a server whose clock was 16 minutes ahead. |
-| 10002048 | Ages were 64 s too young. | A clock stepped back by 65 s, and every server was suspended. |
+| 10002112 | A lone server gave `age_s` 0 for words that were minutes old. | It had restored readings from a server whose clock was 16 minutes ahead. A date in the future counted as no evidence, but only until it came. No restore is needed: any sensor that is not read meanwhile will do. |
+| 10002048 | Ages were 64 s too young, just after every server woke. | One's wall clock had been set back by 65 s. It counted only the part of the suspend that took that clock ahead of its own time. |
 
-**Cause.** In the first, a restored reading was dated in the future, and passed for new when that date came. In the second, a server whose wall clock was behind counted only the part of a suspend that took it ahead.
+**Fix.** When the time is in doubt, evidence has no age.
 
-**Test.** `MisdatedEvidenceTest` and `SuspendWithWrongClockTest.shouldCountAllOfASuspendAfterAStepBack`, both expected to fail.
+- A leader that finds a date in the future, or whose own time has gone back, commits an entry by which the shard's evidence loses its dates (`Misdating`). All of it does, since the same clock has made older words too young.
+  Readings and habits stay, and so does a model that was uploaded since the last reading. Each sensor is unchecked until it is read.
+- So does one whose wall clock steps back by 2 s or more with nobody to say what suspend that hid. Seeds 14000009 and 14000016 of a plan dense in clock faults showed that on a lone server, with the rest of the fix in.
+- A suspend counts by what the wall clock gained. From any leap until another server has answered, only the leader's tick gives an age, and estimates and uploads wait. That replaces the 30 days which were added after a step back.
+
+| Option for a wrong date | Verdict |
+|---|---|
+| Move it back | By how much is unknown. Too little leaves it young, and a server that is behind would make true dates false. |
+| Mark it | Needs a field in snapshots, moves and backups. |
+| Forget the reading | A start with a clock that is behind would wipe every last reading. |
+| **Empty the model's recent track** | Every store already carries that. |
+
+**What no fix can reach.** It takes a server with no other to ask, or a majority with one wrong time.
+
+- A clock that was ahead by less than the time until a right one first leads the shard leaves no trace. Nor does a start behind, by less than the age of the newest reading. The stored data and the clocks are then the same as after a shorter stop.
+- A step back that hides only part of a suspend gives the same clocks as a shorter suspend. The guarantees assume that the wall clock shows the lost time.
+
+An uploaded model that an earlier release took from the future still passes for new when its date comes, if its sensor is never read. Dropping it would let a clock that is behind spoil acknowledged models.
+
+**Test.** `MisdatedEvidenceTest`: each of its seven cases fails with its own part of the fix taken out. `SuspendWithWrongClockTest` has the suspend after a step back, and the doubt.
+
+**Checked.** Not yet.
+
+**Cost.** A lone server whose clock is set back by 2 s, or that starts behind its last readings, has every sensor unchecked until it is read again, within its budget. The forecasts of each start again from its habits.
+A leader scans its shard's dates once a second. After any leap of its wall clock a server gives fewer ages, for about 200 ms.

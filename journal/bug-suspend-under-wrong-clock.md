@@ -19,6 +19,6 @@ No sure label was past `max_age_s`. Some ages were about 2.5 s too young, which 
 
 A second ran 40 burn seeds dense in clock faults, and broke it in three. In two, as in the ordinary seed 10800118, a step back hid a suspend altogether, and the server answered by its old time for the moment
 before others replied. During that doubt it now takes 30 days to have passed; that state failed the same assertion before, and nobody else has tried it. A step back that hides only part of a suspend looks like a shorter suspend, and is believed for that moment. In the third, two servers of three had started wrong, and all kept a time 82 s behind.
-That [remains](bug-wrong-peer-denies-suspend.md).
+[That](bug-wrong-peer-denies-suspend.md) and [the hidden suspends](bug-ages-after-wrong-clocks.md) have since been fixed, and the 30 days are gone.
 
 **Cost.** After a step back of its wall clock, a leader dates no readings until one other server has answered it, as after a step ahead. Meanwhile, about 200 ms, its sensors are unchecked and the times that it shows are 30 days ahead. A lone server has nobody to ask, and still misses such a suspend.

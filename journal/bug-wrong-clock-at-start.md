@@ -4,7 +4,7 @@
 
 **Cause.** Other servers were asked only after a leap. And a stored sample had to be newer than the last reading, however that was dated.
 
-**Fix.** `Agreement` asks up to four others at the start and after each step, and goes by the middle time until most agree; of two it takes the later. The server
+**Fix.** `Agreement` asks up to four others at the start and after each step, and goes by the middle time ([now the latest](bug-wrong-peer-denies-suspend.md)) until most agree; of two it takes the later. The server
 logs a warning. Servers tell only their own time, so a wrong one cannot keep itself alive. An answer replaces a reading that is dated after its charge.
 
 A lone server, or a majority with one wrong time, cannot tell. The first answer from another server can take 0.2 s.

@@ -1,12 +1,23 @@
-# Servers whose clocks are far behind talk another out of its suspend
+# Servers whose clocks were wrong talked another out of its suspend
 
-**Open.**
+**How it showed.** The burn, seed 10001135: one of two servers was suspended for 8.6 s, while the other started nine days behind. Ages were then 8 s too young, so a label could outlast `max_age_s` by the length of the suspend.
+Seed 12000032 of a plan dense in clock faults showed it for 82 s, with two of three servers started wrong.
 
-**How it showed.** In burn seed 10001135 one of two servers was suspended for 8.6 s, while the other started nine days behind. Ages were then 8 s too young, so a label can outlast `max_age_s` by the length of the suspend.
-By the code that lasts 15 minutes. Seed 12000032 of a plan dense in clock faults showed it for 82 s, with two of three servers started wrong.
+**Cause.** Another server voted against a suspend if its time was nearer to the steady time than to the wall clock's, however far it was from both. And servers went by the middle time, though nobody else kept it.
 
-**Cause.** In `ServerClock.judge` another server votes against a suspend if its time is nearer to the steady time than to the wall clock's, however far it is from both. It takes half or more of the servers to be wrong.
+**Fix.** Only a time that matches within 2 s counts, for or against. Where no time has a majority, the latest stands. [The rules](suspend.md#civil-time).
 
-**What was tried.** No fix: it was traced too late to be burnt. A vote against should probably count only within 2 s of the steady time. That would make one of two servers follow its wall clock after a suspend with a jump ahead, which it now gets right.
+**Its twins,** found by reading the code, but for the second:
 
-**Test.** `SuspendWithWrongClockTest.shouldCountASuspendThoughTheOnlyOtherServerIsDaysBehind`, marked as expected to fail.
+| What went wrong | Now |
+|---|---|
+| Wall clocks that were set ahead one by one, as NTP does after a freeze of all, were each denied for 15 minutes. | Servers also tell their wall clocks, and follow when most show one time. |
+| Burn seed 10900026, which the burn had excused: jumps of 48 s and 53 s passed for a suspend. The third server never asked again, and two stayed ahead after they were set right. | Different jumps are denied. Every server asks all the time. |
+| Servers whose steps back had hidden a suspend of all outvoted the one that had seen it. | They do not vote until their own time has stood. |
+| A lone voter whose only other server had died as it joined read no sensor after a suspend, since nobody could end its doubt. | It decides alone. |
+
+**Test.** `SuspendWithWrongClockTest`. Ten of its 18 cases fail with the old `ServerClock` and `Agreement`, among them one for each row above.
+
+**Checked.** Not yet.
+
+**Cost.** Each server asks four others every 2 s. With no majority, one clock that is ahead leads the rest; one of two servers does, also if it starts later. What is dated meanwhile [is dropped](bug-ages-after-wrong-clocks.md) once that clock is set right.

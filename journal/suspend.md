@@ -31,10 +31,9 @@ apart, but a cluster can: `ServerClock` asks up to four others. Until they answe
 
 | A server's wall clock | What happens |
 |---|---|
-| Gains 2 s or more at once, as after a suspend | The server asks up to four others. It takes the new time at once unless most of them keep the old one, and reads no sensor until one has answered. |
-| Jumps in any other way | The server keeps its own time, moving it by at most 1 ms a second. It takes the new time once the two have been over 2 s apart for 15 minutes. |
-| Is wrong when the server starts | The server takes that time, and keeps it for 15 minutes after the clock is corrected. Restart it to end that sooner. |
+| Gains 2 s or more, as after a suspend | The server asks up to four others. It adds the gain to its own time, unless more of them keep the time without it than with it. Until one has answered it reads no sensor, and gives ages only by the leader's tick. |
+| Steps back | It asks in the same way, and keeps its own time. If nobody can vouch for that, [its shards' evidence loses its dates](bug-ages-after-wrong-clocks.md). |
+| Stays over 2 s from its own time | It takes the wall clock's time once more of the others show that than keep to its own, or after 15 minutes. Going back needs one that kept that time itself. |
+| Is wrong when the server starts | That is its own time. It goes by the time that most keep, or with no such time by the latest. |
 
-While a server's time is wrong, the readings of the shards that it leads carry that time, and any server misjudges the age of a reading that
-another clock dated. Predictions are then less sure or less accurate, and more sensors may be read, within their budgets.
-A reading dated in the future lasts until the sensor gives a fresh one, or until that time: a stored sample that seems older counts as no reply.
+Every server asks every 2 s. A time that most have confirmed stands while those who are silent could still give it a majority, so one wrong clock and one crash move nobody.

@@ -2,16 +2,21 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.History;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.directory.Registry.ModelUpload;
+import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A lone server reads a dock while its clock is ten minutes ahead, and the dock is not read again. */
+/** A lone server's clock goes wrong, most often ten minutes ahead, around the only read of a dock. */
 class MisdatedEvidenceTest {
     private static final int AHEAD_SECONDS = 600;
 
@@ -19,7 +24,6 @@ class MisdatedEvidenceTest {
     private final Sensor dock = cluster.register(1).getFirst();
 
     @Test
-    @ExpectedToFail("journal/bug-ages-after-wrong-clocks.md")
     void shouldNotTakeARestoredReadingForNewWhenItsDateComes() {
         readWhileAhead();
         List<BackedUp> backup = cluster.listAll().stream()
@@ -38,8 +42,95 @@ class MisdatedEvidenceTest {
         assertNoYoungerThan(AHEAD_SECONDS, next);
     }
 
+    @Test
+    void shouldKeepAReadingButNotItsDateThroughRestarts() {
+        readWhileAhead();
+        restart(-AHEAD_SECONDS);
+        cluster.machine("s0").crash();
+        cluster.runSeconds(AHEAD_SECONDS);
+        restart(0);
+
+        assertNoYoungerThan(AHEAD_SECONDS, cluster);
+        assertThat(cluster.await(cluster.registry().get(dock.id())).reading().value())
+                .isEqualTo(7);
+    }
+
+    @Test
+    void shouldNotTakeAnOutOfServiceForNewWhenItsDateComes() {
+        cluster.reply = Reply.outOfService(0);
+        readWhileAhead();
+        restart(-AHEAD_SECONDS);
+        cluster.runSeconds(AHEAD_SECONDS);
+
+        assertNoYoungerThan(AHEAD_SECONDS, cluster);
+    }
+
+    /** A stored sample has no tick, and when the server at last takes its wall clock's time, the sample's date is past. */
+    @Test
+    void shouldNotLetAnAgeShrinkWhenTheServersTimeStepsBack() {
+        cluster.reply = Reply.aged(7, 8_000);
+        restart(AHEAD_SECONDS);
+        cluster.machine("s0").clock().jump(Duration.ofSeconds(-AHEAD_SECONDS));
+        cluster.runSeconds(10);
+        readOnce();
+        cluster.runSeconds(1_000);
+
+        assertNoYoungerThan(1_000, cluster);
+    }
+
+    @Test
+    void shouldGiveNoAgeAfterAStepBackThatMayHaveHiddenASuspend() {
+        readOnce();
+        cluster.machine("s0").suspend();
+        cluster.machine("s0").clock().jump(Duration.ofHours(-1));
+        cluster.runSeconds(120);
+        cluster.machine("s0").resume();
+
+        for (int look = 0; look < 100; look++) {
+            assertNoYoungerThan(120, cluster);
+            cluster.sim.runFor(Duration.ofMillis(100));
+        }
+    }
+
+    /** The sample's date is before the one that the server gave it at first, which has passed. */
+    @Test
+    void shouldDateTheSameStoredSampleAgain() {
+        cluster.reply = Reply.aged(7, 8_000);
+        readWhileAhead();
+        restart(-AHEAD_SECONDS);
+        cluster.runSeconds(AHEAD_SECONDS);
+        cluster.reply = Reply.aged(7, 620_000);
+        cluster.startGateway(dock.gateway());
+        cluster.runSeconds(10);
+        cluster.demand(dock);
+        cluster.runSeconds(2);
+
+        assertThat(cluster.search("s0", TestCluster.nearby()).rows().ageSeconds(0))
+                .isBetween(620, 640);
+    }
+
+    @Test
+    void shouldLeaveAnUploadedModelAsItIs() {
+        Sensor other = cluster.register(2).getLast();
+        History history = History.ofSamples(new long[] {cluster.sim.nowMillis() - 1_000}, new double[] {7});
+        ByteString model = ByteString.copyFrom(Fitter.train(Kind.BIKE_DOCK, List.of(history), Fitter.Effort.QUICK, 1)
+                .fitSensor(history));
+        TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
+        cluster.await(cluster.registry().putModel(new ModelUpload(other.id(), model)));
+
+        restart(-AHEAD_SECONDS);
+        restart(AHEAD_SECONDS);
+
+        assertThat(cluster.await(cluster.registry().estimate(other.id(), null)).ageSeconds())
+                .isBetween(20L, 30L);
+    }
+
     private void readWhileAhead() {
         restart(AHEAD_SECONDS);
+        readOnce();
+    }
+
+    private void readOnce() {
         cluster.demand(dock);
         cluster.runSeconds(2);
         cluster.gateway(dock.gateway()).crash();

@@ -3,12 +3,16 @@ package org.harbinger.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import org.harbinger.api.Label;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** One server of three is suspended for two minutes, and its wall clock is wrong as well. */
+/** Servers are suspended, or seem to have been, and wall clocks are wrong as well. */
 class SuspendWithWrongClockTest {
     /** Setting a clock back may hide a suspend, so the server asks again. */
     @Test
@@ -28,20 +32,139 @@ class SuspendWithWrongClockTest {
                 .isBetween(-2_000L, 2_000L);
     }
 
-    @Test
-    void shouldTakeNoEvidenceForRecentWhileAStepBackMayHideASuspend() {
+    /** The step hides all of the two minutes, or most. Its links are down, so nobody tells it the time. */
+    @ParameterizedTest
+    @ValueSource(longs = {-86_400, -100})
+    void shouldTakeNoEvidenceForRecentWhileAStepBackMayHideASuspend(long jumpSeconds) {
         TestCluster cluster = new TestCluster(1, 3);
+        Sensor dock = cluster.register(1).getFirst();
         cluster.settle();
-        cluster.machine("s1").suspend();
-        cluster.machine("s1").clock().jump(Duration.ofDays(-1));
+        cluster.demand(dock);
+        cluster.runSeconds(2);
+        cluster.gateway(dock.gateway()).crash();
+        List<String> servers = cluster.running();
+        servers.forEach(server -> cluster.machine(server).suspend());
+        cluster.machine("s1").clock().jump(Duration.ofSeconds(jumpSeconds));
         cluster.runSeconds(120);
-        cluster.machine("s1").resume();
+        cluster.sim.network().isolate(cluster.machine("s1"));
+        servers.forEach(server -> cluster.machine(server).resume());
 
-        assertThat(cluster.node("s1").clock().wallMillis()).isGreaterThanOrEqualTo(cluster.sim.nowMillis());
+        Rows rows = cluster.search("s1", TestCluster.nearby()).rows();
+        assertThat(rows.size()).isEqualTo(1);
+        assertThat(rows.ageSeconds(0)).isEqualTo(Rows.NO_AGE);
+
+        cluster.sim.network().rejoin(cluster.machine("s1"));
+        assertThat(cluster.await(cluster.node("s1").registry().estimate(dock.id(), null))
+                        .ageSeconds())
+                .isGreaterThanOrEqualTo(120);
     }
 
     @Test
-    @ExpectedToFail("journal/bug-wrong-peer-denies-suspend.md")
+    void shouldTakeTheLatestTimeIfNoneHasAMajority() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        startWithError(cluster, "s1", Duration.ofSeconds(-82));
+        startWithError(cluster, "s2", Duration.ofDays(-9));
+        cluster.runSeconds(10);
+
+        assertAllKeepTheRightTime(cluster);
+    }
+
+    @Test
+    void shouldKeepItsTimeBesideOneServerThatIsAheadAndOneThatIsDown() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        startWithError(cluster, "s1", Duration.ofHours(1));
+        cluster.runSeconds(10);
+        cluster.machine("s2").crash();
+        cluster.runSeconds(10);
+
+        assertAllKeepTheRightTime(cluster);
+    }
+
+    @Test
+    void shouldCountASuspendOfAllThatOnlyOneWallClockShows() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        List<String> servers = cluster.running();
+        servers.forEach(server -> cluster.machine(server).suspend());
+        cluster.machine("s1").clock().jump(Duration.ofHours(-1));
+        cluster.machine("s2").clock().jump(Duration.ofHours(-2));
+        cluster.runSeconds(120);
+        servers.forEach(server -> cluster.machine(server).resume());
+        cluster.runSeconds(10);
+
+        assertAllKeepTheRightTime(cluster);
+    }
+
+    /** As virtual machines whose wall clocks stood still too, until NTP came to each. */
+    @Test
+    void shouldCountASuspendThatTheWallClocksShowOneByOne() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        List<String> servers = cluster.running();
+        for (String server : servers) {
+            cluster.machine(server).suspend();
+            cluster.machine(server).clock().jump(Duration.ofMinutes(-2));
+        }
+        cluster.runSeconds(120);
+        servers.forEach(server -> cluster.machine(server).resume());
+        for (String server : servers) {
+            cluster.runSeconds(10);
+            cluster.machine(server).clock().jump(Duration.ofMinutes(2));
+        }
+        cluster.runSeconds(10);
+
+        assertAllKeepTheRightTime(cluster);
+    }
+
+    @Test
+    void shouldNotTakeTwoDifferentJumpsForASuspend() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        cluster.machine("s1").clock().jump(Duration.ofSeconds(48));
+        cluster.machine("s2").clock().jump(Duration.ofSeconds(53));
+        cluster.runSeconds(5);
+
+        assertAllKeepTheRightTime(cluster);
+    }
+
+    /** Nothing tells that from a suspend which the third did not notice. */
+    @Test
+    void shouldFollowTwoEqualJumpsTogetherAndComeBackOnceTheyAreUndone() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        List<String> wrong = List.of("s1", "s2");
+        wrong.forEach(server -> cluster.machine(server).clock().jump(Duration.ofSeconds(48)));
+        cluster.runSeconds(10);
+        for (String server : cluster.running()) {
+            assertThat(errorMillis(cluster, server)).as(server).isBetween(46_000L, 50_000L);
+        }
+
+        for (String server : wrong) {
+            cluster.machine(server).clock().jump(Duration.ofSeconds(-48));
+            cluster.runSeconds(10);
+        }
+
+        assertAllKeepTheRightTime(cluster);
+    }
+
+    @Test
+    void shouldGoOnReadingAfterASuspendIfTheOnlyOtherServerDiedAsItJoined() {
+        TestCluster cluster = new TestCluster(1, 1);
+        Sensor dock = cluster.register(1).getFirst();
+        cluster.start("s1");
+        cluster.await(cluster.node("s1").ready());
+        cluster.machine("s1").crash();
+        cluster.machine("s0").suspend();
+        cluster.runSeconds(60);
+        cluster.machine("s0").resume();
+        cluster.runSeconds(20);
+
+        assertThat(cluster.demand(dock).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    @Test
     void shouldCountASuspendThoughTheOnlyOtherServerIsDaysBehind() {
         TestCluster cluster = new TestCluster(1, 2);
         cluster.runSeconds(30);
@@ -59,7 +182,6 @@ class SuspendWithWrongClockTest {
 
     /** The wall clock is 65 s behind, so on waking it is only 35 s ahead of the server's own time. */
     @Test
-    @ExpectedToFail("journal/bug-ages-after-wrong-clocks.md")
     void shouldCountAllOfASuspendAfterAStepBack() {
         TestCluster cluster = new TestCluster(1, 1);
         cluster.machine("s0").clock().jump(Duration.ofSeconds(-65));
@@ -102,5 +224,21 @@ class SuspendWithWrongClockTest {
             cluster.sim.runFor(Duration.ofMillis(50));
         }
         assertThat(clock.isInDoubt()).isFalse();
+    }
+
+    private static void startWithError(TestCluster cluster, String server, Duration error) {
+        cluster.machine(server).crash();
+        cluster.machine(server).clock().jump(error);
+        cluster.start(server);
+    }
+
+    private static void assertAllKeepTheRightTime(TestCluster cluster) {
+        for (String server : cluster.running()) {
+            assertThat(errorMillis(cluster, server)).as(server).isBetween(-2_000L, 2_000L);
+        }
+    }
+
+    private static long errorMillis(TestCluster cluster, String server) {
+        return cluster.node(server).clock().wallMillis() - cluster.sim.nowMillis();
     }
 }

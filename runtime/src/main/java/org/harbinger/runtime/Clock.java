@@ -10,4 +10,9 @@ public interface Clock {
 
     /** Milliseconds since 1970 as the host believes. May jump either way, so no promise may rest on it. */
     long wallMillis();
+
+    /** False while {@link #wallMillis} is known to be only a guess at how long ago earlier dates were. */
+    default boolean givesAges() {
+        return true;
+    }
 }

@@ -65,6 +65,13 @@ public final class SteadyClock implements Clock {
         course.set(Course.startingAt(clock.monotonicNanos(), clock.wallMillis()));
     }
 
+    /** Moves ahead at once, and stays as far from its next step as it was. */
+    @SuppressWarnings("NullAway") // The reference is never null.
+    public void advance(long millis) {
+        course.updateAndGet(old -> new Course(
+                old.monotonicNanos, old.civilNanos + millis * NANOS_PER_MILLI, old.slewNanos, old.agreedNanos));
+    }
+
     /** Steady milliseconds since 1970. */
     @Override
     @SuppressWarnings("NullAway") // The reference is never null.

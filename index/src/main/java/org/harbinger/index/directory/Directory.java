@@ -137,7 +137,7 @@ public final class Directory implements Registry {
         }
         Topology topology = map.topology();
         Kind kind = topology.requireKind(found.row().getHome().getKind());
-        ShardRead.Builder read = ShardRead.newBuilder().setEstimate(Estimates.ask(id, range, clock.wallMillis()));
+        ShardRead.Builder read = ShardRead.newBuilder().setEstimate(Estimates.ask(id, range, sureMillis()));
         return shards.read(
                         topology.shardAt(kind.name(), found.row().getHome().getCell())
                                 .group(),
@@ -299,15 +299,23 @@ public final class Directory implements Registry {
 
     private <R> CompletableFuture<R> withModels(
             List<ModelUpload> uploads, BiFunction<BulkRows<ModelUpload>, List<Outcome>, R> report) {
-        return map.serve(patience -> {
-            BulkRows<ModelUpload> bulk = new BulkRows<>(uploads, ModelUpload::id, upload -> {
-                Names.requireId("id", upload.id());
-                requireSize(upload.model(), MAX_MODEL_BYTES);
-                Forecaster.validateModelDate(upload.model().toByteArray(), clock.wallMillis());
-            });
-            return Futures.inSlices(bulk.accepted(), sliceRows(), slice -> models.put(slice, patience))
-                    .thenApply(done -> report.apply(bulk, done));
-        });
+        return map.serve(patience -> patience.retry(() -> CompletableFuture.completedFuture(sureMillis()))
+                .thenCompose(nowMillis -> {
+                    BulkRows<ModelUpload> bulk = new BulkRows<>(uploads, ModelUpload::id, upload -> {
+                        Names.requireId("id", upload.id());
+                        requireSize(upload.model(), MAX_MODEL_BYTES);
+                        Forecaster.validateModelDate(upload.model().toByteArray(), nowMillis);
+                    });
+                    return Futures.inSlices(bulk.accepted(), sliceRows(), slice -> models.put(slice, patience))
+                            .thenApply(done -> report.apply(bulk, done));
+                }));
+    }
+
+    private long sureMillis() {
+        if (!clock.givesAges()) {
+            throw Patience.notYet("this server's clock has leapt, and no other has told it the time");
+        }
+        return clock.wallMillis();
     }
 
     /** A call's rows go a slice at a time, since queries wait behind whatever a loop has yet to apply. */

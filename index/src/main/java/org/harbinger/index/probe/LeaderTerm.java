@@ -69,6 +69,10 @@ final class LeaderTerm {
         } else if (start == null) {
             start = new Start(time.getTickMs(), clock.monotonicNanos(), time.getTermStartMs());
         }
+        if ((clock.isInDoubt() || !clock.isCompared())
+                && group.status().voters().size() == 1) {
+            clock.noteLeadingAlone();
+        }
         return start != null && !clock.isInDoubt();
     }
 

@@ -42,6 +42,9 @@ public final class Accounts {
         if (!state.time.getRecovering()) {
             anchor(state, entry.getSeenChange());
         }
+        if (entry.getUndates()) {
+            Misdating.undate(state);
+        }
         entry.getClosesList().forEach(close -> close(state, close, listener));
         entry.getCrossingsList().forEach(crossing -> listener.crossed(crossing, Arming.cross(state, crossing)));
         entry.getGatewaysList().forEach(news -> Arming.follow(state, news));

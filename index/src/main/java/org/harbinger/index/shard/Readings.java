@@ -27,7 +27,10 @@ public final class Readings {
      * Goes into each {@link Close} that holds an answer. One without it is from an earlier release, and is applied as that did,
      * since some replicas hold it in their snapshots.
      */
-    public static final int RULES = 1;
+    public static final int RULES = 2;
+
+    /** From these rules on, any sample replaces a reading that has lost its date. */
+    private static final int UNDATING_RULES = 2;
 
     private Readings() {}
 
@@ -38,7 +41,7 @@ public final class Readings {
         long askedMillis = charge.getChargedAtMs();
         long takenMillis = askedMillis - (fresh ? 0 : close.getAgeMs());
         double value = fresh || isDated(close) ? valueOf(state, slot, close) : Double.NaN;
-        boolean news = fresh || takenMillis > table.takenAtMillis(slot) || isMisdated(table, slot, close, askedMillis);
+        boolean news = fresh || takenMillis > table.takenAtMillis(slot) || isMisdated(state, slot, close, askedMillis);
         if (Double.isNaN(value) && news && wasTakenByFirstRelease(state, close)) {
             state.forgetReadings(slot);
             table.setMisses(slot, 0);
@@ -83,7 +86,7 @@ public final class Readings {
         long madeMillis = madeMillis(report, heardMillis);
         state.contents.planner().onReport(slot, value, madeMillis);
         state.armedOdds.test(slot, value, madeMillis, true);
-        long afterMillis = isMisdated(table, slot, report, heardMillis) ? 0 : table.takenAtMillis(slot);
+        long afterMillis = isMisdated(state, slot, report, heardMillis) ? 0 : table.takenAtMillis(slot);
         long takenMillis = Math.max(earliestMillis, afterMillis + 1);
         state.contents.forecaster().observe(slot, value, takenMillis);
         keep(table, slot, value, report.getSeq(), takenMillis, 0);
@@ -96,7 +99,7 @@ public final class Readings {
     }
 
     private static boolean isReleased(Close close) {
-        return close.getRules() < RULES;
+        return close.getRules() == 0;
     }
 
     /**
@@ -111,8 +114,9 @@ public final class Readings {
     }
 
     /** Whether the sensor's last reading was dated by a clock that has since been set back. */
-    private static boolean isMisdated(SensorTable table, int slot, Close close, long nowMillis) {
-        return !isReleased(close) && table.takenAtMillis(slot) > nowMillis + EvidenceAge.SKEW_MILLIS;
+    private static boolean isMisdated(ShardState state, int slot, Close close, long nowMillis) {
+        return (!isReleased(close) && state.table.takenAtMillis(slot) > nowMillis + EvidenceAge.SKEW_MILLIS)
+                || (close.getRules() >= UNDATING_RULES && Misdating.isUndated(state, slot));
     }
 
     private static boolean isDated(Close close) {

@@ -222,9 +222,13 @@ public final class ShardState {
 
     /** Leaves a sensor with its habits and no evidence, so it is unchecked until it is read. */
     void forgetReadings(int slot) {
-        Forecaster forecaster = contents.forecaster();
         table.setReading(slot, Double.NaN, 0, 0, 0);
         arms.set(slot, null);
+        keepOnlyHabits(slot);
+    }
+
+    void keepOnlyHabits(int slot) {
+        Forecaster forecaster = contents.forecaster();
         forecaster.importModel(slot, Habits.alone(contents.kind(), forecaster.exportModel(slot)));
     }
 

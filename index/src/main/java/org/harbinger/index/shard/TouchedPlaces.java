@@ -26,7 +26,10 @@ final class TouchedPlaces implements LongPredicate {
     /** Null for a command that may change any answer. One that has keys moves no sensor. */
     static long @Nullable [] keys(SensorTable table, Command command) {
         Contacts contacts = command.getContacts();
-        if (!command.hasContacts() || contacts.getOpensTerm() || contacts.getGatewaysCount() > 0) {
+        if (!command.hasContacts()
+                || contacts.getOpensTerm()
+                || contacts.getUndates()
+                || contacts.getGatewaysCount() > 0) {
             return null;
         }
         int closes = contacts.getClosesCount();

@@ -1,59 +1,72 @@
 package org.harbinger.index.time;
 
-import com.google.protobuf.Int64Value;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Service;
+import org.harbinger.index.time.Agreement.Choice;
+import org.harbinger.index.time.wire.Times;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.SteadyClock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A server's clocks. Its civil time ignores a jump of the wall clock, but follows a suspend. Thread-safe.
  *
- * <p>One machine cannot tell the two apart. So when its wall clock leaps ahead, civil time is <em>in doubt</em> until
- * other servers have said which time they keep. Meanwhile it is the later time, by which all evidence is older, and
- * nothing may be dated with it. If it was both, neither of its clocks is right, and it takes the time that they gave.
+ * <p>One machine cannot tell the two apart, and a step back can hide any part of a suspend. So when its wall clock leaps, civil
+ * time is <em>in doubt</em> until other servers have said which time they keep. Meanwhile the leap is taken for a suspend, and
+ * nothing may be dated or aged by it.
  *
- * <p>A wall clock that is wrong from the start never leaps. So its time also gives way to an {@link Agreement} of the others.
+ * <p>A wall clock that is wrong from the start never leaps. So it asks all the time, and its own time gives way to an {@link
+ * Agreement} of the others. Times are kept as their lead over the monotonic clock.
  */
 public final class ServerClock implements Clock {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerClock.class);
     private static final long LOOK_PERIOD_NANOS = 200_000_000;
-    private static final long LEAST_LEAP_MILLIS = Agreement.APART_MILLIS;
+    private static final long ASK_PERIOD_MILLIS = 2_000;
+    private static final long LOST_TRACK_NANOS = 5_000_000_000L;
 
-    /** A step back can hide a suspend of any length. Until others have answered, it is taken to have been this long. */
-    private static final long LONGEST_HIDDEN_MILLIS = 30 * 86_400_000L;
+    /**
+     * @param sleptMillis the part of the suspends' length that is no longer in doubt
+     * @param wallLeadMillis the wall clock's, before the rest
+     * @param mayBeBehind see time.proto
+     */
+    private record Judged(Choice time, long sleptMillis, long wallLeadMillis, boolean mayBeBehind) {}
 
     private final Clock system;
     private final Loop loop;
-    private final Agreement agreement;
+    private final Witnesses witnesses;
     private final SteadyClock steady;
     private final SuspendWatch suspends;
-    /** The part of the suspends' length that is no longer in doubt. */
-    private volatile long judgedMillis;
+    private volatile Judged judged;
+    private volatile long lostTrackUntilNanos;
+    private volatile boolean compared;
+    private volatile boolean leadsAlone;
 
+    // Only for the loop.
+    private int round;
     private boolean asking;
+    private long askedMillis;
+    private long sleptWhenAskedMillis;
+    private boolean unanswered = true;
+    private boolean everAnswered;
+    private boolean goesByOthers;
 
     public ServerClock(Host host, Rpc rpc) {
         this.system = host.clock();
         this.loop = host.networkLoop();
-        this.agreement = new Agreement(system, rpc, loop, host.newRandom());
+        this.witnesses = new Witnesses(rpc, this::monotonicMillis, host.newRandom());
         this.steady = new SteadyClock(system);
         this.suspends = new SuspendWatch(system::monotonicNanos, system::wallMillis);
-        rpc.register(
-                Service.CIVIL_TIME.number(),
-                (_, _) -> CompletableFuture.completedFuture(
-                        Int64Value.of(ownMillis()).toByteString()));
-        loop.repeat(LOOK_PERIOD_NANOS, () -> {
-            settleDoubt();
-            if (!isInDoubt()) {
-                agreement.compare(ownMillis());
-            }
-        });
+        this.judged = new Judged(new Choice(leadOf(steady), false), 0, leadOf(system), false);
+        this.lostTrackUntilNanos = system.monotonicNanos();
+        rpc.register(Service.CIVIL_TIME.number(), (_, _) -> CompletableFuture.completedFuture(times().toByteString()));
+        // A replica may catch up and answer well before the first of the regular looks.
+        loop.execute(this::look);
+        loop.repeat(LOOK_PERIOD_NANOS, this::look);
     }
 
     @Override
@@ -63,34 +76,10 @@ public final class ServerClock implements Clock {
 
     @Override
     public long wallMillis() {
-        boolean mayHideASuspend = isInDoubt() && system.wallMillis() - steady.wallMillis() <= -LEAST_LEAP_MILLIS;
-        return likeliestMillis() + (mayHideASuspend ? LONGEST_HIDDEN_MILLIS : 0);
-    }
-
-    private long likeliestMillis() {
-        Long leadMillis = agreement.leadMillis();
-        if (leadMillis == null) {
-            return ownMillis();
-        }
-        long agreedMillis = agreement.monotonicMillis() + leadMillis;
-        return isInDoubt() ? Math.max(ownMillis(), agreedMillis + suspends.sleptMillis() - judgedMillis) : agreedMillis;
-    }
-
-    /** How far this machine's clock is ahead of the other servers'; 0 while they agree. */
-    public long errorMillis() {
-        Long leadMillis = agreement.leadMillis();
-        return leadMillis == null ? 0 : ownMillis() - agreement.monotonicMillis() - leadMillis;
-    }
-
-    private long ownMillis() {
-        long steadyMillis = steady.wallMillis();
-        if (!isInDoubt()) {
-            return steadyMillis;
-        }
-        long aheadMillis = system.wallMillis() - steadyMillis;
-        // A wall clock that was behind shows a suspend only by what it has gained.
-        return steadyMillis
-                + (aheadMillis > -LEAST_LEAP_MILLIS ? Math.max(0, aheadMillis) : suspends.sleptMillis() - judgedMillis);
+        Judged known = judged;
+        long ownMillis = steady.wallMillis();
+        long chosenMillis = monotonicMillis() + known.time.lead();
+        return (Agreement.isNear(ownMillis, chosenMillis) ? ownMillis : chosenMillis) + doubtedMillis(known);
     }
 
     /** See {@link SuspendWatch#expiredThroughNanos}. Judge every verification by it. */
@@ -103,46 +92,165 @@ public final class ServerClock implements Clock {
         return suspends.sleptMillis();
     }
 
+    /** Whether nothing may be dated yet. */
     public boolean isInDoubt() {
-        return suspends.sleptMillis() - judgedMillis >= LEAST_LEAP_MILLIS;
+        return doubtedMillis(judged) > 0;
     }
 
-    private void settleDoubt() {
+    @Override
+    public boolean givesAges() {
+        return !isInDoubt() && !hasJustLostTrack();
+    }
+
+    /**
+     * Whether its wall clock has just stepped back with nobody to say what suspend that hid. Earlier dates are then of no use, and this
+     * lasts long enough for leaders to drop them.
+     */
+    public boolean hasJustLostTrack() {
+        return system.monotonicNanos() - lostTrackUntilNanos < 0;
+    }
+
+    /** Whether its time has been held to another server's since it started, or there is none to ask. */
+    public boolean isCompared() {
+        return compared;
+    }
+
+    /** This server is a group's only voter, so the next round counts even if nobody answers: the others may be gone for good. */
+    public void noteLeadingAlone() {
+        leadsAlone = true;
+    }
+
+    private long doubtedMillis(Judged known) {
+        long sleptMillis = suspends.sleptMillis() - known.sleptMillis;
+        return sleptMillis >= Agreement.APART_MILLIS ? sleptMillis : 0;
+    }
+
+    private Times times() {
+        Judged known = judged;
+        long doubtedMillis = doubtedMillis(known);
+        return Times.newBuilder()
+                .setOwnMs(steady.wallMillis() + doubtedMillis)
+                .setWallMs(system.wallMillis())
+                .setInDoubt(doubtedMillis > 0)
+                .setMayBeBehind(mayBeBehind(known, leadOf(system) - known.wallLeadMillis, doubtedMillis))
+                .build();
+    }
+
+    /** A step back adds to what is doubted, and not to the gain. */
+    private static boolean mayBeBehind(Judged known, long gainMillis, long doubtedMillis) {
+        return known.mayBeBehind || (doubtedMillis > 0 && !Agreement.isNear(gainMillis, doubtedMillis));
+    }
+
+    private void look() {
+        long wallLeadMillis = leadOf(system);
+        long ownLeadMillis = leadOf(steady);
         long sleptMillis = suspends.sleptMillis();
-        if (asking || sleptMillis == judgedMillis) {
-            return;
+        Judged known = judged;
+        boolean inDoubt = doubtedMillis(known) > 0;
+        if (!inDoubt) {
+            followDrift(known, ownLeadMillis, wallLeadMillis, sleptMillis);
         }
-        long aheadMillis = system.wallMillis() - steady.wallMillis();
-        if (aheadMillis < LEAST_LEAP_MILLIS && (aheadMillis > -LEAST_LEAP_MILLIS || !isInDoubt())) {
-            judgedMillis = sleptMillis;
-            return;
+        boolean due = inDoubt || unanswered || monotonicMillis() - askedMillis >= ASK_PERIOD_MILLIS;
+        if (asking ? sleptMillis != sleptWhenAskedMillis : due) {
+            ask(sleptMillis);
         }
+    }
+
+    /** Gains that are too short for doubt add up, and the drift between them does not. */
+    private void followDrift(Judged known, long ownLeadMillis, long wallLeadMillis, long sleptMillis) {
+        Choice time = Agreement.isNear(ownLeadMillis, known.time.lead())
+                ? new Choice(ownLeadMillis, known.time.confirmed())
+                : known.time;
+        judged = new Judged(
+                time, known.sleptMillis, wallLeadMillis - (sleptMillis - known.sleptMillis), known.mayBeBehind);
+    }
+
+    private void ask(long sleptMillis) {
+        int thisRound = ++round;
         asking = true;
-        List<String> others = agreement.someOthers();
-        agreement
-                .leadsOf(others)
+        askedMillis = monotonicMillis();
+        sleptWhenAskedMillis = sleptMillis;
+        var _ = witnesses
+                .ask(judged.time.confirmed() && !unanswered, everAnswered ? _ -> {} : one -> judgeFirst(one, thisRound))
                 .thenAcceptAsync(
-                        leads -> {
-                            asking = false;
-                            if (others.isEmpty() || !leads.isEmpty()) {
-                                judge(leads, sleptMillis);
+                        all -> {
+                            if (thisRound == round) {
+                                asking = false;
+                                unanswered = all.answers().isEmpty();
+                                if (judge(all, thisRound)) {
+                                    compared = true;
+                                }
                             }
                         },
                         loop);
     }
 
-    /** Follows the wall clock if more servers are nearer to it than to our civil time. In a tie the later time stands. */
-    private void judge(Map<String, Long> leads, long sleptMillis) {
-        long wallMillis = system.wallMillis();
-        long steadyMillis = steady.wallMillis();
-        int votes = leads.values().stream()
-                .map(lead -> lead + agreement.monotonicMillis())
-                .mapToInt(theirs -> Math.abs(theirs - wallMillis) < Math.abs(theirs - steadyMillis) ? 1 : -1)
-                .sum();
-        if (wallMillis > steadyMillis ? votes >= 0 : votes > 0) {
+    /** A server that has just started does not wait for those who are slow to answer. */
+    private void judgeFirst(Agreement one, int ofRound) {
+        loop.execute(() -> {
+            if (!everAnswered && !isInDoubt()) {
+                judge(one, ofRound);
+            }
+            everAnswered = true;
+        });
+    }
+
+    /** False if it could not. Answers from before a suspend are of no use, since the monotonic clock has stood still. */
+    private boolean judge(Agreement heard, int ofRound) {
+        long wall = leadOf(system);
+        long sleptMillis = suspends.sleptMillis();
+        boolean nobody = heard.asked() > 0 && heard.answers().isEmpty();
+        if (ofRound != round || sleptMillis != sleptWhenAskedMillis || (nobody && !leadsAlone)) {
+            return false;
+        }
+        leadsAlone = false;
+        Judged known = judged;
+        long doubtedMillis = doubtedMillis(known);
+        long gainMillis = wall - known.wallLeadMillis;
+        Agreement others = doubtedMillis > 0 ? heard : heard.ofTheSure();
+        if (doubtedMillis > 0 && gainMillis >= Agreement.APART_MILLIS) {
+            countSuspend(others, wall, gainMillis);
+        }
+        if (!Agreement.isNear(leadOf(steady), wall) && others.confirmsWall(leadOf(steady), wall)) {
             steady.step();
         }
-        agreement.reconsider(leads, steady.wallMillis());
-        judgedMillis = sleptMillis;
+        long own = leadOf(steady);
+        Choice time = others.choose(own, doubtedMillis > 0 ? new Choice(own, false) : known.time);
+        boolean ownStands = Agreement.isNear(own, time.lead());
+        boolean mayBeBehind = !ownStands && mayBeBehind(known, gainMillis, doubtedMillis);
+        if (doubtedMillis > 0 && gainMillis <= -Agreement.APART_MILLIS && !others.hasWitness()) {
+            lostTrackUntilNanos = system.monotonicNanos() + LOST_TRACK_NANOS;
+        }
+        judged = doubtedMillis > 0
+                ? new Judged(time, sleptMillis, wall, mayBeBehind)
+                : new Judged(time, known.sleptMillis, known.wallLeadMillis, mayBeBehind);
+        if (!ownStands && !goesByOthers) {
+            LOG.warn(
+                    "This server's clock is {} s {} other servers', so it goes by theirs. Check NTP on each.",
+                    Math.abs(time.lead() - own) / 1000,
+                    time.lead() > own ? "behind" : "ahead of");
+        }
+        goesByOthers = !ownStands;
+        return true;
+    }
+
+    /** A wall clock that was wrong shows a suspend only by what it has gained. One that has just been set right shows none. */
+    private void countSuspend(Agreement others, long wall, long gainMillis) {
+        long own = leadOf(steady);
+        if (!Agreement.isNear(own, wall) && !others.deniesSuspend(own, gainMillis)) {
+            if (Agreement.isNear(own + gainMillis, wall)) {
+                steady.step();
+            } else {
+                steady.advance(gainMillis);
+            }
+        }
+    }
+
+    private long leadOf(Clock clock) {
+        return clock.wallMillis() - monotonicMillis();
+    }
+
+    private long monotonicMillis() {
+        return Math.floorDiv(system.monotonicNanos(), 1_000_000);
     }
 }

@@ -1,0 +1,49 @@
+package org.harbinger.index.probe;
+
+import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.index.shard.Misdating;
+import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.time.ServerClock;
+
+/**
+ * Tells a leader when its shard's dates would make evidence too young: they are from a clock that was ahead, another server's or its
+ * own before it went back, or its own may have missed a suspend.
+ */
+final class DateWatch {
+    /** More than civil time slews between two looks. */
+    private static final long SLEW_MILLIS = 10;
+
+    private final ServerClock clock;
+    /** The furthest that civil time has led the monotonic clock while it dated words, less what it may have slewed since. */
+    private long datedLeadMillis = Long.MIN_VALUE;
+
+    private boolean lostTrack;
+
+    DateWatch(ServerClock clock) {
+        this.clock = clock;
+    }
+
+    void noteDating() {
+        datedLeadMillis = Math.max(datedLeadMillis, leadMillis());
+    }
+
+    /** Call it about once a second. */
+    boolean findsWrongDates(ShardState state) {
+        long leadMillis = leadMillis();
+        boolean wentBack = datedLeadMillis > leadMillis + EvidenceAge.SKEW_MILLIS;
+        if (wentBack) {
+            datedLeadMillis = Long.MIN_VALUE;
+        } else if (datedLeadMillis > leadMillis) {
+            datedLeadMillis = Math.max(leadMillis, datedLeadMillis - SLEW_MILLIS);
+        }
+        boolean knewOfLoss = lostTrack;
+        lostTrack = clock.hasJustLostTrack();
+        return wentBack
+                || (lostTrack && !knewOfLoss)
+                || (clock.isCompared() && Misdating.shows(state, clock.wallMillis()));
+    }
+
+    private long leadMillis() {
+        return clock.wallMillis() - clock.monotonicNanos() / 1_000_000;
+    }
+}

@@ -1,0 +1,57 @@
+package org.harbinger.index.shard;
+
+import java.util.stream.IntStream;
+import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.core.search.ServiceOdds;
+import org.harbinger.core.table.SensorTable;
+
+/**
+ * Gets rid of dates that a wrong clock gave. A word that is dated in the future would pass for new when that time came, and the
+ * same clock has made older ones too young, though nothing shows which. So one such date costs the shard all that servers gave.
+ *
+ * <p>Each sensor keeps its last reading and its habits, and has no evidence until it is read again. A model that was uploaded since
+ * its last reading is dated by its history, and stays as it is.
+ */
+public final class Misdating {
+    private Misdating() {}
+
+    /** Whether a server has dated any word later than clocks may differ. */
+    public static boolean shows(ShardState state, long nowMillis) {
+        long latestMillis = nowMillis + EvidenceAge.SKEW_MILLIS;
+        for (int slot = 0; slot < state.table.slots(); slot++) {
+            boolean ahead = ServiceOdds.outOfServiceMillis(state.table, slot) > latestMillis
+                    || (state.contents.forecaster().lastReadMillis(slot) > latestMillis && restsOnReading(state, slot));
+            if (ahead && state.owns(slot)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    static void undate(ShardState state) {
+        IntStream.range(0, state.table.slots()).filter(state::owns).forEach(slot -> {
+            state.unvouch(slot);
+            state.arms.set(slot, null);
+            state.openCharges.computeIfPresent(
+                    state.table.id(slot),
+                    (_, open) -> open.toBuilder().setSuperseded(true).build());
+            if (restsOnReading(state, slot)) {
+                state.keepOnlyHabits(slot);
+            }
+        });
+    }
+
+    /** Whether it has a reading whose date counts for nothing. */
+    static boolean isUndated(ShardState state, int slot) {
+        return state.table.seq(slot) != 0 && state.contents.forecaster().lastReadMillis(slot) == Long.MIN_VALUE;
+    }
+
+    private static boolean restsOnReading(ShardState state, int slot) {
+        SensorTable table = state.table;
+        long readMillis = state.contents.forecaster().lastReadMillis(slot);
+        return readMillis != Long.MIN_VALUE
+                && (table.seq(slot) == 0
+                        ? state.modelVersions.get(slot) == 0
+                        : readMillis <= table.takenAtMillis(slot));
+    }
+}
