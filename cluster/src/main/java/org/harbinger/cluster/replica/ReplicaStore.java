@@ -88,8 +88,9 @@ final class ReplicaStore implements RaftStore {
         replica.lane.whenDurable(lastTicket, task);
     }
 
+    /** Asks the log, since the lane hears of the disk only while some task waits for it. */
     boolean isDurable() {
-        return replica.lane.isDurable(lastTicket);
+        return lastTicket <= replica.server.log().durableTicket();
     }
 
     Checkpoint contents() {
