@@ -24,7 +24,8 @@ class LoneRestartTest {
             cluster.boot("b");
 
             boolean led = cluster.simulation.runUntil(
-                    () -> cluster.leader(IDLE).isPresent() && cluster.leader(BUSY).isPresent(),
+                    () -> cluster.leader(IDLE).isPresent()
+                            && cluster.leader(BUSY).isPresent(),
                     RegisterCluster.PATIENCE);
             assertThat(led).as("after restart %d: %s", restart, cluster).isTrue();
         }

@@ -108,6 +108,7 @@ final class Backups {
                 .whenComplete((missing, failure) -> {
                     if (failure == null) {
                         restoring = false;
+                        replay.judge().restoreEnds(replay.rig().simulation().nowMillis());
                         log.accept("the restore ended " + missing);
                     } else {
                         log.accept("the restore failed: " + failure);

@@ -12,8 +12,7 @@ import org.harbinger.lab.replay.SimServer;
 
 /**
  * Tells the checker when servers keep a wrong time that they may have no way to detect, and so misjudge ages. That takes a
- * server which started with a wrong wall clock, a wrong one among fewer than three, or half of them wrong
- * at once. In a calm, three must put it right
+ * server which started with a wrong wall clock, or a wrong one among fewer than three. In a calm, three must put it right
  * unless half of them were misled.
  */
 final class ClockCheck {
@@ -31,6 +30,7 @@ final class ClockCheck {
     private final Replay replay;
     private final Map<String, Seen> seen = new HashMap<>();
     private final List<String> errors = new ArrayList<>();
+    private boolean wrong;
 
     ClockCheck(Replay replay) {
         this.replay = replay;
@@ -43,11 +43,6 @@ final class ClockCheck {
                 .filter(server -> server.life() != null && !server.machine().isPaused())
                 .toList();
         boolean few = running.size() < ENOUGH_TO_TELL;
-        boolean outvoted = 2
-                        * running.stream()
-                                .filter(server -> hasWrongWall(server, nowMillis))
-                                .count()
-                >= running.size();
         int misled = 0;
         long worstMillis = 0;
         for (SimServer server : running) {
@@ -55,14 +50,17 @@ final class ClockCheck {
             Seen before = seen.get(server.name());
             boolean isNew = before == null || !before.life().equals(life);
             boolean wallIsWrong = hasWrongWall(server, nowMillis);
-            Seen now = new Seen(
-                    life, (before != null && !isNew && before.misled()) || (wallIsWrong && (isNew || few || outvoted)));
+            Seen now = new Seen(life, (before != null && !isNew && before.misled()) || (wallIsWrong && (isNew || few)));
             seen.put(server.name(), now);
             misled += now.misled() ? 1 : 0;
             ServerClock clock = life.node().clock();
             worstMillis = Math.max(worstMillis, clock.isInDoubt() ? 0 : Math.abs(clock.wallMillis() - nowMillis));
         }
-        if (misled > 0 && worstMillis >= APART_MILLIS) {
+        // A server that was paused with a wrong time may wake and answer before the next look.
+        boolean allPaused =
+                running.isEmpty() && replay.rig().servers().stream().anyMatch(server -> server.life() != null);
+        wrong = allPaused ? wrong : misled > 0 && worstMillis >= APART_MILLIS;
+        if (wrong) {
             replay.judge().clocksWrong(nowMillis - PERIOD.toMillis(), nowMillis + PERIOD.toMillis());
         }
         if (calm && !few && 2 * misled < running.size() && worstMillis > MOST_ERROR_MILLIS && errors.isEmpty()) {

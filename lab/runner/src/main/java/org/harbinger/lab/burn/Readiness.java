@@ -18,8 +18,11 @@ final class Readiness {
      */
     private static final double LEAST_CONTACTS_A_SENSOR_HOUR = 15;
 
-    /** What a recovery or a restore costs a sensor: 260 s before its first read, and 520 s more before its second. */
-    private static final double WIDE_REST_MILLIS = 780_000;
+    /**
+     * What a recovery or a restore costs a sensor: its second read comes after 910 s, and so is the first of the usual 130 s.
+     * The next one starts that wait again, so time that two of them share is excused once.
+     */
+    private static final long WIDE_REST_MILLIS = 780_000;
 
     /** Other seeds are allowed only the wait for the first read. */
     private static final double REST_MILLIS = 260_000;
@@ -29,7 +32,7 @@ final class Readiness {
 
     private static final int MOST_EXAMPLES = 2;
 
-    private final double restMillis;
+    private final boolean isWide;
     private final LongSupplier nowMillis;
     /** By sensor that answered its last contact: since when it has waited, in {@link #calmMillis}. */
     private final Map<Integer, Long> waiting = new TreeMap<>();
@@ -38,10 +41,10 @@ final class Readiness {
     private long endedCalmsMillis;
     private boolean calm;
     private long calmSinceMillis;
-    private int rests;
+    private final List<Long> restsMillis = new ArrayList<>();
 
     Readiness(boolean isWide, LongSupplier nowMillis) {
-        this.restMillis = isWide ? WIDE_REST_MILLIS : REST_MILLIS;
+        this.isWide = isWide;
         this.nowMillis = nowMillis;
     }
 
@@ -53,7 +56,7 @@ final class Readiness {
 
     /** A recovery or a restore may have made every budget count as spent. */
     void budgetsSpent() {
-        rests++;
+        restsMillis.add(nowMillis.getAsLong());
         waiting.forEach(this::endWait);
         waiting.replaceAll((_, _) -> calmMillis());
     }
@@ -68,14 +71,25 @@ final class Readiness {
         }
     }
 
-    /** Call it once, at the end. */
-    List<String> shortfalls(double contactsASensorHour) {
+    /** Call it once, at the end. The average is of the time until {@code endMillis}. */
+    List<String> shortfalls(double contactsASensorHour, long endMillis) {
         waiting.forEach(this::endWait);
         List<String> shortfalls = new ArrayList<>(starved);
-        if (contactsASensorHour < LEAST_CONTACTS_A_SENSOR_HOUR * (1 - rests * restMillis / Workload.DURATION_MILLIS)) {
+        double restedMillis = isWide ? restedMillis(endMillis) : restsMillis.size() * REST_MILLIS;
+        if (contactsASensorHour < LEAST_CONTACTS_A_SENSOR_HOUR * (1 - restedMillis / Workload.DURATION_MILLIS)) {
             shortfalls.add("sensors were not driven hard: " + contactsASensorHour + " contacts a sensor-hour");
         }
         return shortfalls;
+    }
+
+    private double restedMillis(long endMillis) {
+        long restedMillis = 0;
+        long nextMillis = endMillis;
+        for (long fromMillis : restsMillis.reversed()) {
+            restedMillis += Math.clamp(nextMillis - fromMillis, 0, WIDE_REST_MILLIS);
+            nextMillis = Math.min(nextMillis, fromMillis);
+        }
+        return (double) restedMillis;
     }
 
     private void endWait(int sensor, long sinceMillis) {

@@ -53,8 +53,7 @@ final class Workload {
             } else if (choice < 7) {
                 events.add(new Event.Move(atMillis, SENSORS_A_WRITE, 1));
             } else {
-                // One would stay removed while it waits for the other, and a restore rightly brings it back.
-                events.add(new Event.Reregister(atMillis, plan.has(FaultKind.RESTORE) ? 1 : SENSORS_A_WRITE, 1));
+                events.add(new Event.Reregister(atMillis, SENSORS_A_WRITE, 1));
             }
         }
         events.sort(Comparator.comparingLong(Event::atMillis));

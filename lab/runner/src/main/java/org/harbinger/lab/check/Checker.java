@@ -10,6 +10,7 @@ import org.harbinger.lab.evidence.ReadBack;
 import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
+import org.harbinger.lab.evidence.Write;
 
 /**
  * Checks the five promises, and the labels, on a stream of evidence. Not thread-safe.
@@ -78,9 +79,15 @@ public final class Checker {
         completeness.check(exchange, sensors);
     }
 
-    /** From now on, answers may show earlier readings under new numbers. */
+    /** From now on, answers may show earlier readings under new numbers, and sensors that were removed. */
     public void restoreBegins() {
         readings.noteRestore();
+        roster.noteRestore(Write.NEVER);
+    }
+
+    /** What is removed from now on must stay so. */
+    public void restoreEnds(long nowMillis) {
+        roster.noteRestore(nowMillis);
     }
 
     /** Servers kept a wrong time in this stretch, and may have had no way to tell. */

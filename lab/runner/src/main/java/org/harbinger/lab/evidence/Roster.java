@@ -34,6 +34,9 @@ public final class Roster {
     /** The checker and the scorer ask the same question in turn. */
     private Map<Question, Members> lastScope = Map.of();
 
+    /** When the last restore ended; {@link Write#NEVER} while one runs. */
+    private long restoredMillis = Long.MIN_VALUE;
+
     public Roster(Sensors sensors) {
         this.sensors = sensors;
     }
@@ -56,6 +59,12 @@ public final class Roster {
             history.removeLast();
         }
         history.add(write);
+    }
+
+    /** A restore may bring back a sensor whose removal began before it ended. Give {@link Write#NEVER} as it begins. */
+    public void noteRestore(long endMillis) {
+        restoredMillis = endMillis;
+        lastScope = Map.of();
     }
 
     /** The index of each row's sensor, or -1 for an id that the city does not have. */
@@ -151,8 +160,7 @@ public final class Roster {
         return visible;
     }
 
-    private static void test(
-            int sensor, List<Write> history, Area area, long fromMillis, long toMillis, Members members) {
+    private void test(int sensor, List<Write> history, Area area, long fromMillis, long toMillis, Members members) {
         double nearest = Double.POSITIVE_INFINITY;
         double farthest = Double.NEGATIVE_INFINITY;
         for (Write write : visible(history, fromMillis, toMillis)) {
@@ -160,6 +168,10 @@ public final class Roster {
                     write.removes() ? Double.POSITIVE_INFINITY : Geometry.metersOutside(area, write.lat(), write.lon());
             nearest = Math.min(nearest, outside);
             farthest = Math.max(farthest, outside);
+            if (write.removes() && write.beganMillis() <= restoredMillis && history.indexOf(write) > 0) {
+                Write before = history.get(history.indexOf(write) - 1);
+                nearest = Math.min(nearest, Geometry.metersOutside(area, before.lat(), before.lon()));
+            }
         }
         classify(sensor, nearest, farthest, members);
     }

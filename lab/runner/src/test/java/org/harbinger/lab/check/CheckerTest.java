@@ -292,6 +292,20 @@ class CheckerTest {
             checker.exchange(exchange(ONE, 150, predicted(0)));
             assertBroken(checker.promises().completeness(), "d0 is listed out of scope");
         }
+
+        @Test
+        void letsARestoreBringBackOnlyWhatWasRemovedBeforeItEnded() {
+            roster.record(new Write(Write.Action.REMOVE, 0, 0, 0, 0, 100, 110));
+            checker.restoreBegins();
+            checker.restoreEnds(140);
+            checker.exchange(exchange(ONE, 150, predicted(0)));
+            assertKept();
+
+            roster.record(new Write(Write.Action.PUT, 0, 0, 0, 0, 200, 210));
+            roster.record(new Write(Write.Action.REMOVE, 0, 0, 0, 0, 220, 230));
+            checker.exchange(exchange(ONE, 250, predicted(0)));
+            assertBroken(checker.promises().completeness(), "d0 is listed out of scope");
+        }
     }
 
     /** The dock read 7 after two hours, and the range is five or more. */
