@@ -26,7 +26,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
 
     private final Map<String, URI> devices;
     private final Duration patience;
-    private final Clock clock;
+    private final SampleClock clock;
     private final HttpLink http;
     private final CoapLink coap;
     private volatile @Nullable Listener listener;
@@ -37,8 +37,8 @@ public final class DeviceRadio implements Radio, AutoCloseable {
             throws IOException {
         this.devices = Devices.distinct(devices);
         this.patience = patience;
-        this.clock = clock;
-        this.http = new HttpLink(loops, clock);
+        this.clock = new SampleClock(clock, loops);
+        this.http = new HttpLink(loops, this.clock);
         this.coap = new CoapLink(coapPort, new Tokens(secret), clock, this::heard);
     }
 
@@ -131,6 +131,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        clock.close();
         coap.close();
     }
 }

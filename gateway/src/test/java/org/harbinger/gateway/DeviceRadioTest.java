@@ -48,7 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DeviceRadioTest {
     private final EventLoopGroup loops = NettyTransport.newEventLoops("test", 1);
     /** 2027-01-15T08:00:00.4Z. */
-    private LongSupplier wall = () -> 1_800_000_000_400L;
+    private volatile LongSupplier wall = () -> 1_800_000_000_400L;
 
     @TempDir
     Path folder;
@@ -219,9 +219,29 @@ class DeviceRadioTest {
         }
     }
 
+    @Test
+    void aStoredSampleIsNoYoungerForAStepBackOfTheGatewaysClock() throws Exception {
+        long sampledMillis = wall.getAsLong() - 60_000;
+        String body = "{\"value\": 7, \"time\": " + sampledMillis + "}";
+
+        Reply reply = readHttpBytes(
+                "HTTP/1.1 200 OK\r\nContent-Length: " + body.length() + "\r\n\r\n" + body,
+                false,
+                () -> wall = () -> sampledMillis);
+
+        assertThat(reply).isEqualTo(Reply.aged(7, 60_000));
+    }
+
     private Reply readHttpBytes(String answer, boolean thenReset) throws Exception {
-        try (ServerSocket device = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            FutureTask<Reply> reply = new FutureTask<>(() -> read("http://127.0.0.1:" + device.getLocalPort()));
+        return readHttpBytes(answer, thenReset, () -> {});
+    }
+
+    private Reply readHttpBytes(String answer, boolean thenReset, Runnable afterStart) throws Exception {
+        try (ServerSocket device = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                DeviceRadio radio = radio(
+                        Map.of("s", URI.create("http://127.0.0.1:" + device.getLocalPort())), Duration.ofSeconds(4))) {
+            afterStart.run();
+            FutureTask<Reply> reply = new FutureTask<>(() -> read(radio));
             Thread.startVirtualThread(reply);
             device.setSoTimeout(30_000);
             try (Socket socket = device.accept()) {
