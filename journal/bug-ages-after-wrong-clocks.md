@@ -21,6 +21,9 @@
 | Forget the reading | A start with a clock that is behind would wipe every last reading. |
 | **Empty the model's recent track** | Every store already carries that. |
 
+**Its twins.** [A gateway's clock](bug-gateway-clock-set-back.md). And a restore or a recovery took its floor for `seq` from the wall clock of whichever server ran it, so after one that was days ahead a later cluster could give lower numbers.
+Both now take the agreed time. `WrongClockAtStartTest` failed before that for a restore; a recovery has no test of its own.
+
 **What no fix can reach.** It takes a server with no other to ask, or a majority with one wrong time.
 
 - A clock that was ahead by less than the time until a right one first leads the shard leaves no trace. Nor does a start behind, by less than the age of the newest reading. The stored data and the clocks are then the same as after a shorter stop.

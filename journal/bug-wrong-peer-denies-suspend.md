@@ -16,7 +16,10 @@ Seed 12000032 of a plan dense in clock faults showed it for 82 s, with two of th
 | Servers whose steps back had hidden a suspend of all outvoted the one that had seen it. | They do not vote until their own time has stood. |
 | A lone voter whose only other server had died as it joined read no sensor after a suspend, since nobody could end its doubt. | It decides alone. |
 
-**Test.** `SuspendWithWrongClockTest`. Ten of its 18 cases fail with the old `ServerClock` and `Agreement`, among them one for each row above.
+**What failed first.** With three clocks wrong at once, two servers were each unsure of their own time, and so nobody vouched for the right one once all were set (seed 14000137 of a plan dense in clock faults).
+An unsure server's time now counts where it matches another's wall clock.
+
+**Test.** `SuspendWithWrongClockTest`. Ten of its cases fail with the old `ServerClock` and `Agreement`, among them one for each row above. Another failed on the first form of the fix.
 
 **Checked.** Not yet.
 

@@ -129,6 +129,26 @@ class SuspendWithWrongClockTest {
         assertAllKeepTheRightTime(cluster);
     }
 
+    /** Burn seed 14000137. Each of the others is left unsure of its own time, so neither would vouch for the other. */
+    @Test
+    void shouldComeBackFromThreeWrongClocksOnceTheyAreSetRight() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        List<Duration> errors = List.of(Duration.ofDays(5), Duration.ofSeconds(50), Duration.ofMinutes(-3));
+        startWithError(cluster, "s0", errors.getFirst());
+        cluster.sim.runFor(Duration.ofMillis(40));
+        cluster.machine("s1").clock().jump(errors.get(1));
+        cluster.machine("s2").clock().jump(errors.get(2));
+
+        for (int server : List.of(1, 0, 2)) {
+            cluster.runSeconds(10);
+            cluster.machine("s" + server).clock().jump(errors.get(server).negated());
+        }
+        cluster.runSeconds(10);
+
+        assertAllKeepTheRightTime(cluster);
+    }
+
     /** Nothing tells that from a suspend which the third did not notice. */
     @Test
     void shouldFollowTwoEqualJumpsTogetherAndComeBackOnceTheyAreUndone() {

@@ -65,6 +65,7 @@ final class ForcedRecovery {
     private final MapCache map;
     private final MapWatch watch;
     private final Surveys surveys;
+    private final Directory directory;
     private final Announcer announcer;
     private final Refitting refitting;
     private final List<String> lost;
@@ -102,6 +103,7 @@ final class ForcedRecovery {
         this.map = map;
         this.watch = watch;
         this.surveys = surveys;
+        this.directory = directory;
         this.announcer = new Announcer(host, map, watch);
         this.refitting = new Refitting(host, map, shards, directory, announcer);
         this.lost = lost;
@@ -206,7 +208,7 @@ final class ForcedRecovery {
     private CompletableFuture<Findings> begin(Findings found) {
         Outset outset = Outset.newBuilder()
                 .addAllLostServers(lost)
-                .setWallMs(host.clock().wallMillis())
+                .setWallMs(directory.civilMillis())
                 .build();
         GroupEntry group = found.stuck().isEmpty() ? null : found.stuck().getFirst();
         if (group == null || !isMap(group)) {
@@ -321,8 +323,7 @@ final class ForcedRecovery {
                             .build());
         }
         if (!found.stuck().isEmpty()) {
-            cluster.setSeqFloor(
-                    Recoveries.seqFloorAbove(cluster.getSeqFloor(), host.clock().wallMillis()));
+            cluster.setSeqFloor(Recoveries.seqFloorAbove(cluster.getSeqFloor(), directory.civilMillis()));
         }
         PlacementDraft layout = new PlacementDraft(seen, Map.of(), found.last()::answers);
         layout.cutSplitsShort(cluster.getRepairs().getRecovery().getGroupsList().stream()

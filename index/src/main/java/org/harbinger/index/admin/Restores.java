@@ -45,8 +45,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
         return map.serve(patience -> edit(
                         patience,
                         cluster -> cluster.setSeqFloor(Recoveries.seqFloorAbove(
-                                Math.max(cluster.getSeqFloor(), highestSeq),
-                                host.clock().wallMillis()))))
+                                Math.max(cluster.getSeqFloor(), highestSeq), directory.civilMillis()))))
                 .thenCompose(raised -> Futures.each(raised.kinds(), kind -> distrust(kind.name(), raised))
                         .thenCompose(_ -> announcer.announce(raised)));
     }

@@ -51,9 +51,10 @@ record Agreement(int asked, List<Answer> answers) {
      * show it, as when they are set one by one. Going back makes evidence younger, so one server must have kept that time itself.
      */
     boolean confirmsWall(long own, long wall) {
-        Predicate<Answer> shows = answer -> answer.keeps(wall) || isNear(answer.wall, wall);
+        Predicate<Answer> keptIt = answer -> isNear(answer.own, wall);
+        Predicate<Answer> shows = keptIt.or(answer -> isNear(answer.wall, wall));
         return count(shows) > count(shows.negate().and(answer -> answer.keeps(own)))
-                && (count(answer -> answer.keeps(wall)) > 0 || (wall > own && isMost(1 + count(shows))));
+                && (count(keptIt) > 0 || (wall > own && isMost(1 + count(shows))));
     }
 
     /** The time to go by. A confirmed one stands while those who said nothing could still give it a majority. */

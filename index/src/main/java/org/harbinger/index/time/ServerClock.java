@@ -211,13 +211,14 @@ public final class ServerClock implements Clock {
         if (doubtedMillis > 0 && gainMillis >= Agreement.APART_MILLIS) {
             countSuspend(others, wall, gainMillis);
         }
-        if (!Agreement.isNear(leadOf(steady), wall) && others.confirmsWall(leadOf(steady), wall)) {
+        boolean takesWall = !Agreement.isNear(leadOf(steady), wall) && others.confirmsWall(leadOf(steady), wall);
+        if (takesWall) {
             steady.step();
         }
         long own = leadOf(steady);
         Choice time = others.choose(own, doubtedMillis > 0 ? new Choice(own, false) : known.time);
         boolean ownStands = Agreement.isNear(own, time.lead());
-        boolean mayBeBehind = !ownStands && mayBeBehind(known, gainMillis, doubtedMillis);
+        boolean mayBeBehind = !ownStands && !takesWall && mayBeBehind(known, gainMillis, doubtedMillis);
         if (doubtedMillis > 0 && gainMillis <= -Agreement.APART_MILLIS && !others.hasWitness()) {
             lostTrackUntilNanos = system.monotonicNanos() + LOST_TRACK_NANOS;
         }
