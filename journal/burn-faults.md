@@ -35,7 +35,8 @@ The average now allows that, and is unchanged for a seed with none. Besides, no 
 An independent check read the change, and found the average **weaker** for every seed with a recovery: its floor falls from 14.1 to 12.2 contacts an hour with one, from 12.2 to 6.6 with three, and to nothing with six.
 The limit followed a real rise in the product's cost. The rule on waits is stricter for single sensors, but does not make up for it: a read every 779 s passes, its clock starts again at each recovery,
 and it skips a sensor whose last contact went unanswered. The 60 seeds were not run again.
-So seeds below 10,000,000 have the old 260 s again, with the rule on waits besides. Wide seeds keep 780 s, which was chosen after they had failed at 260 s.
+So seeds below 10,000,000 have the old 260 s again, with the rule on waits besides. For wide seeds 260 s is wrong: a lost ledger makes the second read wait until 910 s, by design, and an independent check saw 18 of 73 seeds with a recovery or restore fail on it.
+But 780 s for each was added up where they overlapped or passed the end, and 9 of its 92 seeds had no floor at all. They are now excused only the time that lies within 780 s after one, as that check proposed.
 
 ## Runs
 
@@ -48,8 +49,20 @@ So seeds below 10,000,000 have the old 260 s again, with the rule on waits besid
 | The same, with zones. A private copy of the checker passed over numbers above 10^12 that no contact had. | 10000261 to 10000660 | 398 passed. 10000362: [a survivor outside the map](bug-survivor-outside-the-map.md). 10000593: [a wiped survivor](bug-wiped-survivor.md), which is open. |
 | 4acad6b5, that private checker, and a private plan with a disaster in most episodes, on 3 to 7 servers | 11000001 to 11000120 | 117 passed. 11000068: [a moved server that waits](bug-moved-server-waits.md). 11000118: [two that moved without a map](bug-moved-servers-without-map.md). 11000095: the lab's writes, which carried no token, were saved by a cluster without a map that the operator then gave up. All three pass since. |
 | The new oracles, and a private plan of suspends and wrong clocks | 12000002 to 12000080, even | 37 passed. 12000022, 12000032 and 12000046 showed wrong ages or times: two were a step back of a clock that hid a suspend, and in one most servers had started wrong. See [the oracles](oracles.md). |
-| The new oracles | 10700024 | Failed the average of contacts alone. Its two servers were healthy for 1,830 s, and its three rests need 2,340 s, which pass only while a shard has a leader. No sensor waited too long, and the limit was left as it is. |
-| An early form of the oracles | 10600014 | Listed a sensor out of scope during a restore. Not traced. A restore may bring back a removed sensor that waits for its batch, so such seeds now register one again at a time. |
+| The new oracles | 10700024 | Failed the average of contacts alone. Its two servers were healthy for 1,830 s, and its three rests need 2,340 s, which pass only while a shard has a leader. No sensor waited too long, and the limit was left as it is. [Traced](#false-alarms). |
+| An early form of the oracles | 10600014 | Listed a sensor out of scope during a restore. [Traced](#false-alarms). |
 | 636254f8, with the new oracles | 10001001 to 10001150 | 148 passed. 10001138: [a voter without snapshots](bug-voter-without-snapshots.md). 10001135: one of two servers was suspended for 8 s while the other's clock was wrong, and then gave ages 8 s too young. That one is not fixed here. |
+| c081d1c4 | 10003001 to 10003300 | 299 passed. 10003261: [a lone server that never elects](bug-lone-server-never-elects.md). |
+| With the first fixes to clocks, without the excuse for half of the clocks, and with the stricter average. A private plan with most faults on clocks. | 14000001 to 14000060 | 57 passed. 14000009 and 14000016: [a lone server's hidden suspend](bug-ages-after-wrong-clocks.md). 14000056: [the check looked too late](oracles.md#what-is-excused). |
+| With that fixed, and the usual plan | 10003301 to 10003500 | 199 passed. 10003432 is a false alarm, below. |
+| With the checker's rule for restores, and the private plan | 14000061 to 14000160 | 99 passed. 14000137: [three wrong clocks](bug-wrong-peer-denies-suspend.md). |
 
 A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a machine with three times more work than cores.
+
+## False alarms
+
+| Seed | What happened | The check |
+|---|---|---|
+| 10600014 | The code on which it failed was never committed, and it passes on the two nearest commits. A private plan of restores and removals gave the same failure in 2 of 16 seeds. In both, a sensor's removal was acknowledged, the lab waited for a second removal before it put both again, and a restore brought the first back meanwhile. The manual says that it does. | Allows a removed sensor if a restore ended after its removal began. Seeds with restores remove two at a time again. |
+| 10700024 | Run again on the commit before e467b011, with its probes counted each 100 s. Some shard had a leader for about 2,560 s of the 4,200, and about 2,160 s of that lay within 780 s after a recovery. Sensors without arms were read 260 s after each, then at 910 s if they got so far, and then each 130 s: as soon as their ledgers allow. | Unchanged. A floor that knew of time without leaders would be lower for many seeds, so such a seed can still fail. |
+| 10003432 | After four misses a sensor gets a plain read, which leaves its arm alive. The arm then reported under its old number. The leader drops such a report, and no answer showed it. | Unchanged. It takes any probe that a sensor hears for the end of its arm, and the contact log does not say which probes carry one. |
