@@ -169,6 +169,22 @@ class PowerCutTest {
         assertWaitsFor(cluster, "s1, which has lost its data");
     }
 
+    /** One that returned may have taken a copy at once, and the survivor's folder may be from just before. */
+    @Test
+    void shouldLetALoneSurvivorGoOnAfterARestartWithoutASecondRecovery() {
+        create(3);
+        List<String> lost = List.of("s0", "s1");
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.runSeconds(10);
+
+        restart(cluster, List.of("s2"), 0);
+
+        assertWaitsFor(cluster, "s0, s1");
+        goOn(cluster);
+        cluster.assertHolds(sensors);
+    }
+
     private void create(int servers) {
         cluster = new TestCluster(1, servers);
         sensors = cluster.register(20);

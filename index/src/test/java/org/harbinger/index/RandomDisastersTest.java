@@ -106,6 +106,7 @@ class RandomDisastersTest {
             spoil(behind);
         }
         List<String> keepingMap = cluster.running().stream()
+                .filter(this::hasACopyOfTheMap)
                 .filter(this::votesInEveryCopyOfTheMap)
                 .toList();
         holders.subList(1, holders.size()).forEach(this::lose);
@@ -131,6 +132,11 @@ class RandomDisastersTest {
         }
         traffic.run(random.nextInt(any(List.of(3_000, 40_000))));
         traffic.atRisk = false;
+    }
+
+    /** The others' statuses can name it for a tick after it has deleted its replica. */
+    private boolean hasACopyOfTheMap(String server) {
+        return ShardReplicas.groups(cluster, server).stream().anyMatch(group -> group.id() == Topology.MAP_GROUP);
     }
 
     /** A server's cached map can still name it when the map has just moved on, and its replica is about to be deleted. */

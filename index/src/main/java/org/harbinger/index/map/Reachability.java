@@ -30,9 +30,10 @@ public final class Reachability {
         map.loop().schedule(PERIOD_NANOS, this::check);
     }
 
-    /** Any thread may ask. */
+    /** A server that its map does not have, as after its removal, is cut off too. Any thread may ask. */
     public boolean isCutOff() {
-        return cutOff && !watch.hearsLeader();
+        return (cutOff && !watch.hearsLeader())
+                || map.topology().server(watch.self().name()) == null;
     }
 
     private void check() {

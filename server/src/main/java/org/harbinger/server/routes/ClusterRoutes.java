@@ -77,7 +77,9 @@ public final class ClusterRoutes {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has not heard from its cluster yet");
         }
         if (node.isCutOff()) {
-            throw new Refusal(Refusal.Code.UNAVAILABLE, "this server cannot reach most of the others");
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    "this server cannot reach most of the others, or is no longer one of them");
         }
         if (request.parameters().flag("caught_up") && !node.isCaughtUp()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "some of this server's replicas are still catching up");

@@ -1,0 +1,13 @@
+# A removed server passed `/readyz`
+
+**How it showed.** Seen once by a tester, on real servers: one that had been written off and removed was started on its folder. It logged that it takes no part in the cluster, and passed `/readyz`. No wrong answer was reported.
+
+**Cause.** A server is ready at once if its stored map shows it, and stayed so when a newer map did not.
+
+**Fix.** A server that its own map does not have counts as cut off. That also covers one that is setting its folder aside.
+
+**Test.** `RemovedServerTest`. Both cases fail without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** None.
