@@ -4,11 +4,11 @@
 
 **Cause.** The words for being in service were known as keys, and not as a negated status. Keys were matched whole, so one with its owner before it was missed.
 
-**Fix.** Each of those words raises doubt when it is negated in a text, or when a word for the whole device stands before it in a key.
+**Fix.** Each of those words raises doubt when it is negated in a text, or when a word for the whole device stands before it in a key. The tester also saw `"minutes_since_reading": 30` verify: that key now counts as an age under any unit.
 
 **What failed first.** Nothing was built, but two wider rules were passed over: any `not` would doubt a bay's `"not occupied"`, and any owner a fridge's `"door_closed"`.
 
-**Test.** `MoreRemarksTest`; its eleven new cases of this kind fail without the fix.
+**Test.** `MoreRemarksTest`; its thirteen new cases of this kind fail without the fix.
 
 **Checked.** Not yet.
 

@@ -24,7 +24,7 @@ final class Remarks {
     private static final Pattern TIME_KEY = Pattern.compile("(.*_)?(time|timestamp|datetime|date|epoch|ts|at|when"
             + "|observed|measured|taken|reported|updated?|modified|sampled|recorded|seen)(_(s|ms|us|ns|utc|unix))?");
     private static final Pattern AGE_KEY = Pattern.compile("(.*_)?(age|ago|staleness|elapsed)(_(?<unit>\\w+))?"
-            + "|(secs|seconds)_since(_last)?_(reading|sample|measurement|update)");
+            + "|(?<since>[a-z]+)_since(_last)?_(reading|read|sample|measurement|update|report)");
     private static final Pattern OTHER_EVENT_KEY = Pattern.compile("(last_)?(installed|calibrated|calibration|boot"
             + "|booted|uptime|up_time|response_time|next|expires|max_age)(_.*)?");
     /** Such a member is taken for a time only if it reads as one of the past ten years. */
@@ -84,7 +84,7 @@ final class Remarks {
         }
         Matcher age = AGE_KEY.matcher(key);
         if (age.matches()) {
-            long unitMillis = switch (String.valueOf(age.group("unit"))) {
+            long unitMillis = switch (String.valueOf(age.group(age.group("since") == null ? "unit" : "since"))) {
                 case "ms", "millis" -> 1;
                 case "null", "s", "sec", "secs", "seconds" -> 1000;
                 default -> 0;

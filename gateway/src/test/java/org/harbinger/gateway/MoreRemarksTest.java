@@ -52,6 +52,8 @@ class MoreRemarksTest {
                 "\"station_enabled\": false",
                 "\"statusValue\": \"Not In Service\"",
                 "\"statusValue\": \"closed\"",
+                "\"minutes_since_reading\": 30",
+                "\"msSinceLastRead\": 9000",
                 "\"age\": 0.0004",
                 "\"age\": -1",
                 "\"age\": null",
