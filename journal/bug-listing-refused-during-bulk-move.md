@@ -1,12 +1,12 @@
 # Paged listings were refused while a bulk load moved sensors
 
-**How it showed.** A tester found it, on three real servers with no fault. While one load gave 100,000 docks new places, 92 of 206 first pages got a 503.
+**How it showed.** A tester found it, on three real servers with no fault. While one load gave 100,000 docks new places, 92 of 206 first pages got a 503. With ids of 128 bytes, the server's own `next` link got a 414.
 
 **Cause.** A cursor names the sensors that were in two shards at its first page, so that each is listed once, and had room for 200. A load hands over 2,100 at a time.
 
-**Fix.** Beyond 200 the servers keep those ids with the listing's pins, and the cursor has one bit for each. Past 20,000 at once a first page is still refused.
+**Fix.** Beyond 2,000 bytes the servers keep those ids with the listing's pins, and the cursor has one bit for each. Past 20,000 at once a first page is still refused.
 
-**Test.** `BulkMoveListingTest` begins a listing every 2 ms of a load that moves 600 sensors, and fails without the fix.
+**Test.** `BulkMoveListingTest` begins a listing every 2 ms of a load that moves 600 sensors, and of one that moves 180 with the longest ids. The first failed without the fix, and the second while the limit was still a count of ids.
 
 **Checked.** Not yet.
 
