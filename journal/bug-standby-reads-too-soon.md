@@ -7,8 +7,10 @@ had a fourth contact within 71 s of the old cluster's first. Ctrl-C did the same
 
 **Fix.** It resumes them after that step has succeeded.
 
-**Test.** `BackupFilesTest.aRestoreThatCouldNotCountTheBudgetsAsSpentResumesNoGateway` fails without the fix.
+Reading the code showed a twin: `gateways resume` on the spare never took that step at all. The map now notes the gateways that a restore paused, and a server has every budget counted as spent before it resumes one.
+
+**Test.** `BackupFilesTest.aRestoreThatCouldNotCountTheBudgetsAsSpentResumesNoGateway` failed without the first part, and `SecondClusterTest.shouldCountBudgetsAsSpentWhenTheOperatorResumesTheGatewayByHand` fails without the second.
 
 **Checked.** Not yet.
 
-**Cost.** None.
+**Cost.** Each resumption of such gateways holds back all of the cluster's reads for 260 s, so resume them together. Every write of a gateway reads the map once more.
