@@ -8,7 +8,7 @@
 
 **Test.** Three new cases of `VirtualTimeTest` fail without the fix. A fourth shows that a write still stays with a server that hangs once it has it.
 
-`FailoverTest.aWriteIsNeverUnderWayOnTwoServersAndClosingFailsIt` needed a write to be sent to a server that was paused already. Its server now pauses as the write arrives; its assertions are the same.
+`FailoverTest.aWriteIsNeverUnderWayOnTwoServersAndClosingFailsIt` needed a write to be sent to a server that was paused already. Its server now pauses as the write arrives; its assertions are the same. An independent check read it, and found it as strict.
 
 **Checked.** Not yet.
 

@@ -13,6 +13,7 @@ Five simulated servers with the same faults took up to 13 s.
 
 To rule out a limit that is simply too short, it first asked that one of its 600 answers be whole, and failed on another change. At 30% loss that was luck: six seeds had 0 to 53 whole answers.
 It now asks that some search use all 7.5 s, which each of those seeds did, and that an answer be whole once the loss ends. Its limit, faults and seed are the same.
+An independent check read that, and found it stricter against a short limit, and weaker in that it asks for no whole answer during the loss. `LossyNetworkTest` asks that of every answer at 10% loss, and is unchanged.
 
 **Checked.** Not yet.
 
