@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -133,20 +134,33 @@ public final class FileDisk implements Disk, Closeable {
 
     private void claimFor(String clusterId) throws IOException {
         Path marker = folder.resolve(CLUSTER_FILE);
+        Path sum = folder.resolve(CLUSTER_FILE + "-sum");
         // A copy that was cut short by a power loss is empty, or all zeros. It names no owner.
-        String owner = Files.exists(marker) ? readOwner(marker) : "";
-        if (owner.isEmpty()) {
-            PrivateFiles.write(marker, clusterId + "\n");
-            PrivateFiles.syncFolder(folder.resolve(".."));
-        } else if (!owner.equals(clusterId)) {
+        String owner = readMark(marker);
+        String ownerSum = readMark(sum);
+        boolean damaged = !ownerSum.isEmpty() && !ownerSum.equals(sumOf(owner));
+        if (!owner.isEmpty() && !damaged && !owner.equals(clusterId)) {
             throw new IOException("the data folder " + folder + " belongs to another cluster (" + owner
-                    + "); these credentials are for " + clusterId);
+                    + "); these credentials are for " + clusterId
+                    + (ownerSum.isEmpty() ? ". If that is only damage, delete " + marker : ""));
+        }
+        if (!owner.equals(clusterId) || !ownerSum.equals(sumOf(clusterId))) {
+            PrivateFiles.write(marker, clusterId + "\n");
+            PrivateFiles.write(sum, sumOf(clusterId) + "\n");
+            PrivateFiles.syncFolder(folder.resolve(".."));
         }
     }
 
-    private static String readOwner(Path marker) throws IOException {
+    private static String sumOf(String clusterId) {
+        return Integer.toHexString(Checksum.crc32c(clusterId.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    /** Empty if there is none. */
+    private static String readMark(Path marker) throws IOException {
         try {
             return Files.readString(marker, StandardCharsets.ISO_8859_1).trim();
+        } catch (NoSuchFileException none) {
+            return "";
         } catch (AccessDeniedException notOurs) {
             throw notOurs;
         } catch (IOException damaged) {

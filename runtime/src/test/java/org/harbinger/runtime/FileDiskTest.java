@@ -75,6 +75,28 @@ class FileDiskTest {
     }
 
     @Test
+    void aMarkThatIsCutOrChangedIsWrittenAnew() throws IOException {
+        FileDisk.open(folder, "ours").close();
+        for (String file : new String[] {".cluster", ".cluster-sum"}) {
+            for (String damaged : new String[] {"ou", "oups\n"}) {
+                Files.writeString(folder.resolve(file), damaged);
+                FileDisk.open(folder, "ours").close();
+
+                assertThatIOException().isThrownBy(() -> FileDisk.open(folder, "theirs"));
+            }
+        }
+    }
+
+    @Test
+    void aReleasedMarkHasNoChecksumAndStillKeepsOthersOut() throws IOException {
+        Files.writeString(folder.resolve(".cluster"), "ours\n");
+
+        assertThatIOException().isThrownBy(() -> FileDisk.open(folder, "theirs"));
+        FileDisk.open(folder, "ours").close();
+        assertThat(folder.resolve(".cluster-sum")).exists();
+    }
+
+    @Test
     void anotherClustersFolderIsRefusedAndLeftUsable() throws IOException {
         FileDisk.open(folder, "ours").close();
 
