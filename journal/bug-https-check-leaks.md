@@ -6,8 +6,7 @@
 
 **Fix.** Both ends release what they have left.
 
-**Test.** `LimitsTest.httpsHasAQuarterOfTheConnections` allows no error in the log, but without the fix it fails only when the sample holds such a buffer. With the fix it also passed with
-`-Dio.netty.leakDetection.level=paranoid`, which watches every buffer.
+**Test.** `HttpsTest.theCheckOfAKeyReleasesEveryBufferWhetherItPassesOrFails` gives the check an allocator that counts its bytes, so it needs neither a sample nor a collection. It fails without the fix.
 
 **Attempts to break it.** An independent check started the command with HTTPS, forced two collections and sent 40 requests. No error was logged, which says little with the detector off.
 

@@ -39,7 +39,7 @@ public final class Https {
                             ApplicationProtocolNames.HTTP_2,
                             ApplicationProtocolNames.HTTP_1_1))
                     .build();
-            if (!shakesHands(context, own)) {
+            if (!shakesHands(context, own, ByteBufAllocator.DEFAULT)) {
                 throw new IOException(key + " is not the key of the first certificate in " + chain);
             }
             return context;
@@ -57,14 +57,14 @@ public final class Https {
     }
 
     /** A handshake in memory proves the key, whatever its algorithm. */
-    private static boolean shakesHands(SslContext context, X509Certificate own) throws IOException {
+    static boolean shakesHands(SslContext context, X509Certificate own, ByteBufAllocator buffers) throws IOException {
         SslHandler caller = SslContextBuilder.forClient()
                 .trustManager(own)
                 .endpointIdentificationAlgorithm(null)
                 .build()
-                .newHandler(ByteBufAllocator.DEFAULT);
-        EmbeddedChannel server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
-        EmbeddedChannel client = new EmbeddedChannel(caller);
+                .newHandler(buffers);
+        EmbeddedChannel server = endOf(context.newHandler(buffers), buffers);
+        EmbeddedChannel client = endOf(caller, buffers);
         try {
             while (pass(client, server) && pass(server, client)) {
                 // Each turn is one round trip.
@@ -78,6 +78,13 @@ public final class Https {
             client.releaseOutbound();
             server.releaseOutbound();
         }
+    }
+
+    private static EmbeddedChannel endOf(SslHandler handler, ByteBufAllocator buffers) {
+        EmbeddedChannel end = new EmbeddedChannel();
+        end.config().setAllocator(buffers);
+        end.pipeline().addLast(handler);
+        return end;
     }
 
     private static boolean pass(EmbeddedChannel from, EmbeddedChannel to) {

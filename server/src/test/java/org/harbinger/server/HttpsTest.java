@@ -3,7 +3,9 @@ package org.harbinger.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.nio.file.Files;
@@ -43,6 +45,22 @@ class HttpsTest {
             assertThatIOException()
                     .isThrownBy(() -> load(own, other, Instant.now()))
                     .withMessageContaining("key.pem is not the key");
+        }
+    }
+
+    @Test
+    void theCheckOfAKeyReleasesEveryBufferWhetherItPassesOrFails() throws Exception {
+        X509Bundle own = issue(new CertificateBuilder());
+        UnpooledByteBufAllocator counted = new UnpooledByteBufAllocator(false);
+        for (X509Bundle key : new X509Bundle[] {own, issue(new CertificateBuilder())}) {
+            SslContext context = SslContextBuilder.forServer(key.getKeyPair().getPrivate(), own.getCertificatePath())
+                    .build();
+
+            assertThat(Https.shakesHands(context, own.getCertificate(), counted))
+                    .isEqualTo(key.equals(own));
+
+            assertThat(counted.metric().usedHeapMemory() + counted.metric().usedDirectMemory())
+                    .isZero();
         }
     }
 
