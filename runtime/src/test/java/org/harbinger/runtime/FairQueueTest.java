@@ -16,7 +16,18 @@ class FairQueueTest implements Loop, Clock {
     private final Deque<Runnable> tasks = new ArrayDeque<>();
     private final List<App> apps = new ArrayList<>();
     private long nowNanos = 1;
-    private final FairQueue queue = new FairQueue(this, this, Uplink.ENDLESS, new ByteBudget(1_000_000));
+    private boolean networkFull;
+    private final Uplink uplink = new Uplink() {
+        @Override
+        public long queuedBytes() {
+            nowNanos += networkFull ? MILLI : 0; // Timers take no time here.
+            return networkFull ? Long.MAX_VALUE : 0;
+        }
+
+        @Override
+        public void count(long bytes) {}
+    };
+    private final FairQueue queue = new FairQueue(this, this, uplink, new ByteBudget(1_000_000));
 
     private final class App {
         final String name;
@@ -201,6 +212,25 @@ class FairQueueTest implements Loop, Clock {
         app.costNanos = 4 * MILLI;
         run(3);
         assertThat(app.refused).isPositive();
+    }
+
+    @Test
+    void aFullNetworkShedsAndTheOverloadThenLastsFourSeconds() {
+        App app = new App("app", false, MILLI / 10, 100);
+        networkFull = true;
+        run(4);
+        assertThat(app.served).isZero();
+        assertThat(app.refused).isPositive();
+        networkFull = false;
+
+        for (boolean overloaded : List.of(true, false)) {
+            run(2);
+            for (int i = 0; i < 1_000; i++) {
+                app.send(nowNanos);
+            }
+            assertThat(app.refused > 500).isEqualTo(overloaded);
+            run(1);
+        }
     }
 
     @Test

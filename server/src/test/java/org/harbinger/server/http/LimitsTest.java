@@ -12,8 +12,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
-import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -34,6 +32,8 @@ import java.util.stream.Stream;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.Relay;
 import org.harbinger.runtime.Credentials;
+import org.harbinger.runtime.Identity;
+import org.harbinger.runtime.Issuer;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
 import org.junit.jupiter.api.AfterAll;
@@ -49,8 +49,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The tables of docs/security.md, on a real server with a small heap, over both versions of HTTP. Three counts
- * that such a server cannot be made to reach are in {@link HeldBytesTest} and {@code FairQueueTest}.
+ * The tables of docs/security.md, on a real server with a small heap, over both versions of HTTP. Those that it reaches
+ * only when it is held up are in {@link HeldUpLimitsTest}.
  */
 @Timeout(300)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -58,8 +58,6 @@ class LimitsTest {
     private static final String PAGE = "/v1/search?kind=bike-dock&gte=5&wait_ms=0";
     private static final String NEARBY = PAGE + "&lat=0&lon=0&radius=1";
     private static final Pattern STATUS = Pattern.compile("\"status\":(\\d{3})");
-    private static final HttpClient HTTP =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     private static final String LONG_PAGE = "/webjars/swagger-ui/5.35.1/swagger-ui-bundle.js";
     private static final String HTTP2_GREETING = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0";
@@ -72,6 +70,7 @@ class LimitsTest {
 
     private static List<Socket> dawdlers;
     private static List<RawHttp2> dawdlingStreams;
+    private static Path operatorsFolder;
     private static RealHost gateway;
     private static Map<String, String> operator;
     private static Map<String, String> app;
@@ -82,13 +81,14 @@ class LimitsTest {
     static void start(@TempDir Path folder) throws IOException {
         quiet = new SmallServer(folder.resolve("quiet"));
         dawdle();
-        server = new SmallServer(folder.resolve("busy"));
+        operatorsFolder = folder.resolve("busy");
+        server = new SmallServer(operatorsFolder);
         operator = Map.of("authorization", "Bearer " + server.token);
-        write("PUT", "/v1/gateways/g", "{\"address\":\"127.0.0.1:1\",\"reads_per_s\":50,\"paused\":true}");
-        write("POST", "/v1/sensors", rows(10_000, _ -> ""));
-        String key = write("PUT", "/v1/keys/app", "{\"queries_per_s\":1000}");
-        app = Map.of("x-api-key", secretIn(key));
-        startGateway(folder.resolve("busy"));
+        server.write("PUT", "/v1/gateways/g", "{\"address\":\"127.0.0.1:1\",\"reads_per_s\":50,\"paused\":true}");
+        server.write("POST", "/v1/sensors", rows(10_000, _ -> ""));
+        app = server.newApp("app", 1_000);
+        gateway = RealHost.startWithoutDisk(1, Credentials.load(operatorsFolder, Role.GATEWAY));
+        startRelay(gateway, "live");
     }
 
     private static void dawdle() throws IOException {
@@ -108,9 +108,8 @@ class LimitsTest {
         dawdlingStreams.get(2).get(1, LONG_PAGE);
     }
 
-    /** All of its sensors read 7, at once. */
-    private static void startGateway(Path credentials) throws IOException {
-        gateway = RealHost.startWithoutDisk(1, Credentials.load(credentials, Role.GATEWAY));
+    /** All of its sensors read 7, at once. Gives its address. */
+    private static String startRelay(RealHost host, String name) {
         Radio radio = new Radio() {
             @Override
             public boolean reaches(String sensor) {
@@ -122,10 +121,10 @@ class LimitsTest {
                 done.accept(Reply.fresh(7));
             }
         };
-        Relay relay =
-                new Relay("live", 1_000, radio, gateway.clock(), gateway.loops().getFirst(), gateway.newRandom());
-        String address = gateway.network().listen("127.0.0.1:0", relay).address();
-        write("PUT", "/v1/gateways/live", "{\"address\":\"" + address + "\",\"reads_per_s\":1000}");
+        Relay relay = new Relay(name, 1_000, radio, host.clock(), host.loops().getFirst(), host.newRandom());
+        String address = host.network().listen("127.0.0.1:0", relay).address();
+        server.write("PUT", "/v1/gateways/" + name, "{\"address\":\"" + address + "\",\"reads_per_s\":1000}");
+        return address;
     }
 
     @AfterEach
@@ -175,7 +174,7 @@ class LimitsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void withNoAnonymousQuotaOnlyKeysAndTheOperatorAreServed(boolean http2) throws IOException {
-        write("PATCH", "/v1/settings", "{\"anonymous_queries_per_s\":0}");
+        server.write("PATCH", "/v1/settings", "{\"anonymous_queries_per_s\":0}");
         try {
             while (statusOf(http2, "GET", NEARBY, Map.of(), "") != 401) {
                 Thread.onSpinWait();
@@ -184,29 +183,70 @@ class LimitsTest {
             assertThat(statusOf(http2, "GET", NEARBY, operator, "")).isEqualTo(200);
             assertThat(statusOf(http2, "GET", "/", Map.of(), "")).isEqualTo(200);
         } finally {
-            write("PATCH", "/v1/settings", "{\"anonymous_queries_per_s\":1000}");
+            server.write("PATCH", "/v1/settings", "{\"anonymous_queries_per_s\":1000}");
         }
         while (statusOf(http2, "GET", NEARBY, Map.of(), "") != 200) {
             Thread.onSpinWait();
         }
     }
 
+    /** It runs a second relay, under a name that its certificate does not bear. */
+    @Test
+    void aGatewaySpeaksOnlyForItselfAndOnlyUntilItIsRevoked(@TempDir Path own) throws Exception {
+        Issuer issuer = new Issuer(operatorsFolder);
+        Identity north = new Identity(Role.GATEWAY, "north");
+        issuer.issue(north, own);
+        try (RealHost host = RealHost.startWithoutDisk(1, Credentials.load(own, Role.GATEWAY))) {
+            String honest = startRelay(host, "north");
+            String impostor = startRelay(host, "south");
+            String northern = dockBehind("north", -60);
+            String southern = dockBehind("south", -61);
+
+            while (!server.write("GET", northern, "").contains("verified-match")) {
+                Thread.sleep(100);
+            }
+            while (!server.log().contains("Not sending to " + impostor)) {
+                assertThat(server.write("GET", southern, "")).doesNotContain("verified-match");
+            }
+            assertThat(server.write("GET", southern, "")).contains("unchecked").doesNotContain("verified-match");
+
+            issuer.revoke(north, false);
+            while (!server.log().contains("Cannot reach " + honest)) {
+                server.write("GET", northern, "");
+                Thread.sleep(100);
+            }
+            assertThat(server.write("GET", dockBehind("north", -62), "")).doesNotContain("verified-match");
+        } finally {
+            for (String id : List.of("at-60", "at-61", "at-62")) {
+                server.write("DELETE", "/v1/sensors/" + id, "");
+            }
+        }
+    }
+
+    /** Gives the search that verifies it. */
+    private static String dockBehind(String gateway, int lat) {
+        server.write(
+                "PUT",
+                "/v1/sensors/at" + lat,
+                "{\"kind\":\"bike-dock\",\"gateway\":\"" + gateway + "\",\"lat\":" + lat + ",\"lon\":0}");
+        return "/v1/search?kind=bike-dock&gte=5&lon=0&radius=1&confidence=1&wait_ms=500&lat=" + lat;
+    }
+
     /** Its allowance is two a second, and two minutes' savings. Loading the sensors again rebuilds their shard. */
     @Test
     void anAppVerifiesOnlyItsRationAlsoAfterABulkLoad() throws Exception {
-        String key = write("PUT", "/v1/keys/eager", "{\"queries_per_s\":1000}");
-        Map<String, String> eager = Map.of("x-api-key", secretIn(key));
-        long before = gauge(server, VERIFYING_READS);
+        Map<String, String> eager = server.newApp("eager", 1_000);
+        long before = server.gauge(VERIFYING_READS);
         long startedNanos = System.nanoTime();
         for (int load = 0; load < 4; load++) {
-            write("POST", "/v1/sensors", liveRows(load));
+            server.write("POST", "/v1/sensors", liveRows(load));
             Thread.sleep(load * 1_500L); // A shard is rebuilt once writes have paused for three seconds.
             String search = "/v1/search?kind=air-monitor&gte=5&confidence=1&wait_ms=2000&mode=count";
             do {
                 assertThat(statusOf(load % 2 == 1, "GET", search, eager, "")).isEqualTo(200);
-            } while (gauge(server, VERIFYING_READS) - before < 240);
+            } while (server.gauge(VERIFYING_READS) - before < 240);
         }
-        long reads = gauge(server, VERIFYING_READS) - before;
+        long reads = server.gauge(VERIFYING_READS) - before;
 
         assertThat(reads).isLessThanOrEqualTo(241 + (System.nanoTime() - startedNanos) / 500_000_000);
     }
@@ -217,12 +257,12 @@ class LimitsTest {
     void aSlowReaderIsResetWhenAVerifiedEntryRunsOut(boolean http2) throws Exception {
         for (int attempt = 0; ; attempt++) {
             int lat = 10 + 2 * attempt + (http2 ? 1 : 0);
-            write(
+            server.write(
                     "PUT",
                     "/v1/sensors/near" + lat,
                     "{\"kind\":\"bike-dock\",\"gateway\":\"live\",\"lat\":" + lat + ",\"lon\":0}");
             String circle = "/v1/search?kind=bike-dock&gte=5&lon=0&lat=" + lat + "&radius=";
-            write("GET", circle + "1&confidence=1&wait_ms=4000", "");
+            server.write("GET", circle + "1&confidence=1&wait_ms=4000", "");
             String top = circle + "9000000&mode=top&limit=10000&wait_ms=0";
             Socket socket = http2 ? connect(server.port) : send(server.port, "GET " + top + " HTTP/1.0\r\n\r\n");
             clients.add(socket);
@@ -334,7 +374,7 @@ class LimitsTest {
         assertThat(statusOf(http2, "GET", NEARBY, app, "")).isEqualTo(200);
         first.setSoTimeout(30_000); // Half of the time after which it would be closed anyway.
         awaitEnd(first);
-        assertThat(gauge(server, "http_connections")).isLessThanOrEqualTo(8_192);
+        assertThat(server.gauge("http_connections")).isLessThanOrEqualTo(8_192);
     }
 
     /** The two versions take turns, and each connection has been answered before the next is made. */
@@ -350,7 +390,7 @@ class LimitsTest {
                 assertThat(socket.getInputStream().read()).isEqualTo(n % 2 == 0 ? 0 : 'H');
             }
 
-            assertThat(gauge(secure, "http_connections")).isLessThanOrEqualTo(most);
+            assertThat(secure.gauge("http_connections")).isLessThanOrEqualTo(most);
             for (Socket oldest : sockets.subList(0, 2)) {
                 awaitEnd(oldest);
             }
@@ -361,7 +401,7 @@ class LimitsTest {
     @Test
     @Order(Integer.MAX_VALUE)
     void aClientThatSendsOrReadsNothingIsCutOff() throws Exception {
-        while (gauge(quiet, "http_connections") > 1) {
+        while (quiet.gauge("http_connections") > 1) {
             Thread.sleep(100);
         }
 
@@ -413,10 +453,13 @@ class LimitsTest {
         }
     }
 
-    @Test
-    void unfinishedHeadsOfNobodyKeepToAnEighthOfTheBudget() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unfinishedHeadsOfNobodyKeepToAnEighthOfTheBudget(boolean http2) throws IOException {
+        // All but the end of a frame of headers, 16,000 bytes long.
+        String frame = HTTP2_GREETING + "\0\76\200\1\0\0\0\0\1" + "a".repeat(15_000);
         for (int connection = 0; connection < 2_000; connection++) {
-            clients.add(send(server.port, "GET /healthz?" + "a&".repeat(15_000)));
+            clients.add(send(server.port, http2 ? frame : "GET /healthz?" + "a&".repeat(15_000)));
         }
 
         assertThat(heldBytes()).isLessThan(BUDGET_BYTES / 8 + 1_000_000);
@@ -472,10 +515,10 @@ class LimitsTest {
     void theLargestBulkLoadsAreServedOneAtATimeAndReportEveryLine() {
         String body = rows(500_000, _ -> ",\"capacty\":5,\"name\":\"" + "n".repeat(30) + "\"");
         assertThat(body.length()).isBetween(56 << 20, 64 << 20);
-        HttpRequest load = request("POST", "/v1/sensors", body);
+        HttpRequest load = server.request("POST", "/v1/sensors", body);
 
         List<CompletableFuture<HttpResponse<Stream<String>>>> loads = Stream.generate(
-                        () -> HTTP.sendAsync(load, HttpResponse.BodyHandlers.ofLines()))
+                        () -> SmallServer.HTTP.sendAsync(load, HttpResponse.BodyHandlers.ofLines()))
                 .limit(4)
                 .toList();
 
@@ -535,25 +578,8 @@ class LimitsTest {
                 .collect(Collectors.joining());
     }
 
-    private static String secretIn(String key) {
-        return key.replaceFirst("(?s).*\"(hbk_[^\"]+)\".*", "$1");
-    }
-
     private static long heldBytes() throws IOException {
-        return gauge(server, "http_held_bytes");
-    }
-
-    /** It asks again while strangers have the room that a scrape needs. */
-    private static long gauge(SmallServer of, String name) throws IOException {
-        while (true) {
-            try (Socket socket = send(of.connect(), "GET /metrics HTTP/1.0\r\n\r\n")) {
-                Matcher line = Pattern.compile("\nharbinger_" + Pattern.quote(name) + " (\\S+)")
-                        .matcher(new String(socket.getInputStream().readAllBytes(), ISO_8859_1));
-                if (line.find()) {
-                    return (long) Double.parseDouble(line.group(1));
-                }
-            }
-        }
+        return server.gauge("http_held_bytes");
     }
 
     private static Socket connect(int port) throws IOException {
@@ -598,7 +624,7 @@ class LimitsTest {
 
     private String operatorsReply(boolean http2, String method, String path, String body) throws IOException {
         if (!http2) {
-            return write(method, path, body);
+            return server.write(method, path, body);
         }
         RawHttp2 client = http2(1 << 30);
         client.widen(0, 1 << 30);
@@ -616,19 +642,6 @@ class LimitsTest {
         Map<String, String> more = new HashMap<>(headers);
         more.put(name, value);
         return more;
-    }
-
-    private static HttpRequest request(String method, String path, String body) {
-        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port + path))
-                .header("Authorization", "Bearer " + server.token)
-                .method(method, HttpRequest.BodyPublishers.ofByteArray(body.getBytes(ISO_8859_1)))
-                .build();
-    }
-
-    private static String write(String method, String path, String body) {
-        return HTTP.sendAsync(request(method, path, body), HttpResponse.BodyHandlers.ofString())
-                .join()
-                .body();
     }
 
     private RawHttp2 http2(int windowBytes) throws IOException {

@@ -1,5 +1,7 @@
 package org.harbinger.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.handler.ssl.SslContext;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -7,10 +9,17 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -21,6 +30,7 @@ import org.harbinger.index.NodeConfig;
 import org.harbinger.index.map.Settings;
 import org.harbinger.ports.Ports;
 import org.harbinger.runtime.Credentials;
+import org.harbinger.runtime.Host;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
@@ -33,7 +43,10 @@ import org.harbinger.server.StandInToken;
 
 /** A cluster of one in a process of its own, with the least heap that the manual allows. It ends if that runs out. */
 final class SmallServer implements AutoCloseable {
-    private static final String READY = "port ";
+    static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    private static final String SAYS = "says ";
     private static final String CHAIN = "chain.pem";
     private static final String KEY = "key.pem";
 
@@ -42,9 +55,15 @@ final class SmallServer implements AutoCloseable {
     final String token;
     private final Path log;
     private final SocketFactory sockets;
+    private final BufferedReader out;
 
     SmallServer(Path folder) throws IOException {
-        this(folder, SocketFactory.getDefault());
+        this(folder, SocketFactory.getDefault(), SmallServer.class);
+    }
+
+    /** One that takes the orders of {@link Levers}. */
+    static SmallServer withLevers(Path folder) throws IOException {
+        return new SmallServer(folder, SocketFactory.getDefault(), Levers.class);
     }
 
     /** One that speaks only HTTPS. */
@@ -57,10 +76,10 @@ final class SmallServer implements AutoCloseable {
         Files.writeString(folder.resolve(KEY), own.getPrivateKeyPEM());
         SSLContext trust = SSLContext.getInstance("TLS");
         trust.init(null, new TrustManager[] {own.toTrustManager()}, null);
-        return new SmallServer(folder.resolve("secure"), trust.getSocketFactory());
+        return new SmallServer(folder.resolve("secure"), trust.getSocketFactory(), SmallServer.class);
     }
 
-    private SmallServer(Path folder, SocketFactory sockets) throws IOException {
+    private SmallServer(Path folder, SocketFactory sockets, Class<?> main) throws IOException {
         this.sockets = sockets;
         ClusterFolder.create(folder);
         token = ClusterFolder.token(folder);
@@ -72,17 +91,65 @@ final class SmallServer implements AutoCloseable {
                         "-XX:+ExitOnOutOfMemoryError",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        SmallServer.class.getName(),
+                        main.getName(),
                         folder.toString(),
                         String.valueOf(sockets instanceof SSLSocketFactory))
                 .redirectError(log.toFile())
                 .start();
-        BufferedReader out = process.inputReader();
-        port = out.lines()
-                .filter(line -> line.startsWith(READY))
-                .map(line -> Integer.parseInt(line.substring(READY.length())))
-                .findFirst()
-                .orElseThrow();
+        out = process.inputReader();
+        port = Integer.parseInt(hear());
+    }
+
+    /** Returns once the order has been carried out, with its result. */
+    String pull(Levers.Lever lever) throws IOException {
+        process.outputWriter().append(lever.name()).append('\n').flush();
+        return hear();
+    }
+
+    private String hear() throws IOException {
+        String line;
+        do {
+            line = Objects.requireNonNull(out.readLine(), "the server has ended");
+        } while (!line.startsWith(SAYS));
+        return line.substring(SAYS.length());
+    }
+
+    static void say(Object result) {
+        System.out.println(SAYS + result);
+    }
+
+    /** It asks again while strangers have the room that a scrape needs. */
+    long gauge(String name) throws IOException {
+        while (true) {
+            try (Socket socket = connect()) {
+                socket.getOutputStream().write("GET /metrics HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
+                Matcher line = Pattern.compile("\nharbinger_" + Pattern.quote(name) + " (\\S+)")
+                        .matcher(new String(socket.getInputStream().readAllBytes(), ISO_8859_1));
+                if (line.find()) {
+                    return (long) Double.parseDouble(line.group(1));
+                }
+            }
+        }
+    }
+
+    HttpRequest request(String method, String path, String body) {
+        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+                .header("Authorization", "Bearer " + token)
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body.getBytes(ISO_8859_1)))
+                .build();
+    }
+
+    /** Gives the body of the reply to the operator. */
+    String write(String method, String path, String body) {
+        return HTTP.sendAsync(request(method, path, body), HttpResponse.BodyHandlers.ofString())
+                .join()
+                .body();
+    }
+
+    /** Gives the header of a new key. */
+    Map<String, String> newApp(String name, int queriesPerSecond) {
+        String key = write("PUT", "/v1/keys/" + name, "{\"queries_per_s\":" + queriesPerSecond + "}");
+        return Map.of("x-api-key", key.replaceFirst("(?s).*\"(hbk_[^\"]+)\".*", "$1"));
     }
 
     Socket connect() throws IOException {
@@ -103,17 +170,24 @@ final class SmallServer implements AutoCloseable {
     /** Serves until its input ends, as it does with the process that started it. */
     public static void main(String[] arguments) throws IOException {
         Path folder = Path.of(arguments[0]);
-        RealHost host = RealHost.start(4, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
-        String address = Ports.freeAddress();
-        IndexNode node = IndexNode.start(host, new NodeConfig("s1", address, "", "", Map.of()));
+        RealHost host = RealHost.start(4, Credentials.load(folder, Role.SERVER).watched(), folder.resolve("data"));
+        serve(host, startNode(host, Ports.freeAddress()), arguments);
+        System.in.readAllBytes();
+        Runtime.getRuntime().halt(0);
+    }
+
+    static IndexNode startNode(Host host, String address) {
+        return IndexNode.start(host, new NodeConfig("s1", address, "", "", Map.of()));
+    }
+
+    static void serve(RealHost host, IndexNode node, String[] arguments) throws IOException {
+        Path folder = Path.of(arguments[0]);
         ApiServer server = new ApiServer(host, node, StandInToken.load(folder), Origins.NONE);
         node.createCluster(new Founding(Secrets.hash(ClusterFolder.token(folder)), Settings.DEFAULT, 2))
                 .join();
         SslContext tls = Boolean.parseBoolean(arguments[1])
                 ? Https.load(folder.resolveSibling(CHAIN), folder.resolveSibling(KEY), Instant.now())
                 : null;
-        System.out.println(READY + server.listen(HostPort.parse("127.0.0.1:0"), tls));
-        System.in.readAllBytes();
-        Runtime.getRuntime().halt(0);
+        say(server.listen(HostPort.parse("127.0.0.1:0"), tls));
     }
 }
