@@ -33,17 +33,20 @@ final class Health {
     private static final Pattern FRESH_KEY = Pattern.compile("(.*_)?(fresh|live|realtime|real_time)");
 
     private static final String WHOLE = "(device|sensor|station|dock|bay|gauge|monitor|data|reading|service)";
-    private static final Pattern OWNER = Pattern.compile("^" + WHOLE + "_");
+    private static final Pattern OWNER = Pattern.compile("^(is_)?" + WHOLE + "_");
 
     private static final String ON = "renting|in_service|operational|installed|online|enabled|active";
     private static final Pattern ON_KEY = Pattern.compile("(is_)?(" + ON + ")");
+    private static final String WORKS = ON + "|connected|reachable|running|functional|functioning|reporting";
+    private static final Pattern WORKS_KEY = Pattern.compile("(is_)?(" + WORKS + ")");
+    private static final Pattern NOT_WORKING =
+            holding("(not_([a-z]+ly_|yet_)?|no_longer_|non_?|un)(" + WORKS + "|calibrated)"
+                    + "|no_(response|reply|signal|connection|contact|communication|service|reading|measurement)");
     private static final Pattern OFF = Pattern.compile("(is_)?(out_of_(service|order)|not_(in_service|renting)"
             + "|(in_|under_)?maintenance(_mode)?|offline|closed|disabled|inactive)");
 
     private static final Pattern DOUBTFUL_TEXT = holding("offline|disconnected|unreachable|unresponsive|maintenance"
-            + "|out_of_(service|order)|stale|cached?|outdated|expired"
-            + "|(not_|non_?|un)(" + ON + "|connected|reachable|running|functional|functioning|reporting|calibrated)"
-            + "|no_(response|reply|signal|connection|contact|communication|service|reading|measurement)");
+            + "|out_of_(service|order)|stale|cached?|outdated|expired");
     private static final Pattern DOUBTFUL_STATUS = holding("closed|disabled|inactive|unavailable|not_available|unknown"
             + "|uncertain|suspect|degraded|warning|critical|warming|warmup|calibrating|initiali[sz]ing|down|dead"
             + "|suspended|stopped");
@@ -78,7 +81,7 @@ final class Health {
     Health(JsonNode reply) {
         reply.forEachEntry((name, member) -> {
             if (!name.equals("value")) {
-                note(Remarks.words(name), member, true, false);
+                note(Remarks.words(name), member, true, false, false);
             }
         });
     }
@@ -102,20 +105,24 @@ final class Health {
     }
 
     /** {@code ofTheDevice} while every key that leads here names the device as a whole. */
-    private void note(String key, JsonNode member, boolean ofTheDevice, boolean inAReport) {
+    private void note(String key, JsonNode member, boolean ofTheDevice, boolean inAReport, boolean inAList) {
         if (member.isNull()
                 || (member.isValueNode() && NOT_ABOUT_HEALTH_KEY.matcher(key).matches())) {
             return;
         }
         boolean cache = member.isObject() && key.equals("cache");
-        boolean plain =
-                member.isValueNode() && PLAIN.matcher(member.asString().strip()).matches();
+        // A list may have a flag for each slot, or name the slots.
+        boolean plain = !inAList
+                && member.isValueNode()
+                && PLAIN.matcher(member.asString().strip()).matches();
         if (affirms(member) && !cache) {
             noteClaim(withoutNegatedFaults(key), ofTheDevice && plain);
         } else if (member.isValueNode() && NO.matcher(textOf(member)).matches()) {
             noteDenial(withoutNegatedFaults(key), ofTheDevice && plain);
         }
-        boolean reports = inAReport || REPORTING_KEY.matcher(key).matches();
+        boolean reports = inAReport
+                || REPORTING_KEY.matcher(key).matches()
+                || WORKS_KEY.matcher(withoutOwner(key)).matches();
         boolean whole = ofTheDevice && WHOLE_DEVICE_KEY.matcher(key).matches();
         if (reports && (member.isString() || (member.isNumber() && key.matches("(.*_)?(status|code)")))) {
             noteStatus(textOf(member), whole, whole && STATUS_KEY.matcher(key).matches());
@@ -124,9 +131,9 @@ final class Health {
             noteText(textOf(member));
         }
         member.forEachEntry(
-                (name, inner) -> note((cache ? "cache_" : "") + Remarks.words(name), inner, whole, reports));
+                (name, inner) -> note((cache ? "cache_" : "") + Remarks.words(name), inner, whole, reports, false));
         if (member.isArray()) {
-            member.forEach(inner -> note(key, inner, inner.isValueNode() && ofTheDevice, reports));
+            member.forEach(inner -> note(key, inner, inner.isValueNode() && ofTheDevice, reports, true));
         }
     }
 
@@ -138,6 +145,7 @@ final class Health {
         faulty |= fault && !PAST_FAULT.matcher(key).matches();
         doubtful |= fault
                 || OFF.matcher(withoutOwner(key)).matches()
+                || NOT_WORKING.matcher(key).matches()
                 || DOUBTFUL_KEY.matcher(key).matches();
     }
 
@@ -145,7 +153,7 @@ final class Health {
         outOfService |= ON_KEY.matcher(key).matches() && surely;
         faulty |= SOUND_KEY.matcher(key).matches();
         old |= FRESH_KEY.matcher(key).matches();
-        doubtful |= ON_KEY.matcher(withoutOwner(key)).matches()
+        doubtful |= WORKS_KEY.matcher(withoutOwner(key)).matches()
                 || READY_KEY.matcher(key).matches();
     }
 
@@ -161,7 +169,9 @@ final class Health {
     }
 
     private void noteText(String text) {
-        doubtful |= FAULT.matcher(text).matches() || DOUBTFUL_TEXT.matcher(text).matches();
+        doubtful |= FAULT.matcher(text).matches()
+                || DOUBTFUL_TEXT.matcher(text).matches()
+                || NOT_WORKING.matcher(text).matches();
     }
 
     /** Whether it, or anything in it, says other than no, nothing or all right. */

@@ -54,6 +54,18 @@ class MoreRemarksTest {
                 "\"statusValue\": \"closed\"",
                 "\"minutes_since_reading\": 30",
                 "\"msSinceLastRead\": 9000",
+                "\"not_operational\": true",
+                "\"not_connected\": true",
+                "\"notActive\": true",
+                "\"no_signal\": true",
+                "\"is_station_closed\": true",
+                "\"isDeviceActive\": false",
+                "\"running\": false",
+                "\"reachable\": false",
+                "\"active\": \"inactive\"",
+                "\"enabled\": \"disabled\"",
+                "\"status\": \"not currently operational\"",
+                "\"status\": \"no longer in service\"",
                 "\"age\": 0.0004",
                 "\"age\": -1",
                 "\"age\": null",
@@ -101,6 +113,11 @@ class MoreRemarksTest {
                 "\"maintenance\": \"not required\"",
                 "\"maintenance\": \"ACME Ltd\"",
                 "\"disabled\": 2",
+                "\"enabled\": [true, true, false]",
+                "\"disabled\": [false, true, false]",
+                "\"active\": [1, 0, 1, 1]",
+                "\"disabled\": [1, 4]",
+                "\"closed\": [1]",
                 "\"offline\": {\"count\": 3}",
                 "\"closed\": \"Sundays\"",
                 "\"installed\": \"\""
@@ -117,7 +134,14 @@ class MoreRemarksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\"state\": \"not occupied\"", "\"door_closed\": true", "\"alarm_active\": false"})
+    @ValueSource(
+            strings = {
+                "\"state\": \"not occupied\"",
+                "\"door_closed\": true",
+                "\"fan_running\": false",
+                "\"active\": \"yes\"",
+                "\"alarm_active\": false"
+            })
     void anEverydayNegationStillVerifies(String member) {
         assertThat(read(member)).as(member).isEqualTo(Result.RESULT_READING);
     }
