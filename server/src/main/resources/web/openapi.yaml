@@ -662,6 +662,7 @@ components:
         reads_left: {type: integer, description: "Contacts that its budget allows right now"}
         misses: {type: integer, description: "Unanswered contacts in a row"}
         stuck: {type: boolean, description: "It has kept to one value far longer than its habits allow, and is unchecked in answers"}
+        model_outdated: {type: boolean, description: "Only if true: its neighbours have shown a move since its last reading, which its model lacks. Once restored, it is unchecked until it is read."}
         answered_out_of_service: {type: boolean, description: "It has said so itself since its last reading, and matches nothing"}
         model_version: {type: integer}
         model: {type: string, contentEncoding: base64}

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param stuck whether it has kept to one value far longer than its habits allow
  * @param answeredOutOfService whether it has said so itself since its last reading
  * @param model null unless it was asked for
+ * @param modelOutdated whether that lacks a move which its neighbours have shown since its last reading
  */
 public record SensorState(
         @JsonUnwrapped Sensor sensor,
@@ -25,7 +26,8 @@ public record SensorState(
         boolean stuck,
         boolean answeredOutOfService,
         long modelVersion,
-        @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] model) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] model,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean modelOutdated) {
 
     public record LastReading(double value, long seq, Instant takenAt) {}
 

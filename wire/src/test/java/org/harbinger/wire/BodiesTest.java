@@ -53,7 +53,7 @@ class BodiesTest {
     void whatIsReadCanBeSentBack() {
         Sensor sensor = new Sensor("a\"b", "bike-dock", "g", -37.814, 144.963, "Café", 20, 6, true);
         SensorState state = new SensorState(
-                sensor, 3, new SensorState.LastReading(5, 88, Instant.EPOCH), 2, 0, false, false, 1, null);
+                sensor, 3, new SensorState.LastReading(5, 88, Instant.EPOCH), 2, 0, false, false, 1, null, true);
         Gateway gateway = new Gateway("g", "127.0.0.1:1", 2.5, true);
 
         assertThat(Json.MAPPER.readValue(Json.lines(List.of(state)), SensorState.class))

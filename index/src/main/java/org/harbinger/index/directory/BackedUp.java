@@ -14,9 +14,21 @@ import org.jspecify.annotations.Nullable;
  * A sensor as a backup has it.
  *
  * @param model empty if it has none
+ * @param modelOutdated whether its neighbours had shown a move since its last reading. No backup has that move.
  */
 public record BackedUp(
-        Sensor sensor, @Nullable Reading reading, int misses, boolean answeredOutOfService, ByteString model) {
+        Sensor sensor,
+        @Nullable Reading reading,
+        int misses,
+        boolean answeredOutOfService,
+        ByteString model,
+        boolean modelOutdated) {
+    /** One whose neighbours were calm. */
+    public BackedUp(
+            Sensor sensor, @Nullable Reading reading, int misses, boolean answeredOutOfService, ByteString model) {
+        this(sensor, reading, misses, answeredOutOfService, model, false);
+    }
+
     /**
      * Places it in one step with all that was known, so no query finds it without its misses. Its budget counts as
      * spent. Its reading keeps its time and gets a new number, since clients may have seen later ones.
@@ -35,6 +47,7 @@ public record BackedUp(
                 .setMisses(misses)
                 .setAnsweredOut(answeredOutOfService)
                 .setModel(model)
+                .setModelOutdated(modelOutdated)
                 .setModelVersion(model.isEmpty() ? 0 : 1);
         carried.getPlaceBuilder().setLat(sensor.lat()).setLon(sensor.lon());
         if (reading != null && !left.hasOpenCharge()) {

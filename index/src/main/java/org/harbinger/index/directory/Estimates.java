@@ -39,7 +39,9 @@ final class Estimates {
         SensorTable table = shard.table();
         boolean old = ageMillis > evidence.maxAgeMillis();
         EstimateReply.Builder reply = EstimateReply.newBuilder();
-        if (estimate != null && estimate.evidenceMillis() <= ask.getAtMs() + EvidenceAge.SKEW_MILLIS) {
+        if (estimate != null
+                && !table.has(slot, SensorTable.OUTDATED)
+                && estimate.evidenceMillis() <= ask.getAtMs() + EvidenceAge.SKEW_MILLIS) {
             reply.setAgeMs(Math.max(0, ask.getAtMs() - estimate.evidenceMillis()))
                     .setExpected(estimate.expected())
                     .setLow(estimate.low())

@@ -72,6 +72,7 @@ final class Registrations {
                 detail.getStuck(),
                 state.getAnsweredOut(),
                 state.getModelVersion(),
-                state.getModel());
+                state.getModel(),
+                state.getModelOutdated());
     }
 }

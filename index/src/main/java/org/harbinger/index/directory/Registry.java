@@ -51,6 +51,7 @@ public interface Registry {
      * @param misses how many contacts in a row it has left unanswered
      * @param stuck whether it has kept to one value far longer than its habits allow
      * @param model empty unless it was asked for
+     * @param modelOutdated whether that lacks a move which its neighbours have shown since its last reading
      */
     record Registered(
             Sensor sensor,
@@ -61,7 +62,8 @@ public interface Registry {
             boolean stuck,
             boolean answeredOutOfService,
             long modelVersion,
-            ByteString model) {}
+            ByteString model,
+            boolean modelOutdated) {}
 
     /**
      * How far the charges against an id's budget have got.

@@ -139,6 +139,7 @@ public final class Readings {
             SensorTable table, int slot, double value, long seq, long takenMillis, long sentTickMillis) {
         // A search that sees the reading must not see the word that it replaces.
         table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
+        table.setFlag(slot, SensorTable.OUTDATED, false);
         table.setReading(slot, value, seq, takenMillis, sentTickMillis);
         table.setMisses(slot, 0);
     }

@@ -310,7 +310,11 @@ final class Registrar {
         } catch (Refusal | IllegalArgumentException problem) {
             return invalid(problem);
         }
+        long lastReadMillis = state.contents.forecaster().lastReadMillis(slot);
         state.contents.forecaster().uploadModel(slot, model);
+        if (state.contents.forecaster().lastReadMillis(slot) > lastReadMillis) {
+            table.setFlag(slot, SensorTable.OUTDATED, false);
+        }
         state.modelVersions.set(slot, upload.getVersion());
         return RowResult.newBuilder().setModelVersion(upload.getVersion()).build();
     }

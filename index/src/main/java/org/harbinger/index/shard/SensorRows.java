@@ -53,7 +53,8 @@ record SensorRows(
                 .setKind(kind)
                 .setModelVersion((int) modelVersions.get(slot))
                 .setMisses(table.misses(slot))
-                .setAnsweredOut(table.has(slot, SensorTable.ANSWERED_OUT));
+                .setAnsweredOut(table.has(slot, SensorTable.ANSWERED_OUT))
+                .setModelOutdated(table.has(slot, SensorTable.OUTDATED));
         OpenCharge open = openCharges.get(id);
         if (open != null) {
             carried.setOpenCharge(open);

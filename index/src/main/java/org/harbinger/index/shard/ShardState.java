@@ -195,6 +195,7 @@ public final class ShardState {
         if (sameKind) {
             table.setMisses(slot, carried.getMisses());
             table.setFlag(slot, SensorTable.ANSWERED_OUT, carried.getAnsweredOut());
+            table.setFlag(slot, SensorTable.OUTDATED, carried.getModelOutdated());
             if (carried.hasReading()) {
                 LastReading reading = carried.getReading();
                 table.setReading(slot, reading.getValue(), reading.getSeq(), reading.getTakenAtMs(), sentTickMillis);

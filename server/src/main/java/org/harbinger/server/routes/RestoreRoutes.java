@@ -94,6 +94,7 @@ final class RestoreRoutes {
                 reading == null ? null : new Reading(reading.number("value"), 0, reading.timeMillis("taken_at")),
                 misses,
                 fields.flag("answered_out_of_service", false),
-                fields.has("model") ? ByteString.copyFrom(fields.base64("model")) : ByteString.EMPTY);
+                fields.has("model") ? ByteString.copyFrom(fields.base64("model")) : ByteString.EMPTY,
+                fields.flag("model_outdated", false));
     }
 }

@@ -222,6 +222,7 @@ public final class SensorRoutes {
                 found.stuck(),
                 found.answeredOutOfService(),
                 found.modelVersion(),
-                withModel ? found.model().toByteArray() : null);
+                withModel ? found.model().toByteArray() : null,
+                found.modelOutdated());
     }
 }
