@@ -9,6 +9,6 @@ A single byte with no stated type cannot be told from the digit that the manual 
 
 **Test.** `BinaryReplyTest`; its seven binary cases fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the seven replies of the report with a real server and the gateway of 2d5ba659, and none verified. Of 20 more, no binary one verified, and a bare 7 did under text and JSON types, with no type, and after a byte-order mark. A bare 7 under the mistaken types `plain/text`, `text` and `application/text` is now no reply.
 
 **Cost.** A device that sends a bare number as `application/octet-stream`, or ends one with a zero byte, now gives no reply. It must send plain text, or `{"value": 7}`.

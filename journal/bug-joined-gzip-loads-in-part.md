@@ -10,7 +10,7 @@
 
 **Test.** `JoinedGzipTest` cuts and zeroes a second part at every length. Both cases fail without the fix. The tester's five files were imported again into a real server: the whole one loaded, and the four others changed nothing.
 
-**Checked.** Not yet.
+**Checked.** A tester imported the five files of the report into a real server with 2d5ba659: the whole one loaded, and the four others changed nothing. In dry runs of ten more, three damaged ones were refused, and six sound ones loaded, with a header checksum, a name, empty parts, or the marks of macOS, Windows and bgzip. One whose extra field is not made of subfields is called damaged, where aa481e6 loads it.
 
 **What remains.** A file that is cut exactly between two parts is a whole gzip file.
 

@@ -21,7 +21,7 @@ Tries cannot be counted, so now each probe and each report of such a sensor also
 An hour is therefore within the budget, or holds nothing but the old arm's own tries and one probe to end it. `Close.pays_for_old_arm` marks the entries that apply so. The narrowing is out of the guarantee again.
 
 `LoweredBudgetOnALossyRadioTest` counts every contact from the acknowledgement on, for each budget from 1 to 29; its three cases failed before. `SharedBudgetTest` drives the arithmetic with both sorts of device. Sending a cancel first, and
-a new arm only at the read after, changed no case and was dropped. **Checked.** Not yet.
+a new arm only at the read after, changed no case and was dropped. **Checked.** A tester armed 11 scripted CoAP docks through a real server and gateway of 2d5ba659, lowered ten budgets, killed the server once, and asked to verify for 340 s. The nine at 20 or less had one report or one cancel and then no contact, also after a removal, a move, a pause or a change of kind; the one at 29 was armed again after 259 s. No whole hour and no lossy radio was tried.
 
 **Left (open).** From 30, these are the least budgets that are sure to be kept in the hour after the change:
 

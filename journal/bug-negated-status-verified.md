@@ -10,6 +10,6 @@
 
 **Test.** `MoreRemarksTest`; its thirteen new cases of this kind fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the 13 replies of the report with a real server and the gateway of 2d5ba659, and none verified. Twelve others with the same words did, in each of two runs. Among them are `"not_operational": true`, `"is_station_closed": true`, `"active": "inactive"` and `"status": "no longer in service"`.
 
 **Cost.** A bay that says `"sensor_active": false` when it is free no longer verifies then. A list of words is never whole: see [the first fix](bug-fault-remarks-ignored.md).

@@ -8,6 +8,6 @@
 
 **Test.** `MoreRemarksTest.aMemberThatIsNoPlainYesOrNoOnlyRaisesDoubt`; its seven cases fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the ten replies of the report with a real server and the gateway of 2d5ba659, and none was rejected; six that plainly say so were out of service. A working dock is still rejected for one entry of a list, as in `"enabled": [true, true, false]` or `"disabled": [1, 4]`, in five of five such replies.
 
 **Cost.** A device that says `"out_of_service": "vandalised"` is no longer rejected: its value is learnt, and verifies nothing.
