@@ -117,7 +117,16 @@ record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver
         long change = parent.table.change() + CHANGES_LEFT_TO_PARENT;
         return () -> {
             ShardImage image = captured.get();
-            return image.with(image.header.toBuilder().setAwaitsActivation(true).setChange(change));
+            StateHeader.Builder header =
+                    image.header.toBuilder().setAwaitsActivation(true).setChange(change);
+            // A child that has yet to build its state saves this image as its snapshot.
+            header.getInfoBuilder()
+                    .setSensors((int) image.rows.stream()
+                            .filter(row -> row.getRemovedChange() == 0)
+                            .count())
+                    .setChange(change)
+                    .setVersionFloor(header.getTime().getVersionFloor());
+            return image.with(header);
         };
     }
 

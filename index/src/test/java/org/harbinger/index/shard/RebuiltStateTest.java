@@ -62,6 +62,22 @@ class RebuiltStateTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void shouldDescribeASplitsChildAlikeBeforeAndAfterItIsBuilt(long seed) {
+        random = new SplittableRandom(seed);
+        steady = opened();
+        for (int step = 0; step < 50; step++) {
+            apply(steady, registryCommand());
+        }
+
+        ShardImage child =
+                ShardImage.childOf(steady, steady.contents.fromCell()).get();
+
+        assertThat(child.header().getInfo().getSensors()).isPositive();
+        assertThat(child.header().getInfo()).isEqualTo(child.toState(random, 0).info());
+    }
+
     private Command registryCommand() {
         String id = "d" + random.nextInt(SENSORS);
         Registration old = placed.get(id);
