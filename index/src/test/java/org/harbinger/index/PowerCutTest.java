@@ -169,6 +169,23 @@ class PowerCutTest {
         assertWaitsFor(cluster, "s1, which has lost its data");
     }
 
+    /** The map still lists three servers, of which two vote. */
+    @Test
+    void shouldWaitForTheWipedSurvivorOfTwoVotersThatHadDroppedTheThird() {
+        create(3);
+        cluster.machine("s2").pause();
+        cluster.runSeconds(14);
+        cluster.machine("s0").crash();
+        cluster.machine("s2").resume();
+        cluster.await(cluster.admin().forceRecovery(List.of("s0")));
+        List.of("s1", "s2").forEach(server -> cluster.machine(server).crash());
+        cluster.machine("s1").disk().wipe();
+
+        startAfter(cluster, List.of("s0", "s1"), 0);
+
+        assertWaitsFor(cluster, "s1, which has lost its data");
+    }
+
     /** One that returned may have taken a copy at once, and the survivor's folder may be from just before. */
     @Test
     void shouldLetALoneSurvivorGoOnAfterARestartWithoutASecondRecovery() {

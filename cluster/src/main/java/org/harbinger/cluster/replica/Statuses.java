@@ -41,7 +41,7 @@ final class Statuses {
                 replica.store.snapshot().getSizeBytes(),
                 waiting(replica),
                 replica.store.isSuperseded() ? replica.generations.isOrphaned() : replica.gate.findsDataLost(),
-                replica.gate.awaitsWitnesses(),
+                !replica.cannotStore() && replica.gate.awaitsWitnesses(),
                 replica.store.hasOnlyAPart());
     }
 

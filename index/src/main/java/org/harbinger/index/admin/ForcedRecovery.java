@@ -152,14 +152,12 @@ final class ForcedRecovery {
     }
 
     /**
-     * Servers that have only been restarted go on without asking whether they were written off. So if the lost ones could,
-     * the map is not forced until they have been stopped for too long for that: see {@link Absence}.
+     * Servers that have only been restarted go on without asking whether they were written off. Even one may, as one of two
+     * voters, and no survivor can be sure who votes in its log. So the map is not forced until the lost ones have been
+     * stopped for too long for that: see {@link Absence}.
      */
     private CompletableFuture<Findings> outlastRestart(Findings found, long startNanos) {
-        boolean couldGoOn = found.last().leaderless().stream()
-                .filter(ForcedRecovery::isMap)
-                .anyMatch(group -> lost.size() >= (group.getMembersCount() < Replicas.MAX_VOTERS ? 1 : 2));
-        if (!couldGoOn) {
+        if (lost.isEmpty() || found.last().leaderless().stream().noneMatch(ForcedRecovery::isMap)) {
             return CompletableFuture.completedFuture(found);
         }
         return watchLost(startNanos + TimeUnit.MILLISECONDS.toNanos(Absence.LONG_MILLIS))

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * battery sets its wall clock to about when it stopped. The wall clock must agree, since it alone shows some suspends.
  */
 public final class Absence {
-    /** Half a minute, and the most by which the file lags. No recovery forces the map sooner after losing two servers. */
+    /** Half a minute, and the most by which the file lags. No recovery forces the map sooner after losing a server. */
     public static final long LONG_MILLIS = Duration.ofSeconds(35).toMillis();
 
     private static final Logger LOG = LoggerFactory.getLogger(Absence.class);
