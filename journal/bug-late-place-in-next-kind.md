@@ -12,6 +12,6 @@ could not be removed, and had a second ledger once registered anew. If the new k
 
 **Test.** `KindPutAgainTest.aLateWriteLeavesNothingInTheNextKind` pauses a server at 20 moments of a registration, and of a move; both fail without the fix. `ShardStateTest` has the entry that halted, and fails without it too.
 
-**Checked.** Not yet.
+**Checked.** A tester ran the scripts that showed it on real servers: 3 rounds of registrations and 5 of moves left no removed sensor and halted nothing. A log that had halted two servers of 0.1.0 opened after the upgrade (1 run). Removed sensors that 0.1.0 had brought back stayed listed after it, in 2 of 2 runs, until a plain `servers recover` removed them.
 
 **Cost.** It should be next to none: one more read of the directory for a write that meets a new shard, or that is finished by another than its writer.

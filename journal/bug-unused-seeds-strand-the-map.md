@@ -9,6 +9,6 @@ Nothing could remove the two names, and the next restart was the same.
 
 **Test.** `UnusedSeedsTest`. All three cases fail with only the fix taken out.
 
-**Checked.** Not yet.
+**Checked.** A tester joined two real servers with two seeds that never started, and restarted all three under writes: once by SIGTERM, and once by a kill with `map.held` deleted. The cluster was healthy within 12 s both times, and all 193 ids read back right.
 
 **Cost.** The map's gate asks those names first, which takes up to 0.7 s.
