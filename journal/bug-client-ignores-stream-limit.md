@@ -8,6 +8,6 @@
 
 **Test.** `StreamLimitTest` fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester sent bursts of 2,000, 2,000 and 4,000 waiting searches through a stock HAProxy, and one of 2,000 through one that allows a single stream. None of the 10,000 failed.
 
 **Cost.** Each such request takes a connection of its own, up to the client's 4,096.

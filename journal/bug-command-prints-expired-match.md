@@ -8,6 +8,6 @@
 
 **Test.** `AnswerPrinterTest` fails if the rows are judged when the table is built.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script that showed it, with 400,000 docks. In its five searches the totals agreed with the table. The first row was verified when printed 3.7 s after its reading, and unchecked in the four where that took 5.0 to 7.7 s.
 
 **Cost.** One more write for each verified row.

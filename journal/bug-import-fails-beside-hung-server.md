@@ -10,6 +10,6 @@
 
 `FailoverTest.aWriteIsNeverUnderWayOnTwoServersAndClosingFailsIt` needed a write to be sent to a server that was paused already. Its server now pauses as the write arrives; its assertions are the same. An independent check read it, and found it as strict.
 
-**Checked.** Not yet.
+**Checked.** With one of three real servers stopped, a tester ran 4 imports, 3 dry runs, 3 imports of history and 6 other commands that write. All 16 succeeded, each within 5 s. A server that hangs during an import was not tried.
 
 **Cost.** A round trip more for a write after a quiet second.

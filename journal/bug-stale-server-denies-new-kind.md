@@ -8,6 +8,6 @@
 
 **Test.** `NewKindTest.aServerThatIsCutOffSendsTheClientElsewhere` fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester paused one of three real servers, added a kind, and had 24 searches for it waiting as the server woke. In six rounds all 144 got a 200, and a misspelt kind still got its 400. A server that is cut off was not tried.
 
 **Cost.** While the map has no majority, a misspelt kind gets a 503 in place of the list of kinds.

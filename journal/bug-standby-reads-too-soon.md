@@ -11,6 +11,7 @@ Reading the code showed a twin: `gateways resume` on the spare never took that s
 
 **Test.** `BackupFilesTest.aRestoreThatCouldNotCountTheBudgetsAsSpentResumesNoGateway` failed without the first part, and `SecondClusterTest.shouldCountBudgetsAsSpentWhenTheOperatorResumesTheGatewayByHand` fails without the second.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script that showed it, with one server silent: the spare made no contact. `gateways resume` of a gateway that the restore had added gave none either, in 2 runs of 2.
+But a gateway that was on the spare, paused, before the restore is not noted. In both runs, resuming it read all 60 of its sensors, with a fourth contact within 59 s.
 
 **Cost.** Each resumption of such gateways holds back all of the cluster's reads for 260 s, so resume them together. Every write of a gateway reads the map once more.
