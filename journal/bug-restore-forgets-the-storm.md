@@ -19,6 +19,6 @@ One restored from its backup rejected 198 at under 1%, in a complete answer, and
 **Checked.** Not yet.
 
 **What is left.** A backup of 0.1.0 has no mark, nor has one from just before a storm; both are trusted for `max_age_s`, as by any shard that cannot read. A backup also lacks what a shard has learnt of its kind since the last upload, so a kind
-with no trained model starts again as a new one does. The tester saw that make 151 of 300 sure chances wrong, for docks that answered at random. No fix was tried for that, and no test shows it.
+with no trained model starts again as a new one does. The tester saw that make 151 of 300 sure chances wrong, for docks that answered at random. The old cluster had 63 of 133 wrong. A simulation of 48 such docks did not repeat it, so it has no test, and no fix was tried.
 
 **Cost.** After a restore of a backup taken in a storm, the sensors of its districts are unchecked until they are read. One more field in a shard's rows.
