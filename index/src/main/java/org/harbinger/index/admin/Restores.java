@@ -35,7 +35,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
     CompletableFuture<Boolean> mark(boolean underWay) {
         return map.serve(patience -> (underWay ? Futures.done() : announcer.outliveCounts())
                 .thenCompose(_ -> patience.retry(map::refresh))
-                .thenCompose(before -> edit(patience, cluster -> underWay ? begun(cluster) : ended(cluster))
+                .thenCompose(before -> edit(patience, cluster -> underWay ? begun(cluster, before) : ended(cluster))
                         .thenCompose(saved -> announcer.announce(saved, patience))
                         .thenApply(_ -> before.cluster().getRestoring())));
     }
@@ -114,8 +114,9 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
         });
     }
 
-    private static ClusterEntry.Builder begun(ClusterEntry.Builder cluster) {
+    private static ClusterEntry.Builder begun(ClusterEntry.Builder cluster, Topology seen) {
         cluster.getRepairsBuilder().setPausesNewGateways(true);
+        SharedGateways.note(seen.gateways().stream().filter(Gateway::paused).toList(), cluster);
         return cluster.setRestoring(true);
     }
 

@@ -8,7 +8,7 @@ import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.ClusterEntry;
 
 /**
- * The gateways that a restore paused. Their sensors' ledgers refill here while another cluster may read them, so every
+ * The gateways that were paused during a restore. Their sensors' ledgers refill here while another cluster may read them, so every
  * budget must count as spent again before one is resumed, by whatever command.
  */
 final class SharedGateways {
