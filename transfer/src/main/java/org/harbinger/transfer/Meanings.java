@@ -218,7 +218,7 @@ final class Meanings {
         } else if (foreign) {
             converted.putIfAbsent(kind, meaning);
         } else if (meaning.unit.isEmpty() && !units.converts("") && unitless.putIfAbsent(kind, meaning) == null) {
-            remarks.requireNoOtherUnit(kind);
+            remarks.requireNoOtherUnit(kind.name(), kind.unit());
         }
         Meaning bare = unitless.get(kind);
         Meaning other = converted.get(kind);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 
 /** Tells whether two spellings are one unit, and converts values as the operator asks. It never converts unasked. */
@@ -18,10 +19,11 @@ public final class Units {
     private static final String NUMBER = "\\d++(?:\\.\\d++)?";
     private static final Pattern RULE = Pattern.compile("(?:(.*)=)?(-?" + NUMBER + ")([+-]" + NUMBER + ")?");
     private static final Pattern PER_CUBIC_METER = Pattern.compile("\\.?m[-−]3$");
+    private static final String DATUM = "(?:a?od|asd|ald|am?sl|ahd|nap|nh?n|ngf|taw)";
     private static final Map<String, String> SPELLINGS = Map.ofEntries(
-            Map.entry("m[eè]t(re|er|ro)s?|m/?(a?od|asd|ald|am?sl|ahd|nap|nh?n|ngf|taw)", "m"),
+            Map.entry("m[eè]t(re|er|ro)s?|m/?" + DATUM, "m"),
             Map.entry("deci(metre|meter)s?", "dm"),
-            Map.entry("mgm3", "mg/m3"),
+            Map.entry("mgm3|milligrams?/m3", "mg/m3"),
             Map.entry("[cz]enti(m[eè]tre|meter)s?", "cm"),
             Map.entry("milli(metre|meter)s?", "mm"),
             Map.entry("feet|foot", "ft"),
@@ -44,6 +46,12 @@ public final class Units {
     private static final Pattern FACTOR = Pattern.compile(
             "(?i)\\b0[.,]0*1\\b|/\\s*+10++\\b|10\\^|\\b1e-?\\d|[x×*]\\s*+10++\\b|\\b10++\\s*+[x×*]|(ten|hundred|thousand)ths?");
     private static final Pattern SPACED_PER_CUBIC_METER = Pattern.compile("\\s++m\\^?[-−]3\\b");
+    private static final Pattern PER_CUBIC_METER_IN_PROSE = Pattern.compile(
+            "(?i)(?<=g|gram|grams)(?:[ ·⋅*]m\\^?[-−]3|(?: ?/ ?| per )(?:m\\^?3|cubic met(?:er|re)))\\b");
+    private static final Pattern AFTER_DEGREES =
+            Pattern.compile("(?i)(?<=°|\\bdeg|\\bdegree|\\bdegrees)\\.?[ _](?=(?:[cf]|celsius|fahrenheit)\\b)");
+    private static final Pattern BEFORE_DATUM = Pattern.compile(
+            "(?i)(?<=\\b(?:[cdm]?m|ft|feet))[-+/]?(?=(?:" + DATUM + "|navd|ngvd|msl|mllw|pnp)\\d*+\\b)(?-i:(?![a-z]))");
     private static final Pattern RUN_TOGETHER = Pattern.compile("(?<=level|stage|height|depth|value)(?=[cm]m\\b|ft\\b)"
             + "|(?<=\\b(?:[cm]m|ft))(?=\\d{4}\\b)|\\bper (?=gauge|station|site|sensor)");
     private static final Pattern MAY_BE_A_WORD = Pattern.compile("(?i)in|c|f|m");
@@ -88,6 +96,20 @@ public final class Units {
     static boolean isUnit(String word) {
         String unit = canonical(word);
         return OTHERS.contains(unit) || FAMILIES.stream().anyMatch(family -> family.containsKey(unit));
+    }
+
+    /** The text with each unit as one word: "mg m-3" and "deg F" are joined, and "ft-NAVD88" is split. */
+    static String asWords(String text) {
+        String plain = Normalizer.normalize(text.replace('º', '°'), Normalizer.Form.NFKC);
+        String joined = PER_CUBIC_METER_IN_PROSE.matcher(plain).replaceAll("/m3");
+        return BEFORE_DATUM
+                .matcher(AFTER_DEGREES.matcher(joined).replaceAll(""))
+                .replaceAll(" ");
+    }
+
+    /** Whether two canonical units are of a concentration, which in a gas may go by mass or by volume. */
+    static boolean areConcentrations(String one, String other) {
+        return Stream.of(one, other).allMatch(unit -> unit.matches("pp[mb]|[mun]g/m3"));
     }
 
     /** Whether a unit's spelling, among other words, is as likely to be one of them. */

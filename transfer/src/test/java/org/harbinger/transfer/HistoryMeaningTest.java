@@ -1,6 +1,7 @@
 package org.harbinger.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
@@ -359,6 +360,22 @@ class HistoryMeaningTest {
         river | Levels in 0.1 mm                   | 0.1 mm
         air   | PM2.5 mg/m3                        | mg/m3
         air   | All values are in ppb              | ppb
+        air   | Units: mg m-3                      | mg/m3
+        air   | CO (mg·m⁻³)                        | mg/m3
+        air   | In milligrams per cubic metre      | mg/m3
+        air   | Unit of measure: ppb               | ppb
+        air   | NO2 in ppb                         | ppb
+        air   | Values in degrees F                | °f
+        air   | Values in "%"                      | %
+        river | unit: 'cm'                         | cm
+        river | Level/cm                           | cm
+        river | Stage (ft-NAVD88)                  | ft
+        river | Level [cm+NAP]                     | cm
+        river | UOM: FT                            | ft
+        river | Einheit: CM                        | cm
+        river | Units: in                          | in
+        river | Levels in in.                      | in
+        river | GAGE HEIGHT (IN)                   | in
         """)
     void aUnitThatOnlyARemarkStatesNeedsAFactor(String id, String remark, String unit) throws IOException {
         Desk desk = desk();
@@ -377,9 +394,33 @@ class HistoryMeaningTest {
                 "Levels in m, battery in %",
                 "Levels in the river (in spring), in (m)",
                 "Accuracy 0.01 m, at 12.5 km, zero at 350 cm",
-                "Times as DD MM YYYY (c) the city"
+                "Times as DD MM YYYY (c) the city",
+                "Levels in \"m\"",
+                "Wabash River (IN), levels in m",
+                "Readings (c) TfL",
+                "All values in",
+                "Readings: in, out",
+                "At the 'foot' of the hill",
+                "Dates as dd/mm/yyyy or yyyy-mm-dd, conductivity in uS/cm, rain in mm/h",
+                "From https://example.org/level/ft/in-situ"
             })
     void aRemarkThatStatesNoOtherUnitIsPassedOver(String remark) throws IOException {
         assertLearns(desk(), "# " + remark + "~id,time,value~river,T,2", "river,T,2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        °C    | Values in °C
+        °C    | Values in degrees C
+        °F    | Temperatures in °F. Data (c) 2026 the city
+        %     | Readings in %
+        %     | Values (in %)
+        ug/m3 | Values in µg m-3
+        ug/m3 | PM2.5 in ug/m3. The site also measures NO2 in ppb
+        """)
+    void aRemarkInTheKindsOwnUnitStopsNothing(String unit, String remark) {
+        Remarks remarks = new Remarks();
+        remarks.note(1, remark);
+        assertThatCode(() -> remarks.requireNoOtherUnit("kind", unit)).doesNotThrowAnyException();
     }
 }
