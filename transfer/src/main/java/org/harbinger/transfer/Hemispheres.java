@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 
@@ -65,9 +64,16 @@ final class Hemispheres {
      * @param named whether the coordinate's own name says south or west
      * @param reversed whether it says that those are positive
      * @param silent whether it says nothing of sides or signs
-     * @param others the indices among {@link Row#others} of the columns that may state the side
+     * @param others the positions of the columns that may state the side
+     * @param withNeighbours those, and then the {@link #neighbours}
      */
-    private record Side(Column axis, boolean named, boolean reversed, boolean silent, List<Integer> others) {}
+    private record Side(
+            Column axis,
+            boolean named,
+            boolean reversed,
+            boolean silent,
+            List<Integer> others,
+            List<Integer> withNeighbours) {}
 
     /** Numbers of one sign in one column, for which no side was stated. */
     private record Bare(Column axis, String column, boolean negative) {}
@@ -139,15 +145,16 @@ final class Hemispheres {
     }
 
     private String statedBeside(Side side, Row row, double written) {
-        for (int other : side.others) {
-            String cell = sideIn(row, other);
+        boolean inPlace = hasSideBetweenAxes(row) || hasPair(row, 2);
+        for (int position : inPlace ? side.withNeighbours : side.others) {
+            String cell = sideIn(row, position);
             Matcher letter = (side.axis == Column.LAT ? LAT_CELL : LON_CELL).matcher(cell);
-            ColumnName name = layout.names().get(layout.others().get(other));
+            ColumnName name = layout.names().get(position);
             if (letter.matches()) {
                 boolean agrees = "SW".contains(letter.group(1)) == written < 0;
                 boolean plain = isSure(side.axis, name)
                         || PERHAPS_SIDE.matcher(name.plain()).matches();
-                if (!agrees && !plain && !hasSideBetweenAxes(row)) {
+                if (!agrees && !plain && !isWrittenAsByReceiver(side.axis, row, position)) {
                     throw new BadFile(
                             row.line(),
                             "the column " + name.text() + " may hold a hemisphere or a part of town; call it "
@@ -169,20 +176,41 @@ final class Hemispheres {
         return "";
     }
 
-    /** As a GPS receiver writes them: 37.5,S,122.5,W. Nobody puts a part of town there. */
+    /** As in 37.5,S,122.5,W. Nobody puts a part of town there. */
+    private boolean isWrittenAsByReceiver(Column axis, Row row, int position) {
+        return position == placeOf(axis, layout) + 1
+                && hasSideBetweenAxes(row)
+                && (mayStateSide(axis, layout, position) || hasPair(row, 1));
+    }
+
     private boolean hasSideBetweenAxes(Row row) {
         int latPlace = placeOf(Column.LAT, layout);
         int lonPlace = placeOf(Column.LON, layout);
-        int between = layout.others().indexOf((latPlace + lonPlace) / 2);
         return Math.abs(latPlace - lonPlace) == 2
-                && between >= 0
-                && Stream.of(LAT_CELL, LON_CELL)
-                        .anyMatch(cell -> cell.matcher(sideIn(row, between)).matches());
+                && Stream.of(LAT_CELL, LON_CELL).anyMatch(cell -> holds(cell, row, (latPlace + lonPlace) / 2));
     }
 
-    private static String sideIn(Row row, int other) {
+    /** Whether each coordinate has its side so many columns on, under names such as side1 and side2. */
+    private boolean hasPair(Row row, int distance) {
+        int ofLat = placeOf(Column.LAT, layout) + distance;
+        int ofLon = placeOf(Column.LON, layout) + distance;
+        return holds(LAT_CELL, row, ofLat)
+                && holds(LON_CELL, row, ofLon)
+                && unnumbered(ofLat).equals(unnumbered(ofLon));
+    }
+
+    private String unnumbered(int position) {
+        return layout.names().get(position).plain().replaceAll("\\d", "");
+    }
+
+    private boolean holds(Pattern side, Row row, int position) {
+        return layout.others().contains(position)
+                && side.matcher(sideIn(row, position)).matches();
+    }
+
+    private String sideIn(Row row, int position) {
         return row.others()
-                .get(other)
+                .get(layout.others().indexOf(position))
                 .toUpperCase(Locale.ROOT)
                 .replace("HEMISPHERE", "")
                 .strip();
@@ -195,11 +223,10 @@ final class Hemispheres {
     private static Side of(Column axis, Layout layout) {
         ColumnName name = layout.nameOf(axis);
         if (name == null) {
-            return new Side(axis, false, false, true, List.of());
+            return new Side(axis, false, false, true, List.of(), List.of());
         }
-        List<Integer> others = IntStream.range(0, layout.others().size())
-                .filter(other -> mayStateSide(axis, layout, layout.others().get(other)))
-                .boxed()
+        List<Integer> others = layout.others().stream()
+                .filter(position -> mayStateSide(axis, layout, position))
                 .toList();
         Matcher joined = RUN_TOGETHER.matcher(name.plain());
         String words =
@@ -222,7 +249,15 @@ final class Hemispheres {
         boolean reversed = reversal.find() && (!usual.find() || reversal.start() < usual.start());
         boolean silent = Stream.of(NAMES_SOUTH_OR_WEST, NAMES_NORTH_OR_EAST)
                 .noneMatch(sides -> sides.matcher(said).find());
-        return new Side(axis, named, reversed, silent, others);
+        return new Side(
+                axis,
+                named,
+                reversed,
+                silent,
+                others,
+                Stream.concat(others.stream(), neighbours(axis, layout))
+                        .distinct()
+                        .toList());
     }
 
     private static boolean mayStateSide(Column axis, Layout layout, int position) {
@@ -235,6 +270,18 @@ final class Hemispheres {
                 || PERHAPS_SIDE.matcher(name.plain()).matches()
                 || PERHAPS_DISTRICT.matcher(name.plain()).matches()
                 || (follows && UNNAMED.matcher(name.plain()).matches());
+    }
+
+    /** The columns that may state the side under any name, in a row whose cells have the look of it. */
+    private static Stream<Integer> neighbours(Column axis, Layout layout) {
+        int place = placeOf(axis, layout);
+        Stream<Integer> beside = switch (Math.abs(placeOf(Column.LAT, layout) - placeOf(Column.LON, layout))) {
+            case 1 -> Stream.of(place + 2);
+            case 2 -> Stream.of(place + 1, place - 1);
+            default -> Stream.empty();
+        };
+        return beside.filter(layout.others()::contains)
+                .filter(position -> !layout.names().get(position).plain().contains("district"));
     }
 
     private static int placeOf(Column axis, Layout layout) {

@@ -1,5 +1,7 @@
 package org.harbinger.transfer;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.charset.StandardCharsets;
@@ -8,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -33,6 +36,8 @@ final class Paging {
     private static final Pattern PAGES = Pattern.compile("(total|num|nb|numberof)?pages|lastpage|(total)?pages?count");
     private static final Pattern PAGE = Pattern.compile("(current)?page(number|no)?");
     private static final Pattern PAGE_SIZE = Pattern.compile("limit|perpage|pagesize");
+    private static final Pattern OFFSET = Pattern.compile("offset|skip|start(index|at)");
+    private static final Pattern LINKED_PAGE = Pattern.compile("[?&]page=(\\d{1,5})(?:&|$)");
     private static final Pattern COUNT = Pattern.compile("(>?)\\s*+(\\d[\\d,]{0,14})(\\.0+)?");
     private static final Pattern PAGE_OF = Pattern.compile("(?i)\\bpage (\\d{1,9}) ?(?:of|/) ?(\\d{1,9})\\b");
     private static final Pattern ROWS_OF = Pattern.compile(
@@ -51,12 +56,28 @@ final class Paging {
     /** By the total that a document states, the new records of those that hold all of it. */
     private final Map<Long, Long> recordsOfWholes = new HashMap<>();
 
+    private final PageRuns runs = new PageRuns();
+    private final LongList digestsHere = new LongArrayList();
+
     private long records;
     private long recordsHere;
     private long newHere;
     private long totalHere;
+    private long numberHere = -1;
+    private long offsetHere = -1;
+    private long countHere;
+    private long pagesHere;
     private long documents;
-    private long repeatedDocuments;
+
+    /** The page's number as its links, or else the page before it, imply it. Negative if nothing does. */
+    private long impliedNumber = -1;
+
+    /** The documents that repeat others, or lie past the end of their listing. */
+    private long idleDocuments;
+
+    /** The latest total of a page that held only a part of it. A later page need not repeat it. */
+    private long runningTotal;
+
     private long pages;
     private long total;
     private long totalOfParts;
@@ -87,12 +108,12 @@ final class Paging {
 
     /** Whether the file has several pages, which must add up. Their records have to be compared. */
     boolean isJoined() {
-        return (documents > 1 || captions > 1) && (total > 0 || pages > 0 || size > 0);
+        return (documents > 1 || captions > 1) && (total > 0 || pages > 0 || size > 0 || !pagesNamed.isEmpty());
     }
 
     /** Only the last document's word on the next page counts, and the first one's on the previous. */
     void beginDocument() {
-        endDocument();
+        endDocument(false);
         documents++;
         more = null;
         next = null;
@@ -108,16 +129,26 @@ final class Paging {
     /** Counts a record by all of its text. */
     void noteRecord(Supplier<String> text) {
         recordsHere++;
-        if (seen == null
-                || seen.add(UUID.nameUUIDFromBytes(text.get().getBytes(StandardCharsets.UTF_8))
-                        .getMostSignificantBits())) {
+        if (seen == null) {
             newHere++;
+            return;
         }
+        long digest = UUID.nameUUIDFromBytes(text.get().getBytes(StandardCharsets.UTF_8))
+                .getMostSignificantBits();
+        digestsHere.add(digest);
+        newHere += seen.add(digest) ? 1 : 0;
     }
 
-    private void endDocument() {
-        if (recordsHere > 0 && newHere == 0) {
-            repeatedDocuments++;
+    private void endDocument(boolean last) {
+        boolean pastEnd = documents > 0 && recordsHere == 0 && (numberHere < 0 || (pages > 0 && numberHere > pages));
+        if (documents > 0) {
+            notePlace(last, pastEnd);
+        }
+        if (pastEnd) {
+            idleDocuments++;
+            totalOfParts = Math.max(totalOfParts, totalHere);
+        } else if (recordsHere > 0 && newHere == 0) {
+            idleDocuments++;
         } else if (documents > 0 && totalIsSure && totalHere == recordsHere) {
             recordsOfWholes.merge(totalHere, newHere, Long::sum);
         } else {
@@ -127,6 +158,38 @@ final class Paging {
         recordsHere = 0;
         newHere = 0;
         totalHere = 0;
+        numberHere = -1;
+        offsetHere = -1;
+        countHere = 0;
+        pagesHere = 0;
+        digestsHere.clear();
+    }
+
+    /** The last document's own word on the next page is weighed at the end. */
+    private void notePlace(boolean last, boolean pastEnd) {
+        boolean leadsOn = !pastEnd && (more != null || (next != null && (nextNumber == 0 || nextNumber != numberHere)));
+        long number = numberHere >= 0 ? numberHere : impliedNumber;
+        impliedNumber = number < 0 ? -1 : number + 1;
+        if (number >= 0 && !(pastEnd && numberHere >= 0)) {
+            runs.noteNumber(number);
+        }
+        if (numberHere >= 0 && !pastEnd) {
+            pagesNamed.add(numberHere);
+            boolean goesOn = pagesHere > 0 ? numberHere < pagesHere - (pagesNamed.contains(0L) ? 1 : 0) : leadsOn;
+            if (goesOn && !last && recordsHere > 0 && newHere == recordsHere) {
+                runs.notePromise(numberHere + 1);
+            }
+        }
+        if (offsetHere >= 0 && limit > 0 && !pastEnd) {
+            runs.noteSpan(offsetHere, Math.max(limit, recordsHere));
+        }
+        long stated = totalHere > 0 ? totalHere : countHere;
+        if (stated > 0) {
+            runningTotal = stated > recordsHere ? stated : 0;
+        }
+        if (seen != null && runningTotal > 0) {
+            runs.notePart(runningTotal, digestsHere, leadsOn);
+        }
     }
 
     /** Takes in one value that a JSON document has beside its records. */
@@ -134,10 +197,18 @@ final class Paging {
         String plain = ColumnName.of(name).plain();
         String text = value.strip().toLowerCase(Locale.ROOT);
         boolean yes = !NO.contains(text);
-        speaksOfPages |= Stream.of(MORE, LAST, NEXT, PREVIOUS, PAGE, PAGES, PAGE_SIZE)
+        speaksOfPages |= Stream.of(MORE, LAST, NEXT, PREVIOUS, PAGE, PAGES, PAGE_SIZE, OFFSET)
                 .anyMatch(word -> word.matcher(plain).matches());
         if (PAGE.matcher(plain).matches() && COUNT.matcher(text).matches()) {
-            pagesNamed.add(countIn(text));
+            numberHere = countIn(text);
+        } else if (OFFSET.matcher(plain).matches() && COUNT.matcher(text).matches()) {
+            offsetHere = countIn(text);
+        }
+        Matcher linked = LINKED_PAGE.matcher(text);
+        if (NEXT.matcher(plain).matches() && linked.find()) {
+            impliedNumber = countIn(linked.group(1)) - 1;
+        } else if (PREVIOUS.matcher(plain).matches() && linked.find()) {
+            impliedNumber = countIn(linked.group(1)) + 1;
         }
         if ((MORE.matcher(plain).matches() && yes) || (LAST.matcher(plain).matches() && text.equals("false"))) {
             more = name + "=" + text;
@@ -152,7 +223,8 @@ final class Paging {
         } else if (plain.equals("limit")) {
             limit = countIn(text);
         } else if (PAGES.matcher(plain).matches()) {
-            pages = Math.max(pages, countIn(text));
+            pagesHere = countIn(text);
+            pages = Math.max(pages, pagesHere);
         } else if (plain.equals("totalsize") || plain.equals("sizetotal")) {
             size = Math.max(size, countIn(text));
         } else if (plain.equals("count") || TOTAL.matcher(plain).matches()) {
@@ -176,7 +248,8 @@ final class Paging {
 
     /** Refuses a file that is only a part. The records of another, whole listing make up for nothing. */
     void requireWhole() {
-        endDocument();
+        boolean lastLeadsOn = next != null && recordsHere > 0 && nextNumber == 0;
+        endDocument(true);
         if (speaksOfPages || size < LEAST_RECORD_BYTES * records) {
             noteTotal(size, true);
         }
@@ -185,7 +258,7 @@ final class Paging {
         long held = records
                 - recordsOfWholes.values().stream().mapToLong(Long::longValue).sum();
         String advice = "; fetch the rest, or give --allow-partial to load this part";
-        long pagesHeld = documents - repeatedDocuments;
+        long pagesHeld = Math.max(1, documents - idleDocuments);
         if (!pagesNamed.isEmpty()) {
             pagesHeld = documents > 1 ? Math.min(pagesHeld, pagesNamed.size()) : pagesNamed.size();
         }
@@ -201,10 +274,15 @@ final class Paging {
         } else if (pages > pagesHeld && !totalIsSure) {
             throw new BadFile("the file says that it has " + pagesHeld + " of " + pages + " pages" + advice);
         }
+        Optional<String> missing = runs.shortListing(lastLeadsOn).or(() -> totalIsSure ? Optional.empty() : runs.gap());
+        if (missing.isPresent()) {
+            throw new BadFile("the file's pages lack " + missing.get() + advice);
+        }
     }
 
     private void noteTotal(long stated, boolean sure) {
         totalHere = sure ? stated : totalHere;
+        countHere = sure ? countHere : stated;
         if (stated > 0 && stated >= total) {
             totalIsSure = sure || (totalIsSure && stated == total);
             total = stated;

@@ -131,6 +131,18 @@ class EveryRowCountsTest {
         {'page':1,'pages':2,'data':[A]}~{'page':1,'pages':2,'data':[B]}   | 1 of 2 pages
         {'totalSize':4096,'done':true,'data':[A]}                         | 1 of 4096 records
         {'total_size':4096,'next_page_token':null,'data':[A]}             | 1 of 4096 records
+        {'totalSize':5000,'offset':0,'data':[A]}                          | 1 of 5000 records
+        {'total':3,'next':'a2','data':[A,B]}~{'total':2,'next':'b2','data':[C]} | a listing of 2 records
+        {'total':3,'next':'a2','data':[A,B]}~{'total':3,'next':'b2','data':[C,{'id':'d'}]} | a listing of 3 records
+        {'total':3,'data':[A,B]}~{'total':2,'data':[C]}~{'total':2,'data':[{'id':'d'}]} | a listing of 3 records
+        {'page':1,'pages':3,'data':[A]}~{'page':3,'pages':3,'data':[B]}~{'page':4,'pages':3,'data':[]} | 2 of 3 pages
+        {'pages':2,'data':[A]}~{'pages':2,'data':[]}                      | 1 of 2 pages
+        {'page':1,'has_more':true,'data':[A]}~{'page':3,'has_more':false,'data':[B]} | lack page 2
+        {'page':1,'has_more':true,'data':[A]}~{'page':1,'has_more':false,'data':[B]} | lack page 2
+        {'page':1,'pages':2,'data':[A]}~{'page':1,'pages':2,'data':[B]}~{'page':2,'pages':2,'data':[C]} | lack page 2
+        {'offset':0,'limit':1,'data':[A]}~{'offset':2,'limit':1,'data':[B]} | at offset 1
+        {'count':3,'data':[A,B]}~{'count':2,'data':[C]}~{'count':2,'data':[{'id':'d'}]} | a listing of 3 records
+        {'next':'?page=2','data':[A]}~{'next':null,'previous':'?page=2','data':[B]} | lack page 2
         {'total_size':9,'data':[A]}                                       | 1 of 9 records
         {'page':1,'last_page':1,'next_page':2,'data':[A]}                 | next_page
         Rows 1-2 of 3~id,lat,lon~a,1,2~b,1,3~# Rows 3-3 of 3~id,lat,lon~b,1,3~ | 2 of 3 records
@@ -148,6 +160,18 @@ class EveryRowCountsTest {
                 "{'total':3,'data':[A]}~{'total':3,'data':[A,B,C]}",
                 "{'total':2,'data':[A,B]}~{'total':3,'data':[A,B,C]}",
                 "{'total':4,'data':[A,B,C,A]}",
+                "{'page':1,'next':'a2','data':[A]}~{'page':2,'next':'a3','data':[B,C]}~{'data':[]}",
+                "{'total':2,'next':'a2','data':[A]}~{'next':'a3','data':[B,C]}~{'data':[]}",
+                "{'next':'?page=2','data':[A]}~{'next':'?page=3','data':[B]}~{'previous':'?page=2','data':[C]}",
+                "{'total':2,'next':'a2','data':[A]}~{'total':3,'next':null,'data':[B,C]}",
+                "{'total':3,'next':'a2','data':[A,B]}~{'next':'a3','data':[C]}",
+                "{'total':2,'data':[A]}~{'total':2,'data':[B]}~{'total':1,'data':[C]}",
+                "{'page':1,'pages':2,'data':[A,B]}~{'page':2,'pages':2,'data':[C]}~{'page':3,'pages':2,'data':[]}",
+                "{'page':0,'pages':2,'data':[A,B]}~{'page':1,'pages':2,'data':[C]}~{'page':2,'pages':2,'data':[]}",
+                "{'page':1,'pages':3,'data':[A]}~{'page':3,'pages':3,'data':[C]}~{'page':2,'pages':3,'data':[B]}",
+                "{'page':1,'more':true,'data':[A]}~{'page':1,'more':true,'data':[A,B]}~{'page':2,'data':[C]}",
+                "{'page':1,'more':true,'data':[A]}~{'page':2,'more':false,'data':[B]}~{'page':1,'data':[C]}",
+                "{'offset':0,'limit':2,'data':[A,B]}~{'offset':2,'limit':1,'data':[C]}",
                 "{'total_size':4096,'data':[A,B,C]}",
                 "{'page':1,'last_page':1,'next_page':1,'data':[A,B,C]}",
                 "Records 2026 of 12 districts~id,lat,lon~a,1,2~b,1,3~c,1,4~"
@@ -243,6 +267,19 @@ class EveryRowCountsTest {
         All longitudes are degrees west~id,lat,lon~a,45.5,122.5 | (°W) or (°E)
         `#,°N,°W~id,lat,lon~a,45.5,122.5`               | (°W) or (°E)
         `id,lat,lon~a,37.5,144.5~# Latitude: south`     | (°S) or (°N)
+        `# Longitude: west positive, east negative~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
+        `# Longitude: negative east, positive west~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
+        `# Longitude: east is negative~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
+        `# Longitudes are in degrees west, e.g. 122.6~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
+        `# Latitude in degrees south, N/A if unknown~id,lat,lon~a,45.5,122.5` | (°S) or (°N)
+        `# East bank docks, in degrees west~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
+        `# In degrees west, with no minus sign~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
+        id,lat,N/S,lon,district,East/West~a,52.5,N,13.3,Mitte,West | part of town
+        id,lat,side,lon,wind~a,52.5,N,13.3,W            | part of town
+        id,lat,lon,dir1,dir2~a,33.5,70.5,S,W            | part of town
+        id,dir,lat,dir,lon~a,S,33.5,W,70.5              | part of town
+        Coordinates: positive north and west~id,lat,lon~a,45.5,122.5 | (°W) or (°E)
+        Longitude: +W~id,lat,lon~a,45.5,122.5           | (°W) or (°E)
         Longitude is positive west~id,lat,lon~a,48.8,-2.3 | (°W) or (°E)
         id,lat,lon~,°N,°W~a,45.5,122.5~id,lat,lon~b,45.5,122.6 | only some headers
         """)
@@ -272,6 +309,16 @@ class EveryRowCountsTest {
         id,lat (ZB),lon (W) (e.g. 1.5)~a,37.5,122.5          | -37.5 | -122.5
         id,lat (south - decimal),lon (east negative)~a,37.5,122.5 | -37.5 | -122.5
         id,lat,lon (positive east negative west)~a,37.5,122.5 | 37.5 | 122.5
+        id,lat,dir,lon,dir~a,37.5,S,122.5,W                  | -37.5 | -122.5
+        id,lon,side1,lat,side2~a,122.5,West,37.5,South       | -37.5 | -122.5
+        id,lat,N/S,lon,district~a,52.5,N,13.3,West           | 52.5  | 13.3
+        id,lat,lon,size,wind~a,52.5,13.3,S,W                 | 52.5  | 13.3
+        id,lat,height,lon,facing~a,52.5,30,13.3,W            | 52.5  | 13.3
+        Longitude in degrees east (negative west)~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
+        Latitude south negative, east positive~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
+        Tested positive in the South West~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
+        Longitude: positive/negative for east/west~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
+        Longitude: west or east~id,lat,lon~a,37.5,122.5      | 37.5  | 122.5
         id,lat,,lon,~a,37.5,S,122.5,W                        | -37.5 | -122.5
         id,lat,lon,hemisphere,lon_sign~a,37.5,122.5,S,W      | -37.5 | -122.5
         id,lat,lon,hemisphere~a,37.5,122.5,Southern          | -37.5 | 122.5

@@ -1,0 +1,92 @@
+package org.harbinger.transfer;
+
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Finds what is missing among joined pages, which may be in any order and of several listings. */
+final class PageRuns {
+    /** By page number, how many pages have it. */
+    private final NavigableMap<Long, Long> held = new TreeMap<>();
+
+    /** By page number, how many listings say that they go on to it. */
+    private final NavigableMap<Long, Long> promised = new TreeMap<>();
+
+    /** By a page's offset, that of the page after it. */
+    private final NavigableMap<Long, Long> spans = new TreeMap<>();
+
+    /** By the total that they state, the records of the pages that hold only a part of it. */
+    private final NavigableMap<Long, LongSet> listings = new TreeMap<>();
+
+    /** The totals whose latest page leads on to another. */
+    private final Set<Long> unended = new HashSet<>();
+
+    void noteNumber(long number) {
+        held.merge(number, 1L, Long::sum);
+    }
+
+    void notePromise(long number) {
+        promised.merge(number, 1L, Long::sum);
+    }
+
+    void noteSpan(long offset, long length) {
+        spans.merge(offset, offset + length, Math::max);
+    }
+
+    void notePart(long total, LongCollection records, boolean leadsOn) {
+        listings.computeIfAbsent(total, _ -> new LongOpenHashSet()).addAll(records);
+        if (leadsOn) {
+            unended.add(total);
+        } else {
+            unended.remove(total);
+        }
+    }
+
+    /** What the pages' numbers or offsets show to be missing, in words. */
+    Optional<String> gap() {
+        for (long number : held.keySet()) {
+            if (number < held.lastKey() && !held.containsKey(number + 1)) {
+                return Optional.of("page " + (number + 1));
+            }
+        }
+        for (Map.Entry<Long, Long> promise : promised.entrySet()) {
+            if (promise.getValue() > held.getOrDefault(promise.getKey(), 0L)) {
+                return Optional.of("page " + promise.getKey() + " of a listing");
+            }
+        }
+        long reach = spans.isEmpty() ? 0 : spans.firstKey();
+        for (Map.Entry<Long, Long> span : spans.entrySet()) {
+            if (span.getKey() > reach) {
+                return Optional.of("the page at offset " + reach);
+            }
+            reach = Math.max(reach, span.getValue());
+        }
+        return Optional.empty();
+    }
+
+    /**
+     * What is missing if the pages are of several listings, in words. A total may change while one listing is fetched,
+     * but then its records do not outnumber the greatest, and its last page leads nowhere.
+     */
+    Optional<String> shortListing(boolean lastLeadsOn) {
+        LongSet all = new LongOpenHashSet();
+        listings.values().forEach(all::addAll);
+        if (listings.isEmpty() || (all.size() <= listings.lastKey() && !lastLeadsOn)) {
+            return Optional.empty();
+        }
+        return listings.entrySet().stream()
+                .filter(listing -> {
+                    long records = listing.getValue().size();
+                    return records < listing.getKey()
+                            || (records % listing.getKey() != 0 && unended.contains(listing.getKey()));
+                })
+                .findFirst()
+                .map(listing -> "part of a listing of " + listing.getKey() + " records");
+    }
+}
