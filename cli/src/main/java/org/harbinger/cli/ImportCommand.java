@@ -82,7 +82,7 @@ final class ImportCommand implements Callable<Integer> {
             names = "--allow-id",
             paramLabel = "ID",
             showDefaultValue = Visibility.NEVER,
-            description = "Take this word for a missing value, such as NA, as a real id.")
+            description = "Take this as a real id, though it seems to be none, as NA does.")
     List<String> allowedIds = new ArrayList<>();
 
     // Lets a file move sensors far or change their kind; the gain was not measured. Off, since another feed with the

@@ -280,9 +280,8 @@ final class CsvRows {
             return;
         }
         Refusal flaw = ragged != null ? ragged : flawOfId(cell(fields, Column.ID));
-        if (flaw == null
-                && !exported
-                && OTHER_COMMENT.matcher(fields.getFirst()).lookingAt()) {
+        String start = fields.getFirst();
+        if (flaw == null && OTHER_COMMENT.matcher(start).lookingAt() && !(exported && isAsExported(start))) {
             flaw = Refusal.invalid("row", "seems to be commented out; start it with # if so, or else with '");
         }
         Map<Column, String> cells = new EnumMap<>(Column.class);
@@ -299,6 +298,11 @@ final class CsvRows {
             paging.noteRecord(() -> joined(fields));
         }
         rows.accept(row);
+    }
+
+    /** An export would have put an apostrophe before {@code --a}, and so did not write it. */
+    private static boolean isAsExported(String cell) {
+        return CellText.guard(CellText.unguard(cell)).equals(cell);
     }
 
     private String textAt(List<String> fields, int position) {

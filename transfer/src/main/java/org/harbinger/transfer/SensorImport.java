@@ -28,7 +28,7 @@ public final class SensorImport {
      * @param allowOrigin whether 0,0 is a real place
      * @param allowReplace whether the file may take over the ids of sensors that seem to be others
      * @param attributes the other columns to keep; null for all
-     * @param allowedIds true ids that are also words for a missing value, such as NA
+     * @param allowedIds true ids that seem to be something else, such as NA or //a
      */
     public record Options(
             @Nullable String kind,
@@ -99,14 +99,15 @@ public final class SensorImport {
     }
 
     public void run(Source source) throws IOException {
-        Source.Contents contents = survey(source);
+        CommentedIds commented = new CommentedIds(options.allowedIds(), source.idPrefix());
+        Source.Contents contents = survey(source, commented);
         contents.describe(report);
         if (!options.dryRun()) {
             arrivals.announce(registry);
         }
         try (Pipeline pipeline = new Pipeline()) {
             source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
-                take(row, source.idPrefix());
+                take(row, source.idPrefix(), commented);
                 if (batch.size() == Operator.BATCH_ROWS) {
                     send(pipeline);
                 }
@@ -137,7 +138,7 @@ public final class SensorImport {
         }
     }
 
-    private Source.Contents survey(Source source) throws IOException {
+    private Source.Contents survey(Source source, CommentedIds commented) throws IOException {
         IntSet hashes = new IntOpenHashSet();
         List<SensorDraft> sample = new ArrayList<>();
         Source.Contents contents = source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
@@ -145,6 +146,7 @@ public final class SensorImport {
             try {
                 SensorDraft draft = Drafts.of(row, sides, null, options);
                 arrivals.add(draft.kind(), draft.lat(), draft.lon());
+                commented.note(row, draft);
                 crowd.add(draft.lat(), draft.lon());
                 if (sample.size() < Operator.BATCH_ROWS) {
                     sample.add(draft);
@@ -157,6 +159,7 @@ public final class SensorImport {
             }
         });
         sides.requireSettled(contents.sides());
+        commented.settle(registry);
         if (!options.allowReplace()) {
             Namesakes.requireFew(sample.stream().map(this::asItWillBeSent).toList(), registry);
         }
@@ -169,11 +172,12 @@ public final class SensorImport {
         return exchanged ? Drafts.mirrored(draft) : draft;
     }
 
-    private void take(Row row, String idPrefix) {
+    private void take(Row row, String idPrefix, CommentedIds commented) {
         Placed placed;
         try {
             placed = new Placed(row.line(), oriented(row, Drafts.of(row, sides, extras.of(row), options)));
             Drafts.requireId(row, idPrefix, options.allowedIds());
+            commented.requireUncommented(placed.draft);
             if (row.open()) {
                 registry.find(List.of(placed.draft.id())).values().forEach(sensor -> Drafts.requireUncut(row, sensor));
             }

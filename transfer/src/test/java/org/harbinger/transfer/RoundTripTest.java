@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeded: exports of awkward sensors come back unchanged, and damaged files fail only by naming a cause. */
 class RoundTripTest {
@@ -56,6 +58,39 @@ class RoundTripTest {
         assertThat(desk.registry.sensors).as(report.summary()).containsOnlyKeys(ids);
         assertThat(desk.registry.sensors.values()).map(Sensor::name).containsOnly("'; a");
         assertThat(desk.export(Export.Format.CSV)).contains(rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"//", "// ", "/* ", ";", "% ", "-- ", "  // "})
+    void aRowCommentedOutOfAnExportMakesNoNewSensor(String mark, @TempDir Path folder) throws IOException {
+        Desk desk = deskOf(folder, 0);
+        String edited = desk.export(Export.Format.CSV).replace("paris", mark + "paris");
+        assertThat(desk.load(edited).summary()).contains("1 refused", "commented out");
+        assertThat(desk.registry.sensors).containsOnlyKeys("melbourne", "paris");
+    }
+
+    @Test
+    void aTrueIdBesideItsUnmarkedTwinLoadsAgainOrOnRequest(@TempDir Path folder) throws IOException {
+        Desk from = new Desk(folder);
+        from.register(Sensor.of("a", "bike-dock", "g", 1, 2), Sensor.of("//a", "bike-dock", "g", 1, 2));
+        String export = from.export(Export.Format.CSV);
+        assertThat(from.load(export).refused()).isZero();
+        assertThat(new Desk(folder).load(export).refused()).isZero();
+
+        Desk to = new Desk(folder);
+        to.register(from.sensor("a"));
+        to.options = new SensorImport.Options(
+                null, null, false, false, SensorImport.Swapped.REFUSE, false, null, List.of("//a"));
+        to.load(export);
+        assertThat(to.registry.sensors).isEqualTo(from.registry.sensors);
+    }
+
+    /** These bytes are also the export of a sensor called //paris, which must load. */
+    @Test
+    @ExpectedToFail
+    void aRowCommentedOutOfAnotherClustersExportIsRefused(@TempDir Path folder) throws IOException {
+        String edited = deskOf(folder, 0).export(Export.Format.CSV).replace("paris", "//paris");
+        assertThat(new Desk(folder).load(edited).refused()).isOne();
     }
 
     @Test

@@ -1,0 +1,18 @@
+# A row commented out of an export was registered
+
+**How it showed.** Reading the code: since [the fix for older exports](bug-old-export-refused.md), `//paris,bike-dock,...` under an export's header made a new sensor `//paris`, as it does in aa481e6.
+
+**Cause.** An export writes such an id as it is, so no row under its header was doubted.
+
+**Fix.** A start that no export writes, such as `--` or an indented mark, is refused again. For the others the registry is asked before anything is sent: the row is refused if `paris` is there, of that kind and within 1 km, and `//paris` is not. `--allow-id` takes it.
+
+**What failed first.** The first attempt passed.
+
+**Test.** `RoundTripTest.aRowCommentedOutOfAnExportMakesNoNewSensor`. `aTrueIdBesideItsUnmarkedTwinLoadsAgainOrOnRequest` guards the true ids.
+
+**Checked.** Not yet.
+
+**What remains.** In a cluster that lacks `paris`, the row is byte for byte the export of a sensor `//paris`, which must load. `aRowCommentedOutOfAnotherClustersExportIsRefused` is expected to fail.
+Likewise `# 1 Mill St,a,1,2`, a name that starts with `#` and a space, is byte for byte a row commented out in the manual's way. It stays a comment, which the summary counts.
+
+**Cost.** Two look-ups for each 10,000 ids that start with such a mark.
