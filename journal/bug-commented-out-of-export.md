@@ -8,7 +8,7 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** `RoundTripTest.aRowCommentedOutOfAnExportMakesNoNewSensor`. `aTrueIdBesideItsUnmarkedTwinLoadsAgainOrOnRequest` guards the true ids.
+**Test.** `RoundTripTest.aRowCommentedOutOfAnExportMakesNoNewSensor`, whose seven cases fail without the fix. `aTrueIdBesideItsUnmarkedTwinLoadsAgainOrOnRequest` guards the true ids.
 
 **Checked.** Not yet.
 

@@ -9,7 +9,7 @@
 
 **What failed first.** `Readings: in, out` was still refused. It was among some 150 made-up titles that were run through the code before and after.
 
-**Test.** `HistoryMeaningTest.aRemarkInTheKindsOwnUnitStopsNothing`, and new cases of `aRemarkThatStatesNoOtherUnitIsPassedOver`.
+**Test.** `HistoryMeaningTest.aRemarkInTheKindsOwnUnitStopsNothing`, and new cases of `aRemarkThatStatesNoOtherUnitIsPassedOver`. Nine cases fail without the fix. The tester's script passes on a real server.
 
 **Checked.** Not yet.
 

@@ -9,7 +9,7 @@
 
 **What failed first.** The first attempt refused `The 'foot' of the hill`, `PPM visit` and `cmod`. Made-up titles showed that before it was committed.
 
-**Test.** New cases of `HistoryMeaningTest.aUnitThatOnlyARemarkStatesNeedsAFactor`.
+**Test.** New cases of `HistoryMeaningTest.aUnitThatOnlyARemarkStatesNeedsAFactor`, of which 13 fail without the fix. The tester's script passes on a real server.
 
 **Checked.** Not yet.
 

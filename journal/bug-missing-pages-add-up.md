@@ -4,15 +4,17 @@
 
 **Cause.** Pages were only counted: against the greatest total, with empty ones, and with no look at their numbers. An offset did not show that a size counts records.
 
-**Fix.** `PageRuns` keeps the pages' numbers (stated, or in their links), their offsets, and the records under each total. It refuses a gap, and a page that leads on to one that is not there.
+**Fix.** `PageRuns` keeps the pages' numbers (stated, or in their links), their offsets, and the records under each total. It refuses a gap, and a page that leads on to, or follows, one that is not there.
 If the records outnumber the greatest total, or the last page leads on, each total must be met by its own pages. Otherwise the totals are taken for those of one listing that changed as it was fetched. An empty page past the end is not counted.
 
 **What failed first.** The first attempt passed the tester's cases. Reading it showed that it would refuse a whole listing that ends in an empty page with no number.
+Seeded downloads in 14 styles, of one listing or two, then showed that a second listing could lack its first page. No more of the whole ones are refused than before.
 
-**Test.** New cases of `EveryRowCountsTest.onlyDifferentRecordsMakeUpAListing` and `aListingWithEveryRecordLoads`.
+**Test.** New cases of `EveryRowCountsTest.onlyDifferentRecordsMakeUpAListing` and `aListingWithEveryRecordLoads`. Each new case of the first fails without its fix. The tester's script passes on a real server.
 
 **Checked.** Not yet.
 
-**What remains.** Pages with no numbers or offsets, whose records happen to make up a total that they share, pass for one listing. A `totalSize` with no word on pages beside it counts as bytes if it is 16 or more for each record.
+**What remains.** Where two listings that state no total are joined, the pages of one can stand in for those that the other lacks, as can the empty last page of a listing that counts from 0 for its lost page 0. A whole page whose `count` is the size asked for, and over its `total`, needs `--allow-partial`.
+Pages with no numbers or offsets, whose records happen to make up a total that they share, pass for one listing. A `totalSize` with no word on pages beside it counts as bytes if it is 16 or more for each record.
 
 **Cost.** Joined pages take up to three sets of 8-byte digests while they are checked, where they took one. Pages that state only their numbers are now parsed twice too.

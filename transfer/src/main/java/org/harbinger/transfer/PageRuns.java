@@ -18,6 +18,9 @@ final class PageRuns {
     /** By page number, how many listings say that they go on to it. */
     private final NavigableMap<Long, Long> promised = new TreeMap<>();
 
+    /** By page number, how many listings have the page after it. */
+    private final NavigableMap<Long, Long> followed = new TreeMap<>();
+
     /** By a page's offset, that of the page after it. */
     private final NavigableMap<Long, Long> spans = new TreeMap<>();
 
@@ -31,8 +34,12 @@ final class PageRuns {
         held.merge(number, 1L, Long::sum);
     }
 
-    void notePromise(long number) {
-        promised.merge(number, 1L, Long::sum);
+    /** Takes in a page that shares no record with an earlier one, and so is not one that was fetched again. */
+    void noteNew(long number, boolean goesOn) {
+        followed.merge(number - 1, 1L, Long::sum);
+        if (goesOn) {
+            promised.merge(number + 1, 1L, Long::sum);
+        }
     }
 
     void noteSpan(long offset, long length) {
@@ -55,9 +62,11 @@ final class PageRuns {
                 return Optional.of("page " + (number + 1));
             }
         }
-        for (Map.Entry<Long, Long> promise : promised.entrySet()) {
-            if (promise.getValue() > held.getOrDefault(promise.getKey(), 0L)) {
-                return Optional.of("page " + promise.getKey() + " of a listing");
+        Map<Long, Long> due = new TreeMap<>(promised);
+        held.keySet().forEach(number -> due.merge(number, followed.getOrDefault(number, 0L), Math::max));
+        for (Map.Entry<Long, Long> page : due.entrySet()) {
+            if (page.getValue() > held.getOrDefault(page.getKey(), 0L)) {
+                return Optional.of("page " + page.getKey() + " of a listing");
             }
         }
         long reach = spans.isEmpty() ? 0 : spans.firstKey();

@@ -140,7 +140,8 @@ final class Paging {
     }
 
     private void endDocument(boolean last) {
-        boolean pastEnd = documents > 0 && recordsHere == 0 && (numberHere < 0 || (pages > 0 && numberHere > pages));
+        boolean pastEnd =
+                documents > 0 && recordsHere == 0 && (numberHere < 0 || (pages > 0 && numberHere > lastNumber(pages)));
         if (documents > 0) {
             notePlace(last, pastEnd);
         }
@@ -175,9 +176,9 @@ final class Paging {
         }
         if (numberHere >= 0 && !pastEnd) {
             pagesNamed.add(numberHere);
-            boolean goesOn = pagesHere > 0 ? numberHere < pagesHere - (pagesNamed.contains(0L) ? 1 : 0) : leadsOn;
-            if (goesOn && !last && recordsHere > 0 && newHere == recordsHere) {
-                runs.notePromise(numberHere + 1);
+            boolean goesOn = pagesHere > 0 ? numberHere < lastNumber(pagesHere) : leadsOn;
+            if (recordsHere > 0 && newHere == recordsHere) {
+                runs.noteNew(numberHere, goesOn && !last);
             }
         }
         if (offsetHere >= 0 && limit > 0 && !pastEnd) {
@@ -190,6 +191,11 @@ final class Paging {
         if (seen != null && runningTotal > 0) {
             runs.notePart(runningTotal, digestsHere, leadsOn);
         }
+    }
+
+    /** Some listings count their pages from 0. */
+    private long lastNumber(long count) {
+        return pagesNamed.contains(0L) ? count - 1 : count;
     }
 
     /** Takes in one value that a JSON document has beside its records. */

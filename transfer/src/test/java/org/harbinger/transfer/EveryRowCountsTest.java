@@ -143,6 +143,8 @@ class EveryRowCountsTest {
         {'offset':0,'limit':1,'data':[A]}~{'offset':2,'limit':1,'data':[B]} | at offset 1
         {'count':3,'data':[A,B]}~{'count':2,'data':[C]}~{'count':2,'data':[{'id':'d'}]} | a listing of 3 records
         {'next':'?page=2','data':[A]}~{'next':null,'previous':'?page=2','data':[B]} | lack page 2
+        {'page':0,'pages':2,'data':[A]}~{'page':2,'pages':2,'data':[]}    | 1 of 2 pages
+        {'page':1,'data':[A]}~{'page':2,'data':[B]}~{'page':2,'data':[C]} | lack page 1
         {'total_size':9,'data':[A]}                                       | 1 of 9 records
         {'page':1,'last_page':1,'next_page':2,'data':[A]}                 | next_page
         Rows 1-2 of 3~id,lat,lon~a,1,2~b,1,3~# Rows 3-3 of 3~id,lat,lon~b,1,3~ | 2 of 3 records
