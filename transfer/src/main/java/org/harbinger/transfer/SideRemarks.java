@@ -11,10 +11,10 @@ import java.util.regex.Pattern;
 /** The titles and comments that put a file's coordinates south or west. They may be about anything, so they only stop a guess. */
 final class SideRemarks {
     /** Not a letter of "e.g.", "it's", "e-bike" or "N/A". */
-    private static final String ALONE =
-            "(?<![\\w'’])(?<!\\b\\p{L}\\.)%s\\b(?!\\.\\p{L}\\b|-(?:bike|mail|bound)|/[ao]\\b)";
+    private static final String SIDE =
+            "(?<![\\w'’])(?<!\\b\\p{L}\\.)(?:[nsew]|(?:north|south|east|west)(?:ern|wards?)?)"
+                    + "\\b(?!\\.\\p{L}\\b|-(?:bike|mail|bound)|/[ao]\\b)";
 
-    private static final String SIDE = ALONE.formatted("(?:[nsew]|(?:north|south|east|west)(?:ern|wards?)?)");
     private static final String SIGN = "\\b(?:positive|negative)\\b";
     private static final String MEANS =
             "[^\\w.;,]++(?:(?:values?|numbers?|l(?:at|ong)itudes?|is|are|means?|if|for|to|towards?|in|the) )*+";
