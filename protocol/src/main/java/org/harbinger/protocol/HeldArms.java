@@ -38,7 +38,12 @@ final class HeldArms {
         boolean over;
         /** A crossing has said that the arm is over. */
         boolean told;
+        /** What the sensor still holds if the radio turns out not to send this arm; null once it has answered. */
+        @Nullable
+        Former former;
     }
+
+    private record Former(Arm arm, long probeSeq, long heardMillis, int edges, int side, boolean over, boolean told) {}
 
     private final Map<String, Held> bySensor = new HashMap<>();
     private long sweptMillis;
@@ -51,6 +56,8 @@ final class HeldArms {
             return;
         }
         Held held = bySensor.computeIfAbsent(probe.getSensor(), _ -> new Held());
+        held.former =
+                new Former(held.arm, held.probeSeq, held.heardMillis, held.edges, held.side, held.over, held.told);
         held.arm = probe.getArm();
         held.probeSeq = probe.getSeq();
         held.heardMillis = nowMillis;
@@ -62,11 +69,29 @@ final class HeldArms {
 
     void answered(Probe probe, Radio.Reply reply) {
         Held held = bySensor.get(probe.getSensor());
-        if (held != null && held.probeSeq == probe.getSeq() && held.reportSeq < probe.getSeq()) {
+        if (held == null || held.probeSeq != probe.getSeq()) {
+            return;
+        }
+        Former former = held.former;
+        held.former = null;
+        if (reply.result() == Result.RESULT_BUSY && former != null) {
+            goBack(held, former);
+        } else if (held.reportSeq < probe.getSeq()) {
             held.edges =
                     reply.hold().edges() > 0 ? Math.min(held.edges, reply.hold().edges()) : held.edges;
             held.side = sideOf(held, reply);
         }
+    }
+
+    /** An arm that has been dropped meanwhile stays so. */
+    private static void goBack(Held held, Former former) {
+        held.arm = former.arm;
+        held.probeSeq = former.probeSeq;
+        held.heardMillis = former.heardMillis;
+        held.edges = former.edges;
+        held.side = held.reportSeq > former.probeSeq ? UNKNOWN_SIDE : former.side;
+        held.over |= former.over;
+        held.told |= former.told;
     }
 
     void drop(String sensor, long upToSeq) {

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
@@ -45,6 +46,7 @@ final class RelayArmsTest implements Radio, Peer {
     private final Relay relay;
     private Listener listener;
     private long repeatSpanMillis;
+    private boolean busy;
 
     RelayArmsTest() {
         Host host = machine.boot();
@@ -133,6 +135,26 @@ final class RelayArmsTest implements Radio, Peer {
     }
 
     @Test
+    void anArmThatTheRadioDidNotSendLeavesTheOldOneAsItWas() {
+        busy = true;
+        long bootId = ask(Request.newBuilder()).getBootId();
+        Probe.Builder unsent = Probe.newBuilder()
+                .setSensor("s")
+                .setBootId(bootId)
+                .setDeadlineMs(1_000)
+                .setArm(ARM.toBuilder().setKey(6));
+
+        ask(Request.newBuilder().addProbes(unsent.setSeq(164)));
+        assertThat(report(101, 3)).isTrue();
+        assertThat(watch("docks", 0, 9)).extracting(Outcome::getKey).containsExactly(5L);
+
+        ask(Request.newBuilder().addDropped(seq(164)));
+        simulation.runFor(Duration.ofMillis(200));
+        ask(Request.newBuilder().addProbes(unsent.setSeq(228)));
+        assertThat(report(102, 7)).as("it stays dropped").isFalse();
+    }
+
+    @Test
     void rejectsASensorThatIgnoresItsGap() {
         int accepted = 0;
         while (report(101 + accepted, accepted % 2 * 7)) {
@@ -193,7 +215,10 @@ final class RelayArmsTest implements Radio, Peer {
 
     @Override
     public void transmit(String sensor, long seq, Arm arm, Consumer<Reply> done) {
-        done.accept(Reply.fresh(7).with(Hold.ARMED));
+        done.accept(
+                busy
+                        ? new Reply(Result.RESULT_BUSY, 0, OptionalLong.empty())
+                        : Reply.fresh(7).with(Hold.ARMED));
     }
 
     @Override
