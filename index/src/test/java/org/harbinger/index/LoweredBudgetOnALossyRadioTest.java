@@ -2,6 +2,7 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,7 +12,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.directory.BackedUp;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.wire.Arm;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,7 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
     private final TestCluster cluster = new TestCluster(5, 1);
     private final Map<String, Dock> docks = new LinkedHashMap<>();
     private Listener listener;
+    private Runnable meanwhile = () -> {};
 
     private final class Dock {
         final String id = "d" + docks.size();
@@ -94,6 +98,33 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
         lowerBudgets(Duration.ofMinutes(45));
 
         assertBudgetsAreKept();
+    }
+
+    @Test
+    void shouldKeepThemThroughARestoreThatHasLostTheLedgersAndTheArmsBudgets() {
+        addDocks(6, 29, newsMillis -> newsMillis > 1);
+        addDocks(11, 29, newsMillis -> newsMillis == 1);
+        meanwhile = this::restoreIntoANewCluster;
+
+        lowerBudgets(Duration.ZERO);
+
+        assertBudgetsAreKept();
+    }
+
+    private void restoreIntoANewCluster() {
+        cluster.machine("s0").crash();
+        cluster.machine("s0").disk().wipe();
+        cluster.start("s0");
+        cluster.await(cluster.node("s0").createCluster(Founding.withDefaults("hash")));
+        cluster.settle();
+        cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, false))));
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.await(cluster.admin()
+                .restoreSensors(docks.values().stream()
+                        .map(dock -> new BackedUp(dock.with(dock.budget), null, 0, false, ByteString.EMPTY))
+                        .toList()));
+        cluster.await(cluster.admin().markRestore(false));
     }
 
     @Test
@@ -163,6 +194,7 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
             dock.losing = true;
             dock.reportAfter(dock.newsMillis);
         }
+        meanwhile.run();
         for (int step = 0; step < 2 * 120; step++) {
             cluster.search("s0", TestCluster.nearby().withThresholds(1, 0).withWaitMillis(500));
             cluster.runSeconds(30);

@@ -2,6 +2,7 @@ package org.harbinger.index.probe;
 
 import java.util.BitSet;
 import java.util.function.Consumer;
+import org.harbinger.api.Sensor;
 import org.harbinger.core.arm.Origin;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.ArmBudgets;
@@ -108,9 +109,11 @@ final class UnwantedArms {
 
     private void tell(int slot, String gateway, boolean gone, Consumer<ArmNews.Builder> log) {
         if (newsLeft-- > 0) {
+            // Nothing shows that the budget of one that reports was not lowered just before its ledger was lost.
+            int budget = table.has(slot, SensorTable.REPORTS) ? Sensor.MAX_READS_PER_HOUR : table.readsPerHour(slot);
             log.accept(ArmNews.newBuilder()
                     .setId(table.id(slot))
-                    .setOrigin(ArmOrigin.newBuilder().setGateway(gateway).setBudget(table.readsPerHour(slot)))
+                    .setOrigin(ArmOrigin.newBuilder().setGateway(gateway).setBudget(budget))
                     .setGatewayGone(gone));
         }
     }
