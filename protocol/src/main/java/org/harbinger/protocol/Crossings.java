@@ -67,7 +67,7 @@ final class Crossings<A> {
                 .toList();
     }
 
-    private static boolean covers(Watch watch, Arm arm) {
+    static boolean covers(Watch watch, Arm arm) {
         return watch.getFromKey() <= arm.getKey()
                 && arm.getKey() < watch.getToKey()
                 && watch.getTopic().equals(arm.getTopic());

@@ -6,6 +6,7 @@ import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Arming;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Result;
+import org.harbinger.protocol.wire.Watch;
 import org.jspecify.annotations.Nullable;
 
 /** The arms that a relay has sent, and whether each sensor keeps to its own. For the relay's loop. */
@@ -98,6 +99,17 @@ final class HeldArms {
         Held held = bySensor.get(sensor);
         if (held != null && held.probeSeq <= upToSeq) {
             held.over = true;
+        }
+    }
+
+    /** The server that drops an arm may have to pay for its last report, and its sensor may have moved there. */
+    void refile(String sensor, Watch watch) {
+        Held held = bySensor.get(sensor);
+        if (held != null && held.over && !Crossings.covers(watch, held.arm)) {
+            held.arm = held.arm.toBuilder()
+                    .setTopic(watch.getTopic())
+                    .setKey(watch.getFromKey())
+                    .build();
         }
     }
 

@@ -18,6 +18,7 @@ import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
 import org.harbinger.protocol.wire.Result;
+import org.harbinger.protocol.wire.SensorSeq;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Peer;
@@ -214,6 +215,11 @@ public final class Relay implements Receiver {
             request.getSavedList().forEach(crossings::saved);
             request.getDroppedList().forEach(arm -> arms.drop(arm.getSensor(), arm.getSeq()));
             if (request.hasWatch()) {
+                // One that is dropped as its crossing is saved may be for a sensor that has left that server.
+                Set<SensorSeq> saved = new HashSet<>(request.getSavedList());
+                request.getDroppedList().stream()
+                        .filter(arm -> !saved.contains(arm))
+                        .forEach(arm -> arms.refile(arm.getSensor(), request.getWatch()));
                 report.addAllCrossings(crossings.watch(asker.sender, request.getWatch(), asker, nowMillis()));
             }
         }
