@@ -19,6 +19,18 @@ The whole storm on that seed now peaks at 0.98, and 214 of the 218 offers in the
 with 3% fewer contacts, and rivers' calibration passes too (0.022 for 0.041). Each ran once. Leaps are therefore the cause.
 
 No bound can keep them all: the reports of 625 sensors within 10 s are more than a gateway of 50 a second can carry, and a device cannot be told to hold back without a contact. We kept the leaps, since a gateway
-that misses reports says so and its sensors' silence then counts for less, and the reference gateway asks for none. A larger leap, which fewer sensors in a storm would make, was not tried.
+that misses reports says so and its sensors' silence then counts for less, and the reference gateway asks for none.
+
+**Two further attempts, on the whole storm.** Each is one replay of seed 337299 after 20 minutes of warm-up, on one server. The jumps are 450 in three hours of `day-armed` from 10:00, on seed 12, each lasting 20 minutes.
+
+| | Peak load | Storm's gates | Storm's contacts | Jumps right in 10 s; in 130 s | Day's contacts a sensor-hour |
+|---|--:|---|--:|--:|--:|
+| As it is (the storm is the earlier run) | 0.98 | Rivers fail `calibration` (0.041) | | 95%; 96% | 1.38 |
+| Leaps only for the 63 most asked of a gateway's sensors in each shard, counting the arms that are held | **0.75** | All pass | 766,874 | **28%**; 68% | 1.39 |
+| A leap of three quarters of the span, for all | 0.82 | Rivers fail `calibration` (0.039) | 774,002 | 94%; 95% | 1.38 |
+
+The quota meets the storm's target and costs next to no contacts. But it trades a load that is about at capacity for a few seconds of a storm for minutes of wrong answers after most jumps, every day, so it was not kept. Arming fewer sensors would leave
+their jumps to the next read, and was not run. Giving the others a leap spread over two minutes was begun and not run; it too would miss the 10 s. The larger leap bounds nothing, since the storm moves a dock as far as a jump does,
+and it missed both targets narrowly, so it was not kept either.
 
 **Test.** `ArmPolicyTest.sensorsThatLeapTogetherDoNotSwampTheirGateway`, expected to fail.

@@ -23,6 +23,9 @@ An hour is therefore within the budget, or holds nothing but the old arm's own t
 `LoweredBudgetOnALossyRadioTest` counts every contact from the acknowledgement on, for each budget from 1 to 29; its three cases failed before. `SharedBudgetTest` drives the arithmetic with both sorts of device. Sending a cancel first, and
 a new arm only at the read after, changed no case and was dropped. **Checked.** A tester armed 11 scripted CoAP docks through a real server and gateway of 2d5ba659, lowered ten budgets, killed the server once, and asked to verify for 340 s. The nine at 20 or less had one report or one cancel and then no contact, also after a removal, a move, a pause or a change of kind; the one at 29 was armed again after 259 s. No whole hour and no lossy radio was tried.
 
+**A third gap, after a restore.** A tester suspected it from reading that fix. A restore into a new cluster took a forgotten arm to be for the present budget, so it was neither dropped nor paid for: one dock had 19 contacts under a budget of 10.
+The leader now takes such an arm to be for 30, if the sensor has `reports`. `LoweredBudgetOnALossyRadioTest.shouldKeepThemThroughARestoreThatHasLostTheLedgersAndTheArmsBudgets` failed before that. **Checked.** Not yet.
+
 **Left (open).** From 30, these are the least budgets that are sure to be kept in the hour after the change:
 
 | The old arm | Its tries | Least budget |
@@ -36,3 +39,4 @@ unless it reported. Withholding the acknowledgement until the device confirms wo
 `LoweredBudgetOnALossyRadioTest.shouldKeepABudgetThatIsSmallerThanTheTriesOfOneReport` is expected to fail. The burn still counts an edited sensor's reports only from its next probe, since it lowers budgets to 1.
 
 **Cost.** After its budget is lowered, an armed sensor goes unread for up to an hour, and again after each probe that fails to end the old arm. From 30 to 29 nothing is added.
+A sensor with `reports` and a budget under 29 pays the same once after its arm's origin is lost, as in a restore or an upgrade from a release that kept none. If its gateway cannot arm, no probe ends that, and it pays at each read until its budget is 29 or more.
