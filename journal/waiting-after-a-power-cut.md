@@ -63,6 +63,21 @@ It also ends the wait for [two idle servers](bug-restart-waits-for-empty-servers
 An independent check read these, and ran nothing. It found them as strict on loss, sequence numbers and budgets, and **weaker on healing**, since they once needed no operator. At its request the word must now force nothing
 in the random tests too, and the short stops still lose unsynced writes; it has not seen those changes. The random tests would not notice a needless wait beside a lost disk. Only `PowerCutTest` does.
 
+It later found `RandomDisastersTest` as strict with its look for a real copy of the map, and weaker on healing with its renewal of seeds.
+
+## Seeds
+
+| Test | Seeds | Failed |
+|---|--:|---|
+| `RandomDisastersTest`, from 300000, before its operator gave the word | 60 | 300023 waited for it |
+| From 310000 | 330 | 310129 needed [new seeds](bug-wiped-joins-earlier-cluster.md) |
+| From 320000 | 300 | 320119, where the test trusted statuses that lag by a tick, and lost every replica of a map that had just moved |
+| From 330000 | 150 | [330104](bug-write-into-replaced-shard.md) |
+| The burn, from 10700001 and 10710001 | 30 and 90 | 10700024 read its sensors too seldom, as it did before this change. The cause was not sought. |
+| The burn, every seed that had ever failed | 103 | [10](bug-unbuilt-child-snapshot.md) |
+
+All but 10700024 passed after their fixes. The batches were not run again.
+
 **Cost.** The two waits in bold, in which no group has a leader: [an open bug](bug-power-cut-needs-operator.md). A field in the map, and the servers' protocol is 5.
 
 **Left.** [Two cases](bug-survivor-from-the-past.md) in which there is nobody to wait for.

@@ -185,14 +185,19 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
         return List.of(Entries.of(cluster));
     }
 
-    /** A survivor that held anything has applied its first command. */
+    /**
+     * A survivor that held anything has applied its first command. A replacement holds at most the writes that were under
+     * way.
+     */
     private static boolean wasEmptied(Topology seen, Seen shard) {
         long floor = Recoveries.versionFloor(recoveryIn(seen).getEpoch());
+        boolean isReplacement =
+                shard.group.getId() >= Recoveries.groupFloor(recoveryIn(seen).getEpoch());
         return !shard.isOpen()
                 || isNoted(seen, forced -> forced.getGroup() == shard.group.getId() && forced.getIncomplete())
                 || (isForced(seen, shard.group)
                         && shard.info.getVersionFloor() < floor
-                        && shard.info.getSensors() == 0);
+                        && (isReplacement || shard.info.getSensors() == 0));
     }
 
     /** Whether a group was forced, or has taken the place of one. */
