@@ -14,15 +14,19 @@ final class SampleClock implements Clock, AutoCloseable {
     /** A verified reading has more slack than this, and the two clocks differ by less while nothing steps. */
     private static final long LEAST_STEP_MILLIS = 20;
 
+    private static final long APART_MILLIS = 2_000;
+
     private final Clock system;
     private final SteadyClock steady;
     private final Future<?> steering;
+    /** How far the wall clock was behind at the last look. */
+    private long behindMillis;
 
     SampleClock(Clock system, EventLoopGroup loops) {
         this.system = system;
         this.steady = new SteadyClock(system);
         // It steers only when it is read.
-        this.steering = loops.scheduleWithFixedDelay(steady::wallMillis, 1, 1, TimeUnit.SECONDS);
+        this.steering = loops.scheduleWithFixedDelay(this::wallMillis, 1, 1, TimeUnit.SECONDS);
     }
 
     @Override
@@ -31,10 +35,20 @@ final class SampleClock implements Clock, AutoCloseable {
     }
 
     @Override
-    public long wallMillis() {
-        long steadyMillis = steady.wallMillis();
+    public synchronized long wallMillis() {
         long wallMillis = system.wallMillis();
-        return steadyMillis - wallMillis >= LEAST_STEP_MILLIS ? steadyMillis : wallMillis;
+        long nowBehindMillis = steady.wallMillis() - wallMillis;
+        long gainMillis = behindMillis - nowBehindMillis;
+        // A gain may be a suspend, unless it only undoes a step back.
+        if (behindMillis >= APART_MILLIS && gainMillis >= APART_MILLIS && Math.abs(nowBehindMillis) >= APART_MILLIS) {
+            steady.advance(gainMillis);
+        } else if (nowBehindMillis <= -LEAST_STEP_MILLIS) {
+            steady.step();
+        }
+        long steadyMillis = steady.wallMillis();
+        wallMillis = system.wallMillis();
+        behindMillis = steadyMillis - wallMillis;
+        return behindMillis >= LEAST_STEP_MILLIS ? steadyMillis : wallMillis;
     }
 
     @Override
