@@ -112,17 +112,38 @@ class MisdatedEvidenceTest {
     @Test
     void shouldLeaveAnUploadedModelAsItIs() {
         Sensor other = cluster.register(2).getLast();
-        History history = History.ofSamples(new long[] {cluster.sim.nowMillis() - 1_000}, new double[] {7});
-        ByteString model = ByteString.copyFrom(Fitter.train(Kind.BIKE_DOCK, List.of(history), Fitter.Effort.QUICK, 1)
-                .fitSensor(history));
         TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
-        cluster.await(cluster.registry().putModel(new ModelUpload(other.id(), model)));
+        upload(other, 1);
 
         restart(-AHEAD_SECONDS);
         restart(AHEAD_SECONDS);
 
         assertThat(cluster.await(cluster.registry().estimate(other.id(), null)).ageSeconds())
                 .isBetween(20L, 30L);
+    }
+
+    @Test
+    void shouldLetOnlyALaterHistoryReplaceAReadingThatHasLostItsDate() {
+        cluster.reply = Reply.fresh(0);
+        readOnce();
+        cluster.machine("s0").clock().jump(Duration.ofSeconds(-3));
+        cluster.runSeconds(20);
+
+        upload(dock, 300);
+        assertThat(cluster.search("s0", TestCluster.nearby()).rows().ageSeconds(0))
+                .isEqualTo(Rows.NO_AGE);
+
+        upload(dock, 10);
+        assertThat(cluster.search("s0", TestCluster.nearby()).rows().ageSeconds(0))
+                .isBetween(9, 12);
+    }
+
+    private void upload(Sensor sensor, int agoSeconds) {
+        History history =
+                History.ofSamples(new long[] {cluster.sim.nowMillis() - 1_000L * agoSeconds}, new double[] {7});
+        ByteString model = ByteString.copyFrom(Fitter.train(Kind.BIKE_DOCK, List.of(history), Fitter.Effort.QUICK, 1)
+                .fitSensor(history));
+        cluster.await(cluster.registry().putModel(new ModelUpload(sensor.id(), model)));
     }
 
     private void readWhileAhead() {

@@ -6,6 +6,11 @@ import org.harbinger.api.Kind;
 public final class Habits {
     private Habits() {}
 
+    /** As {@link #alone}, but a model whose last reading is later than {@code millis} stays whole. */
+    public static byte[] aloneUnlessReadAfter(Kind kind, byte[] model, long millis) {
+        return SensorModel.decode(kind, model).track.lastMillis > millis ? model : alone(kind, model);
+    }
+
     /** The same model, as of a sensor that has yet to be read. */
     public static byte[] alone(Kind kind, byte[] model) {
         SensorModel habits = new SensorModel(kind);

@@ -125,7 +125,7 @@ final class ModelWriter {
     }
 
     private static Command.Builder command(List<Addressed> batch) {
-        UploadModels.Builder models = UploadModels.newBuilder();
+        UploadModels.Builder models = UploadModels.newBuilder().setSparesUndated(true);
         batch.forEach(row -> models.addRows(row.upload()));
         return Command.newBuilder().setUploadModels(models);
     }

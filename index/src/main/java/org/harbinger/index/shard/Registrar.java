@@ -5,6 +5,7 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.SensorTable;
@@ -82,7 +83,9 @@ final class Registrar {
     }
 
     List<RowResult> upload(UploadModels command) {
-        return command.getRowsList().stream().map(this::upload).toList();
+        return command.getRowsList().stream()
+                .map(row -> upload(row, command.getSparesUndated()))
+                .toList();
     }
 
     List<RowResult> upload(UploadKindModel command) {
@@ -295,7 +298,7 @@ final class Registrar {
                 && (slot == SensorTable.NO_SLOT || state.isWritable(table.cell(slot)));
     }
 
-    private RowResult upload(ModelUpload upload) {
+    private RowResult upload(ModelUpload upload, boolean sparesUndated) {
         int slot = table.slotOf(upload.getId());
         if (slot == SensorTable.NO_SLOT) {
             return state.isWritable(upload.getCell()) ? NOT_FOUND : WRONG_SHARD;
@@ -311,6 +314,9 @@ final class Registrar {
             return invalid(problem);
         }
         long lastReadMillis = state.contents.forecaster().lastReadMillis(slot);
+        if (sparesUndated && Misdating.isUndated(state, slot)) {
+            model = Habits.aloneUnlessReadAfter(state.contents.kind(), model, table.takenAtMillis(slot));
+        }
         state.contents.forecaster().uploadModel(slot, model);
         if (state.contents.forecaster().lastReadMillis(slot) > lastReadMillis) {
             table.setFlag(slot, SensorTable.OUTDATED, false);
