@@ -56,6 +56,8 @@ But 780 s for each was added up where they overlapped or passed the end, and 9 o
 | With the first fixes to clocks, without the excuse for half of the clocks, and with the stricter average. A private plan with most faults on clocks. | 14000001 to 14000060 | 57 passed. 14000009 and 14000016: [a lone server's hidden suspend](bug-ages-after-wrong-clocks.md). 14000056: [the check looked too late](oracles.md#what-is-excused). |
 | With that fixed, and the usual plan | 10003301 to 10003500 | 199 passed. 10003432 is a false alarm, below. |
 | With the checker's rule for restores, and the private plan | 14000061 to 14000160 | 99 passed. 14000137: [three wrong clocks](bug-wrong-peer-denies-suspend.md). |
+| With that fixed, and the private plan | 14000137, and 14000161 to 14000360 | All 201 passed. |
+| The same, with the usual plan | 10003501 on, stopped before the end of 400 and so not counted | The last failure was 10003673. It, 10003543 and 10003587 failed the average alone, as [10700024](#false-alarms) did. |
 
 A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a machine with three times more work than cores.
 
@@ -63,6 +65,6 @@ A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a 
 
 | Seed | What happened | The check |
 |---|---|---|
-| 10600014 | The code on which it failed was never committed, and it passes on the two nearest commits. A private plan of restores and removals gave the same failure in 2 of 16 seeds. In both, a sensor's removal was acknowledged, the lab waited for a second removal before it put both again, and a restore brought the first back meanwhile. The manual says that it does. | Allows a removed sensor if a restore ended after its removal began. Seeds with restores remove two at a time again. |
-| 10700024 | Run again on the commit before e467b011, with its probes counted each 100 s. Some shard had a leader for about 2,560 s of the 4,200, and about 2,160 s of that lay within 780 s after a recovery. Sensors without arms were read 260 s after each, then at 910 s if they got so far, and then each 130 s: as soon as their ledgers allow. | Unchanged. A floor that knew of time without leaders would be lower for many seeds, so such a seed can still fail. |
+| 10600014 | It failed on an early form of the oracles, and passes on 491b02c8 and on the commit before e467b011. A private plan of restores and removals gave the same failure in 2 of 16 seeds. In both, a sensor's removal was acknowledged, the lab waited for a second removal before it put both again, and a restore brought the first back meanwhile. The manual says that it does. | Allows a removed sensor if a restore ended after its removal began. Seeds with restores remove two at a time again. |
+| 10700024 | Run again on the commit before e467b011, with its probes counted each 100 s. Some shard had a leader for about 2,560 s of the 4,200, and about 2,160 s of that lay within 780 s after a recovery. Sensors without arms were read 260 s after each, then at 910 s if they got so far, and then each 130 s: as soon as their ledgers allow. | Unchanged, so such seeds still fail. Three more did: the ledgers of 10003587 allow 7.7 contacts an hour, and it had 7.6 against a floor of 9.0; 10003673 had 7.1 against 7.4; 10003543 had 5.3 against 6.0. A floor of three quarters of what the ledgers allow passed them. An independent check found it weaker, since a bug that keeps shards leaderless would lower its own bar, and it was dropped. |
 | 10003432 | After four misses a sensor gets a plain read, which leaves its arm alive. The arm then reported under its old number. The leader drops such a report, and no answer showed it. | Unchanged. It takes any probe that a sensor hears for the end of its arm, and the contact log does not say which probes carry one. |
