@@ -34,7 +34,8 @@ An uploaded model that an earlier release took from the future still passes for 
 **Test.** `MisdatedEvidenceTest`: each of its first seven cases fails with its own part of the fix taken out. `SuspendWithWrongClockTest` has the suspend after a step back, and the doubt.
 
 **Checked.** A tester, on real servers, found that an older history then replaced a newer reading, since an upload compared only tracks. It now gives such a sensor its habits alone, unless it ends after the date that the reading had.
-An eighth case failed before that. The tester's script was not run again.
+An eighth case failed before that.
+The tester also stepped three clocks back together, and the first server to lose track then vouched for the time to the next. For 5 s it no longer does; a case of `SuspendWithWrongClockTest` failed before. The tester's scripts were not run again.
 
 **Cost.** A lone server whose clock is set back by 2 s, or that starts behind its last readings, has every sensor unchecked until it is read again, within its budget. The forecasts of each start again from its habits.
 Emptying 50,000 tracks took 175 ms of CPU. A leader scans its shard's dates once a second. After any leap of its wall clock a server gives fewer ages, for about 200 ms.

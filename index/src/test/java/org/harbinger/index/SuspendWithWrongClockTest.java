@@ -149,6 +149,22 @@ class SuspendWithWrongClockTest {
         assertAllKeepTheRightTime(cluster);
     }
 
+    @Test
+    void shouldTakeNoServerThatHasLostTrackOfTimeForAWitness() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        List<String> servers = cluster.running();
+        cluster.machine("s2").pause();
+        servers.forEach(server -> cluster.machine(server).clock().jump(Duration.ofSeconds(-10)));
+        cluster.runSeconds(2);
+        cluster.machine("s2").resume();
+        cluster.runSeconds(1);
+
+        assertThat(servers).allMatch(server -> cluster.node(server).clock().hasJustLostTrack());
+        cluster.runSeconds(10);
+        assertAllKeepTheRightTime(cluster);
+    }
+
     /** Nothing tells that from a suspend which the third did not notice. */
     @Test
     void shouldFollowTwoEqualJumpsTogetherAndComeBackOnceTheyAreUndone() {

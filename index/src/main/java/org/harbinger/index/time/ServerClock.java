@@ -132,7 +132,8 @@ public final class ServerClock implements Clock {
                 .setOwnMs(steady.wallMillis() + doubtedMillis)
                 .setWallMs(system.wallMillis())
                 .setInDoubt(doubtedMillis > 0)
-                .setMayBeBehind(mayBeBehind(known, leadOf(system) - known.wallLeadMillis, doubtedMillis))
+                .setMayBeBehind(
+                        hasJustLostTrack() || mayBeBehind(known, leadOf(system) - known.wallLeadMillis, doubtedMillis))
                 .build();
     }
 
