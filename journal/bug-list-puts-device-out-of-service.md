@@ -8,6 +8,6 @@
 
 **Test.** Five cases of `MoreRemarksTest.aMemberThatIsNoPlainYesOrNoOnlyRaisesDoubt` fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester sent the script's 8 replies and 4 more lists through the reference gateway. Only `"status": ["out of service"]` rejected a device, and rightly.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Test.** Those twelve are in `MoreRemarksTest`, and fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester sent the script's 15 replies through the reference gateway, and none verified. Of 20 more, 11 did in both of two runs, such as `"unavailable": true`, `"not_available": true` and `"not_fresh": true`.
 
 **Cost.** A pump that says `"running": false` of itself no longer verifies. `"fan_running": false` still does.

@@ -16,7 +16,7 @@ One restored from its backup rejected 198 at under 1%, in a complete answer, and
 
 **Test.** `RestoreInAStormTest` rejects 40 true matches of 60 without the fix, and has a calm backup that must forecast at once. The tester's script now has 300 unchecked in the storm, and 300 rightly rejected in its calm control.
 
-**Checked.** Not yet.
+**Checked.** A tester ran the script twice on real servers. Once the restored cluster had all 300 unchecked. In the other run the old cluster had itself missed the storm, so its backup marked nobody, and both rejected 198 true matches; 3 of 18 more kinds missed such a storm too.
 
 **What is left.** A backup of 0.1.0 has no mark, nor has one from just before a storm; both are trusted for `max_age_s`, as by any shard that cannot read. A backup also lacks what a shard has learnt of its kind since the last upload, so a kind
 with no trained model starts again as a new one does. The tester saw that make 151 of 300 sure chances wrong, for docks that answered at random. The old cluster had 63 of 133 wrong. A simulation of 48 such docks did not repeat it, so it has no test, and no fix was tried.
