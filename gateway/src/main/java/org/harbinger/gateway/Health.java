@@ -37,11 +37,12 @@ final class Health {
 
     private static final String ON = "renting|in_service|operational|installed|online|enabled|active";
     private static final Pattern ON_KEY = Pattern.compile("(is_)?(" + ON + ")");
-    private static final String WORKS = ON + "|connected|reachable|running|functional|functioning|reporting";
+    private static final String WORKS =
+            ON + "|connected|reachable|running|functional|functioning|reporting|responding|calibrated";
     private static final Pattern WORKS_KEY = Pattern.compile("(is_)?(" + WORKS + ")");
     private static final Pattern NOT_WORKING =
-            holding("(not_([a-z]+ly_|yet_)?|no_longer_|non_?|un)(" + WORKS + "|calibrated)"
-                    + "|no_(response|reply|signal|connection|contact|communication|service|reading|measurement)");
+            holding("((not|isn_t)_([a-z]+ly_|yet_)?|no_longer_|non_?|un)(" + WORKS + "|fresh|live)|inoperative"
+                    + "|no_(response|reply|signal|connection|contact|communication|service|reading|measurement|data)");
     private static final Pattern OFF = Pattern.compile("(is_)?(out_of_(service|order)|not_(in_service|renting)"
             + "|(in_|under_)?maintenance(_mode)?|offline|closed|disabled|inactive)");
 
@@ -50,6 +51,10 @@ final class Health {
     private static final Pattern DOUBTFUL_STATUS = holding("closed|disabled|inactive|unavailable|not_available|unknown"
             + "|uncertain|suspect|degraded|warning|critical|warming|warmup|calibrating|initiali[sz]ing|down|dead"
             + "|suspended|stopped");
+    /** As a whole key. In a longer one, such as {@code docks_unavailable}, these are about a part. */
+    private static final Pattern ABSENT_KEY =
+            Pattern.compile("(is_)?(unavailable|not_available|down|dead|suspended|stopped)");
+
     private static final Pattern DOUBTFUL_KEY = Pattern.compile(
             "(.*_)?(offline|disconnected|out_of_(service|order)|degraded|warming_up|calibrating|suspect|warnings?)");
     private static final Pattern READY_KEY =
@@ -145,6 +150,7 @@ final class Health {
         faulty |= fault && !PAST_FAULT.matcher(key).matches();
         doubtful |= fault
                 || OFF.matcher(withoutOwner(key)).matches()
+                || ABSENT_KEY.matcher(withoutOwner(key)).matches()
                 || NOT_WORKING.matcher(key).matches()
                 || DOUBTFUL_KEY.matcher(key).matches();
     }
