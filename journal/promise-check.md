@@ -7,7 +7,7 @@ record all that they send and get back while servers are killed, paused, cut off
 
 ## The runs
 
-Every run is here. Each had six cores of a 32-core machine, which did other work at a load average of up to 161. "Idle" is the mean share of those six.
+Every run is here. Each had six cores of a 32-core machine, which did other work at a load average of up to 174. "Idle" is the mean share of those six.
 The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,restore,mix:290`.
 
 | Run | Commit | Seed | Servers | Plan | Minutes | Idle | Faults | Writes | Contacts | Broken |
@@ -20,10 +20,17 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 5 | 4acad6b5 | 6105 | 5 | `each,mix:240,recovery,shard-loss,mix:200,restore,mix:60` | 24 | 30% | 212 | 26,325 | 43,920 | P29 (1), P54 (1), P77 (4). P22 (4) before its check was mended. |
 | 6 | f18f35e2 | 6106 | 5 | `leases:90,mix:290,recovery,mix:60,shard-loss,mix:200,restore,mix:150` | 20 | 39% | 281 | 22,036 | 32,515 | P27 (1) |
 | 7 | 7e9d5e8e | 6107 | 5 | `leases:30,mix:90,recovery,restore` | 7 | 30% | 56 | 7,456 | 13,902 | None |
+| 8 | c081d1c4 | 6201 | 5 | Default | 34 | 29% | 357 | 37,162 | 51,097 | P27 (1), P55 (1). P36 (1,390) once its listed check was back. |
+| 9 | c081d1c4 | 6202 | 3 | `each,each-rough,export,leases:45,rough:150,return,mix:60,restore,rough:100`; **gave up in the first `rough`** | 17 | 46% | 107 | 18,674 | 32,639 | P29 (5), P36 (765), P50 (2), P51 (118), P54 (1) |
+| 10 | 2d5ba659 | 6204 | 5 | `lone:200,each-rough,return,outage,rough:200,shard-loss,rough:100,restore,rough:100` | 23 | 30% | 159 | 23,968 | 28,080 | P29 (1), P32 (1), P36 (656), P50 (1) |
+| 11 | 2d5ba659 | 6205 | 3 | `lone:420,return,rough:150,restore,rough:100,return,mix:60` | 22 | 50% | 169 | 24,594 | 23,284 | P36 (483) |
 
 **Since run 0, no run has lost an acknowledged write or broken one of the five promises.**
 
-Run 7 is a short one on the fixes that came after run 6. It is too short to clear anything that is open below. One later change to replicas has been in no run.
+Runs 8 and later are by a second independent check. From run 9 on they have `--races`. Runs 1 to 7 were judged with [a weaker P36](#reviews-of-changed-tests), so their "None" does not cover it.
+
+Two more were started. A trial of the new stages (c081d1c4, seed 1, three servers, `each-rough,export,rough:100,return`) shared crowded cores, and broke P29 (78), P36 (218) and P43 (8).
+One of seed 6203 on 7adc9066 was stopped after 9 s, before any fault, to wait for more fixes.
 
 Run 2 is the first to test the hourly budget (P3). It had 13,274 cases: 801 sensors reached exactly 30 contacts in an hour, and none 31.
 It shared its cores with other work, so its time bounds say little. It was not repeated after the later changes to arms and ledgers.
@@ -44,6 +51,10 @@ P17 was new: `top` was [short of rows](bug-top-comes-back-short.md) in a complet
 | 5 | P3 |
 | 6 | P3, P26, P38, P52 to P54, P58 to P60, P78 |
 | 7 | P3, P26, P34, P38, P39, P52 to P54, P58 to P60, P62, P78 |
+| 8 | P3 |
+| 9 | P3, P38, P52, P53, P59, P61 to P64, P71, P78. It did exercise P49. |
+| 10 | P3, P26, P38, P52 to P54, P58 to P60, P78 |
+| 11 | P3, P26, P38, P52 to P54, P58 to P60, P62, P78 |
 
 P52 has cases only if a cluster is not yet healthy 10 s after all its servers listen again.
 
@@ -51,17 +62,26 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 
 | Run | Promise | Seen | Traced to |
 |--:|---|---|---|
-| 1, 5 | P54 | A server was killed within seconds of another's death. Some groups had no leader until the first returned. | The known issue: see [the restart gate](restart-gate.md). |
+| 1, 5, 9 | P54 | A server was killed within seconds of another's death. Some groups had no leader until the first returned. | The known issue: see [the restart gate](restart-gate.md). |
 | 1 | P27 | A search with `wait_ms=1000` on a server that was cut off took 11.4 s. Many others there ended 8.4 s past their wait. | **[A bug](bug-search-waits-at-each-look.md), fixed for silent shards before run 5.** The relay and each look at the shards had a time limit of their own, and those added up. |
 | 1, 4 | P28 | Outside faults, 28 of 39,353 pages got a 503, which is within the check's 0.1%; then 35 of 16,224, which is not. | **[A bug](bug-foreign-cursor.md), fixed before run 6.** A cursor from a recovered cluster had a higher epoch than the new cluster that was restored from it. Every server took itself to be lagging, for good. It should get a 410. |
-| 1, 2 | P36 | 872 and 4,356 reads went through a gateway that the sensor had left. | A deliberate change: a former gateway cancels its arm, and a cancel is a read. The check was replaced, as below. |
+| 1, 2, 8 on | P36 | 872 and 4,356 reads went through a gateway that the sensor had left; later, 2 to 3% of all reads. | **Open, and deliberate.** A former gateway [cancels its arm](bug-old-gateway-arm-budget.md), and a cancel is a read. From run 8 on none was shown, none was a fourth try, and none followed one that was answered outside faults. |
 | 2 | P36 | One dead sensor was read four times through former gateways at which it never had `reports`. | **Open, and deliberate.** After an arm is abandoned, the present gateway is presumed to hold one. So a silent sensor that moves again pays [more cancels](bug-old-gateway-arm-budget.md). No budget was broken. The check still counts it. |
 | 2, 4, 5 | P29 | Nine pages of 20,961 were incomplete, 5 to 6.7 s after a cut or a kill. Each run's fell within 0.3 s. | **Open, not traced.** In runs 2 and 5 that was the moment at which groups dropped the silent server; in run 5 two replicas had also just moved, and the cores were 39% idle. In runs 2 and 4 they were under 7% idle. A simulation of 25,200 searches across such a drop did not repeat it. |
 | 2 | P28, P26 | One page of 343,684 was incomplete, which is within the 0.1%. | Not traced. The cores were 9% idle. |
 | 2 | P52 | After the last kill of all, answers were incomplete for 79 s. | Most likely a lack of CPU: no core was idle, and the servers needed 22 to 26 s only to listen. No other run broke it. |
 | 5 | P77 | Four sensors were read again after 4.9 s. | Most likely a lack of CPU, just after the start, with the cores 0 to 16% idle. All four first reads left one gateway in the same millisecond, and a reading's age counts from before its probe was sent. |
 | 5 | P22 | Four restored readings were not found in the contact log. | A fault of the check: they were there, as repeats of lost reports. |
-| 6 | P27 | One city-wide count of 86,051 pages, with `wait_ms=0`, took 11.9 s and was rightly incomplete. Its server was losing 30% of its packets, and was then cut off for 3 s. | **Open.** The fix above spares holders that are slow and answer pings, so there the limits can probably still add up. The cores were also busy, down to 0% idle. Five pages ended over 6 s past their wait; in run 1 it was over 40. |
+| 6 | P27 | One city-wide count of 86,051 pages, with `wait_ms=0`, took 11.9 s and was rightly incomplete. Its server was losing 30% of its packets, and was then cut off for 3 s. | **[A bug](bug-slow-shards-add-up.md), fixed before run 10.** The fix above spared holders that are slow and answer pings. The cores were also busy, down to 0% idle. Five pages ended over 6 s past their wait; in run 1 it was over 40. |
+| 8 | P27 | A relayed listing of a whole kind took 10.8 s, and was complete. All five servers had just been started, and no core was idle. | Probably the same bug. No later run broke P27. |
+| 8 | P55 | `status` got a 503 from a server that had been cut off since it started on an old folder. | That folder had been copied just after a wipe, before its server joined. With no map a server cannot check the token. The check excuses that after a wipe, did not know that this was one, and is unchanged. |
+| 8, 10 | P28 | One page in each was not whole, which is within the 0.1%: one incomplete, one a reset connection. | Not traced. Each came within 2 s of the cluster's turning healthy. |
+| 9 | P50, P51 | The file `.cluster` was cut short. Its server then took the folder for another cluster's, and exited at each of 118 starts. | **[A bug](bug-damaged-cluster-mark.md), fixed.** The file had no checksum. On 2d5ba659 a flipped bit did the same; on 5abec358 the server starts and the cluster heals after either. |
+| 9, 10 | P29 | Six pages were incomplete. Five came while another server was paused again and again for 0.1 to 0.9 s, with the cores half idle; one as a server started on an old folder, with none idle. | **Open.** Probably a leader that stalls for longer than a replica's 200 ms of patience, and too briefly to be replaced. The case of runs 2, 4 and 5 did not come back in 37 lone pauses and cuts of 9 s, in runs 10 and 11. |
+| Trial | P29 | With one of three servers held to 100 kB a second, the other two gave 71 incomplete pages. With 5% of its packets answered by a reset, they gave 7. | **Open, not traced.** The cores were crowded. No numbered run repeated it, though each from 9 on but 11 had both faults alone. |
+| Trial | P43 | Eight writes got a 503 within a second of their server's last pause. | A fault of the new stage, which called the cluster calm at once. The manual says that a server refuses writes then. That fault now lasts a second longer. |
+| 10 | P32 | An armed dock was moved, and its budget lowered to 1. It reported, and was read 88 s later. | **A bug**, which needs no fault. A report goes to the shard in which its sensor was armed, so after a move to another, no ledger pays for it. In a directed run, 9 of 11 docks that had moved far were read after their report, and none of 27 that had not. |
+| 10 | P50 | All five were down for 38 s, and one of the map's came back empty. No group had a leader until `servers recover`, which took 15 s and lost nothing. | **[Open](bug-power-cut-needs-operator.md).** It is the cost of [a fix for lost writes](waiting-after-a-power-cut.md), and the stage was written to show it. |
 
 ## What earlier checks saw once
 
@@ -85,16 +105,42 @@ These are the worst figures of runs 1 to 5. Runs 6 and 7 exceeded none of them, 
 |---|---|
 | A restore into a new cluster has `--old-cluster-stopped`. | Without it the gateways stay paused. |
 | After a recovery that names missing sensors, the operator runs `restore --abandon`. So too after a restore that added all it had, and names sensors newer than its backup. | Answers now stay incomplete until then. P61, P62 and P64 still judge what is gone. |
-| P36 lets a read go through a former gateway, if the sensor had `reports` there or its ledger may have been lost. Two new checks hold that to three reads, none of which is ever shown. | The list's "reads go through the registered gateway" cannot hold together with P3: only the old gateway can end its arm. Paused and removed sensors still may not be read. |
+| P36 lets a read go through a former gateway, if the sensor had `reports` there or its ledger may have been lost. Two new checks hold that to three reads, none of which is ever shown. | Only the old gateway can end its arm. This was weaker, so the listed check is back beside it, with a third new one: no read follows a cancel that was answered outside faults. |
 | P22 dates a repeated report from its first try also when a restore has numbered it anew. | It already did so elsewhere. The value and the window are as before. |
 | The planted lie for P19 avoids searches with `reject_below=0`. | On run 1 it picked a fresh miss, which such a search rightly calls a predicted match. So it changed nothing, and went unnoticed. |
-
-Another model was asked to review these changes; no review had come when this was written.
+| `--races` adds five changes at once to one sensor, abandoned writes to gateways, kinds and settings, the deletion of a kind or gateway as a sensor is given to it, and areas that are huge or cross the antimeridian. | These requests were behind known bugs, and the driver sent none. A backup may hold the two gateways that they add. |
+| `rough` and `each-rough` add a damaged file, failing writes, repeated short pauses, a second kill during a start, reset connections and a thin link. | The same for faults. Delayed packets are still missing: the kernel had no `netem`. |
+| `return` starts lost servers on their folders after a recovery. `export` exports under load, and imports the result at rest. `lone` repeats single pauses and cuts. `outage` is a long stop of all that costs one disk. | |
+| If `status` still asks for a plain `servers recover` after 45 s, the operator runs it. A server that will not start on a damaged folder is emptied. | So that a run goes on. They count as breaking P50 and P51, and excuse nothing. |
 
 The new P36 took three tries, each judged on run 1's record: the first forgot cancels within 5 s of the move, and the second those after a restore.
 On that record the checker caught 123 of 125 planted lies, those for the new checks among them, and then P19's once it was mended. P54's had no material, since the true record breaks it.
+On run 8's record it caught 126 of 133. The other seven had no material, five of them because that run had no races or export.
 
-## Promises that the check never exercises
+## Reviews of changed tests
+
+Each change was made after its test had failed, and was reviewed by a model that had not written it. Only the burn's first four were also run: seeds 10600014, 10900026 and 13000001 to 13000090 on c081d1c4,
+in a copy without the changes to removals and clocks. The rest were read.
+
+| Change | Verdict | How |
+|---|---|---|
+| The driver's P36 | **Weaker**; mended | It passed up to three reads through any gateway at which the sensor had ever had `reports`, and after a recovery through any that it left. Its reason, that P3 needs this, is false: keeping the split for ever holds both, at 15 reads an hour. |
+| The driver's P22 | As strict | It dates a repeated report earlier, which is stricter on `taken_at`. |
+| The planted lie for P19 | As strict | The lie and the check are the same. |
+| The burn's 780 s for each recovery | **Weaker**; mended | Overlapping rests were added up, so 9 of 92 seeds had no floor. 260 s is truly too little: 18 of the 73 seeds with a rest fail it. Excusing each moment only once passes all 73, and leaves each a floor. The burn now does that. |
+| The operator's token in disaster plans | As strict | Writes take the path that they take over HTTP. Other plans, and the lab's restore, still do not. |
+| One removal at a time in restore plans | **Weaker**; mended | It halved the removals of the whole plan. No seed failed without it. There are two again, and the checker allows only what a restore may bring back. |
+| The excuse for half of the clocks | **Weaker**; removed | Its reason was two leaps ahead within 7 ms. It excused any half being wrong, in any direction, until they restarted, and hid a server that was 48 s off in a calm. |
+| The burn's excuse for a wrong clock lasts while every server is paused | As strict | It starts no excuse, and adds at most 50 ms. |
+| A floor of three quarters of what ledgers allow while shards have leaders | **Weaker**; advised against | Time without a leader would lower its own bar, and the share lay just under the seed that had failed. |
+| Six tests and the burn's operator, for [the wait after a power cut](waiting-after-a-power-cut.md) | As strict on data; **weaker on healing** | They proved healing with no operator, and now pass with one, or with new seeds. A needless wait after any lost disk passes the random ones. |
+| `RandomDisastersTest` keeps a true copy of the map | As strict | No promise covers the loss of every replica. |
+| `SlowShardsTest` asks for no whole answer at 30% loss | **Weaker** in that; stricter against too short a limit | Its bound, faults and seed are the same. |
+| `FailoverTest` pauses its server as the write arrives | As strict | It watches that one write. |
+| `SharedEndpointTest`, `DeviceRadioTest`, and `MessageIdsTest` for a case of `ObserveTest` | As strict, but for one case | As reviewed, none asserted that requests to another device leave a device's ids alone. |
+| `EveryRowCountsTest` expects a refusal of `#1 Mill St` | As strict | A row that is silently lost still fails it. |
+
+## Promises that the check never exercises, or barely
 
 Each test method named here was read. Of a class named alone, one case was.
 
