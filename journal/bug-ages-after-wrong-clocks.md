@@ -33,7 +33,8 @@ An uploaded model that an earlier release took from the future still passes for 
 
 **Test.** `MisdatedEvidenceTest`: each of its first seven cases fails with its own part of the fix taken out. `SuspendWithWrongClockTest` has the suspend after a step back, and the doubt.
 
-**Checked.** A tester, on real servers, found that an older history then replaced a newer reading, since an upload compared only tracks. It now gives such a sensor its habits alone, unless it ends after the date that the reading had.
+**Checked.** A tester ran three real servers through 10 pauses, restarts and steps of under 2 s: no shard lost its dates, and none of 212,543 ages was over 4 s too young. A backup from a clock 45 s ahead left all 40 sensors unchecked, also once its dates had come.
+But after a step back an older history replaced a newer reading, since an upload compared only tracks. It now gives such a sensor its habits alone, unless it ends after the date that the reading had.
 An eighth case failed before that.
 The tester also stepped three clocks back together, and the first server to lose track then vouched for the time to the next. For 5 s it no longer does; a case of `SuspendWithWrongClockTest` failed before. The tester's scripts were not run again.
 
