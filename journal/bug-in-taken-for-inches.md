@@ -11,6 +11,6 @@
 
 **Test.** `HistoryMeaningTest.aRemarkInTheKindsOwnUnitStopsNothing`, and new cases of `aRemarkThatStatesNoOtherUnitIsPassedOver`. Nine cases fail without the fix. The tester's script passes on a real server.
 
-**Checked.** Not yet.
+**Checked.** A tester imported the 4 files that showed it and their 2 controls into a real server, and all loaded. So did 19 more histories with true or harmless remarks, such as `# Levels at Ft. Wayne, IN`. Four that state inches, such as `# Level in in`, were refused.
 
 **Cost.** Inches that are stated only as `(IN)` after an unknown word go unnoticed.

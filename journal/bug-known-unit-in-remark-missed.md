@@ -11,7 +11,7 @@
 
 **Test.** New cases of `HistoryMeaningTest.aUnitThatOnlyARemarkStatesNeedsAFactor`, of which 13 fail without the fix. The tester's script passes on a real server.
 
-**Checked.** Not yet.
+**Checked.** A tester imported the 7 files that showed it and their 2 controls into a real server, and all were refused. Of 17 more remarks with another unit, 15 were refused. `# NO2 (ppbv)` and `# Temp [K]` were learnt unconverted, 3 times of 3.
 
 **What remains.** A unit after a number, as in the tester's `# Gauge 4711 cm`, is taken for an amount, like "zero at 350 cm". Remarks are free text, so other wordings may be missed too.
 

@@ -10,5 +10,6 @@
 
 **Checked.** A tester began 1,223 listings on three real servers during five loads that moved 20,000 to 100,000 sensors, with ids of 36 bytes. None got a 503; under the heaviest traffic 3 got a 429, and 2 were incomplete or miscounted (the script did not say which).
 Of 85 more, 82 were read to the end and had each sensor once, and 3 met a 429. Second pages got a 410 only on servers that warned of their heap: 117 of 200, after 11 to 21 s.
+Another tester asked for 3,732 first pages and counts during two loads that moved 100,000 sensors, on four busy cores. All 3,626 complete answers had the exact total; 38 said that they were incomplete, and 68 got a 429.
 
 **Cost.** Such a cursor is up to 3.4 kB longer, and ends with the memory of three servers, like one over many shards.

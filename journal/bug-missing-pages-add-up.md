@@ -12,7 +12,7 @@ Seeded downloads in 14 styles, of one listing or two, then showed that a second 
 
 **Test.** New cases of `EveryRowCountsTest.onlyDifferentRecordsMakeUpAListing` and `aListingWithEveryRecordLoads`. Each new case of the first fails without its fix. The tester's script passes on a real server.
 
-**Checked.** Not yet.
+**Checked.** A tester imported the 4 files that showed it, their 3 controls and 13 more into a real server. All whole listings loaded, and all partial ones but one were refused. Two first pages with 100 records each, the same total of 150 and no links still load, 3 times of 3.
 
 **What remains.** Where two listings that state no total are joined, the pages of one can stand in for those that the other lacks, as can the empty last page of a listing that counts from 0 for its lost page 0. A whole page whose `count` is the size asked for, and over its `total`, needs `--allow-partial`.
 Pages with no numbers or offsets, whose records happen to make up a total that they share, pass for one listing. A `totalSize` with no word on pages beside it counts as bytes if it is 16 or more for each record.

@@ -8,6 +8,6 @@
 
 **Test.** `RemovedServerTest`. Both cases fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester removed a written-off real server and started it on its folder: `/readyz` gave only 503 for the 11 s that it was watched, and 200 once it had joined on an empty folder. Another was removed while paused, and failed `/readyz` 0.3 s after it woke. Each was run once, and a search on either was right.
 
 **Cost.** None.

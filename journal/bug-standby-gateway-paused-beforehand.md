@@ -9,6 +9,6 @@
 
 **Test.** The second case of `SecondClusterTest.shouldCountBudgetsAsSpentWhenTheOperatorResumesTheGatewayByHand` fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** On a spare of three real servers, a tester resumed a gateway that was paused before the restore, and none of its 60 sensors was read, in 3 runs of 3. Giving the sensors of a paused gateway to a new, running one still reads too soon: all 60 had a fourth contact, in 2 runs of 2.
 
 **Cost.** That holds for a cluster's own backup too, so resuming a gateway that was paused through any restore holds back reads for 260 s.

@@ -12,6 +12,6 @@ A remark is read from left to right, and each sign goes with one side. The other
 
 **Test.** New cases of `EveryRowCountsTest.aFileThatYieldsNothingSureFails` and `aHemisphereCountsWhereverItIsStated`, of which 15 fail without the fix. The tester's script passes on a real server.
 
-**Checked.** Not yet.
+**Checked.** A tester imported the 6 files that showed it, their 3 controls and 17 more into a real server. Each was refused or stored at its true place.
 
 **Cost.** The Berlin file is ambiguous, and is refused until its column is renamed, though aa481e6 loaded it rightly.
