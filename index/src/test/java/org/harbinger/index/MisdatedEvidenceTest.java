@@ -15,6 +15,7 @@ import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone server's clock goes wrong, most often ten minutes ahead, around the only read of a dock. */
 class MisdatedEvidenceTest {
@@ -136,6 +137,19 @@ class MisdatedEvidenceTest {
         upload(dock, 10);
         assertThat(cluster.search("s0", TestCluster.nearby()).rows().ageSeconds(0))
                 .isBetween(9, 12);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an uploaded model keeps its date", withExceptions = AssertionError.class)
+    void shouldNotTakeAModelFromTheFutureForNewWhenItsDateComes() {
+        TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
+        restart(AHEAD_SECONDS);
+        upload(dock, -AHEAD_SECONDS);
+        restart(-AHEAD_SECONDS);
+
+        cluster.runSeconds(AHEAD_SECONDS);
+
+        assertNoYoungerThan(AHEAD_SECONDS, cluster);
     }
 
     private void upload(Sensor sensor, int agoSeconds) {
