@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers are suspended, or seem to have been, and wall clocks are wrong as well. */
 class SuspendWithWrongClockTest {
@@ -163,6 +164,21 @@ class SuspendWithWrongClockTest {
         assertThat(servers).allMatch(server -> cluster.node(server).clock().hasJustLostTrack());
         cluster.runSeconds(10);
         assertAllKeepTheRightTime(cluster);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a server vouches again 5 s after it lost track", withExceptions = AssertionError.class)
+    void shouldNotTakeOneForAWitnessLaterEither() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        List<String> servers = cluster.running();
+        cluster.machine("s2").pause();
+        servers.forEach(server -> cluster.machine(server).clock().jump(Duration.ofSeconds(-10)));
+        cluster.runSeconds(8);
+        cluster.machine("s2").resume();
+        cluster.runSeconds(1);
+
+        assertThat(cluster.node("s2").clock().hasJustLostTrack()).isTrue();
     }
 
     /** Nothing tells that from a suspend which the third did not notice. */

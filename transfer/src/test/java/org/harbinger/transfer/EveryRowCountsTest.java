@@ -184,6 +184,13 @@ class EveryRowCountsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "they pass for one listing that grew", withExceptions = AssertionError.class)
+    void theFirstPagesOfTwoListingsWithOneTotalAreRefused() {
+        assertThatThrownBy(() -> load(withRecords("{'total':3,'data':[A,B]}~{'total':3,'data':[C,{'id':'d'}]}")))
+                .hasMessageContaining("--allow-partial");
+    }
+
+    @Test
     void theReadingsOfOneSensorAreDifferentRecordsAndSoAreThoseLeftOut() throws IOException {
         desk.register(Sensor.of("a", "bike-dock", "g", 1, 2));
         desk.where.put("type", Set.of("bikes"));
