@@ -27,8 +27,8 @@ final class PageRuns {
     /** By the total that they state, the records of the pages that hold only a part of it. */
     private final NavigableMap<Long, LongSet> listings = new TreeMap<>();
 
-    /** The totals whose latest page leads on to another. */
-    private final Set<Long> unended = new HashSet<>();
+    /** The totals that no growth explains: their latest page states them again, or leads on to another. */
+    private final Set<Long> standing = new HashSet<>();
 
     void noteNumber(long number) {
         held.merge(number, 1L, Long::sum);
@@ -46,12 +46,12 @@ final class PageRuns {
         spans.merge(offset, offset + length, Math::max);
     }
 
-    void notePart(long total, LongCollection records, boolean leadsOn) {
+    void notePart(long total, LongCollection records, boolean stands) {
         listings.computeIfAbsent(total, _ -> new LongOpenHashSet()).addAll(records);
-        if (leadsOn) {
-            unended.add(total);
+        if (stands) {
+            standing.add(total);
         } else {
-            unended.remove(total);
+            standing.remove(total);
         }
     }
 
@@ -93,7 +93,7 @@ final class PageRuns {
                 .filter(listing -> {
                     long records = listing.getValue().size();
                     return records < listing.getKey()
-                            || (records % listing.getKey() != 0 && unended.contains(listing.getKey()));
+                            || (records % listing.getKey() != 0 && standing.contains(listing.getKey()));
                 })
                 .findFirst()
                 .map(listing -> "part of a listing of " + listing.getKey() + " records");

@@ -189,7 +189,7 @@ final class Paging {
             runningTotal = stated > recordsHere ? stated : 0;
         }
         if (seen != null && runningTotal > 0) {
-            runs.notePart(runningTotal, digestsHere, leadsOn);
+            runs.notePart(runningTotal, digestsHere, leadsOn || stated > 0);
         }
     }
 

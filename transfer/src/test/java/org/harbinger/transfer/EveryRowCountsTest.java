@@ -184,7 +184,6 @@ class EveryRowCountsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "they pass for one listing that grew", withExceptions = AssertionError.class)
     void theFirstPagesOfTwoListingsWithOneTotalAreRefused() {
         assertThatThrownBy(() -> load(withRecords("{'total':3,'data':[A,B]}~{'total':3,'data':[C,{'id':'d'}]}")))
                 .hasMessageContaining("--allow-partial");
