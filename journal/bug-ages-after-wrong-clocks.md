@@ -37,7 +37,7 @@ Marking it, as [a restore now does](bug-restore-forgets-the-storm.md), would not
 **Checked.** A tester ran three real servers through 10 pauses, restarts and steps of under 2 s: no shard lost its dates, and none of 212,543 ages was over 4 s too young. A backup from a clock 45 s ahead left all 40 sensors unchecked, also once its dates had come.
 But after a step back an older history replaced a newer reading, since an upload compared only tracks. It now gives such a sensor its habits alone, unless it ends after the date that the reading had.
 An eighth case failed before that.
-The tester also stepped three clocks back together, and the first server to lose track then vouched for the time to the next. For 5 s it no longer does; a case of `SuspendWithWrongClockTest` failed before. The tester's scripts were not run again.
+The tester also stepped three clocks back together, and the first server to lose track then vouched for the time to the next. For 5 s it no longer does; a case of `SuspendWithWrongClockTest` failed before. In a second check, a tester ran both scripts again: all 20 docks stayed unchecked after the older history, also after small moves, new attributes and a kill, and a newer history was taken. Three servers that woke together undated 6 of 6 shards in 3 of 3 rounds. But when three of five woke 8 s after the other two, 4 of 6 shards kept their dates, in 2 of 2 rounds.
 
 **Cost.** A lone server whose clock is set back by 2 s, or that starts behind its last readings, has every sensor unchecked until it is read again, within its budget. The forecasts of each start again from its habits.
 Emptying 50,000 tracks took 175 ms of CPU. A leader scans its shard's dates once a second. After any leap of its wall clock a server gives fewer ages, for about 200 ms.

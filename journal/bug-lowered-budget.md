@@ -24,7 +24,7 @@ An hour is therefore within the budget, or holds nothing but the old arm's own t
 a new arm only at the read after, changed no case and was dropped. **Checked.** A tester armed 11 scripted CoAP docks through a real server and gateway of 2d5ba659, lowered ten budgets, killed the server once, and asked to verify for 340 s. The nine at 20 or less had one report or one cancel and then no contact, also after a removal, a move, a pause or a change of kind; the one at 29 was armed again after 259 s. No whole hour and no lossy radio was tried.
 
 **A third gap, after a restore.** A tester suspected it from reading that fix. A restore into a new cluster took a forgotten arm to be for the present budget, so it was neither dropped nor paid for: one dock had 19 contacts under a budget of 10.
-The leader now takes such an arm to be for 30, if the sensor has `reports`. `LoweredBudgetOnALossyRadioTest.shouldKeepThemThroughARestoreThatHasLostTheLedgersAndTheArmsBudgets` failed before that. **Checked.** Not yet.
+The leader now takes such an arm to be for 30, if the sensor has `reports`. `LoweredBudgetOnALossyRadioTest.shouldKeepThemThroughARestoreThatHasLostTheLedgersAndTheArmsBudgets` failed before that. **Checked.** A tester had a real server and gateway of 0.1.0 arm 12 scripted CoAP docks, upgraded the server, changed no budget, and asked to verify for 345 s. Six reported: those at 28, 26, 20 and 12 were rejected and not read again in that time, the one at 29 was rejected and read after 147 s, and the one at 30 was acknowledged and read after 6 s. That is the cost below. No restore, whole hour or busy radio was tried.
 
 **Left (open).** From 30, these are the least budgets that are sure to be kept in the hour after the change:
 

@@ -7,9 +7,9 @@
 **Fix.** The new shard's leader already tells the gateway to drop the arm, in a request with its watch. The relay now files the arm under that watch, so the new shard hears the report and pays for it. No message or log entry changed.
 Paying an hour on arrival, as the finder suggested, would only move the hour: the arm could still report just before the delayed probe.
 
-**Test.** `LoweredBudgetTest.shouldPayForAReportAfterAMoveToAnotherShard`, which fails without the fix. The reproduction on real servers has not been run again.
+**Test.** `LoweredBudgetTest.shouldPayForAReportAfterAMoveToAnotherShard`, which fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester ran the reproduction once more, on three real servers. None of the 6 docks that had moved far and reported was read in the 40 s after it was resumed, and none of 21 others.
 
 **Left.** A report in the seconds before the drop still goes to the former shard, and counts among [the tries that nobody hears](bug-lowered-budget.md). So do all of them behind a gateway that is not built on `Relay` and lacks the new rule.
 
