@@ -30,7 +30,7 @@ final class Health {
     private static final Pattern OLD =
             Pattern.compile("(.*_)?(is)?(stale|cached?|outdated|expired|old|last_known|stored)"
                     + "(_(data|value|reading|sample|flag|hit|for|since|s|ms|secs|seconds))?");
-    private static final Pattern FRESH_KEY = Pattern.compile("(.*_)?(fresh|live|realtime|real_time)");
+    private static final Pattern FRESH_KEY = Pattern.compile("(.*_)?(?<!not_)(fresh|live|realtime|real_time)");
 
     private static final String WHOLE = "(device|sensor|station|dock|bay|gauge|monitor|data|reading|service)";
     private static final Pattern OWNER = Pattern.compile("^(is_)?" + WHOLE + "_");
@@ -53,12 +53,12 @@ final class Health {
             + "|suspended|stopped");
     /** As a whole key. In a longer one, such as {@code docks_unavailable}, these are about a part. */
     private static final Pattern ABSENT_KEY =
-            Pattern.compile("(is_)?(unavailable|not_available|down|dead|suspended|stopped)");
+            Pattern.compile("(is_)?([a-z]+ly_)?(unavailable|not_available|unresponsive|down|dead|suspended|stopped)");
 
     private static final Pattern DOUBTFUL_KEY = Pattern.compile(
             "(.*_)?(offline|disconnected|out_of_(service|order)|degraded|warming_up|calibrating|suspect|warnings?)");
-    private static final Pattern READY_KEY =
-            Pattern.compile("(.*_)?(renting|in_service|operational|online|connected|ready)|status|result");
+    private static final Pattern READY_KEY = Pattern.compile(
+            "(.*_)?(renting|in_service|operational|online|connected|ready)|status|result|(is_)?alive|has_data|(device|sensor|data)_available");
 
     private static final Pattern STATUS_KEY = Pattern.compile("(" + WHOLE + "_)?(status|quality)");
     private static final Pattern REPORTING_KEY = Pattern.compile(
@@ -150,7 +150,7 @@ final class Health {
         faulty |= fault && !PAST_FAULT.matcher(key).matches();
         doubtful |= fault
                 || OFF.matcher(withoutOwner(key)).matches()
-                || ABSENT_KEY.matcher(withoutOwner(key)).matches()
+                || (surely && ABSENT_KEY.matcher(withoutOwner(key)).matches())
                 || NOT_WORKING.matcher(key).matches()
                 || DOUBTFUL_KEY.matcher(key).matches();
     }
