@@ -78,6 +78,8 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--allow-origin", description = "Take 0,0 as a real place.")
     boolean allowOrigin;
 
+    // Admits an id that looks like none; the gain was not measured. Off, since files write NA or NULL for a missing id.
+    // Turn it on for a sensor that really has such a one. See journal/bug-missing-feature-id.md.
     @Option(
             names = "--allow-id",
             paramLabel = "ID",
