@@ -13,6 +13,7 @@ import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.Recoveries;
+import org.harbinger.index.map.SharedGateways;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.ClusterEntry;
 import org.harbinger.index.map.wire.Loss;

@@ -243,7 +243,8 @@ final class Handover {
                     Carried.Builder tombstone = Carried.newBuilder()
                             .setDebtMs(left.getDebtMs())
                             .setLastSeq(left.getLastSeq())
-                            .setLedgerLost(left.getLedgerLost());
+                            .setLedgerLost(left.getLedgerLost()
+                                    || row.getIntent().getSensor().getWasShared());
                     if (left.hasReporting()) {
                         tombstone.setReporting(left.getReporting().toBuilder().clearArm());
                     }

@@ -9,10 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.BulkRows.Outcome;
 import org.harbinger.index.directory.Registry.Change;
@@ -25,6 +27,7 @@ import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWriter;
 import org.harbinger.index.map.Precedence;
 import org.harbinger.index.map.Recoveries;
+import org.harbinger.index.map.SharedGateways;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.WriteStamp;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +90,19 @@ final class SensorWriter {
             return topology.gateway(gateway) == null || topology.cluster().containsClosedGateways(gateway)
                     ? refused(beingDeleted("gateway", gateway))
                     : this;
+        }
+
+        /** This plan, with a note to give up the ledger if it takes the sensor away from a shared gateway. */
+        Plan leaving(@Nullable Registered old, Topology topology) {
+            if (intent == null
+                    || old == null
+                    || old.sensor().gateway().equals(intent.getSensor().getGateway())
+                    || !SharedGateways.includes(old.sensor().gateway(), topology)) {
+                return this;
+            }
+            Intent.Builder noted = intent.toBuilder();
+            noted.getSensorBuilder().setWasShared(true);
+            return new Plan(outcome, noted.build(), room);
         }
     }
 
@@ -198,7 +214,7 @@ final class SensorWriter {
         List<Row> writes = new ArrayList<>();
         List<Outcome> outcomes = new ArrayList<>();
         for (int i = 0; i < found.size(); i++) {
-            Plan plan = plans.get(i).in(topology);
+            Plan plan = plans.get(i).in(topology).leaving(found.get(i).sensor(), topology);
             Row row = found.get(i).row();
             outcomes.add(plan.outcomeIn(topology));
             plan.room.require(topology);
@@ -209,12 +225,26 @@ final class SensorWriter {
                 writes.add(row);
             }
         }
-        return carryOut(writes, topology, patience)
+        return shareGateways(writes, topology, patience)
+                .thenCompose(_ -> carryOut(writes, topology, patience))
                 .thenApply(overtaken -> IntStream.range(0, found.size())
                         .mapToObj(i -> Optional.of(outcomes.get(i))
                                 .filter(_ ->
                                         !overtaken.contains(found.get(i).row().getId())))
                         .toList());
+    }
+
+    /** A lost ledger refills behind a paused gateway, while the other cluster may still be reading the sensor. */
+    private CompletableFuture<?> shareGateways(List<Row> writes, Topology topology, Patience patience) {
+        Set<String> gateways = writes.stream()
+                .filter(row -> row.getIntent().getSensor().getWasShared()
+                        || row.getTombstone().getLedgerLost())
+                .map(row -> row.getIntent().getSensor().getGateway())
+                .collect(Collectors.toSet());
+        return gateways.isEmpty()
+                        || SharedGateways.handingTo(gateways, topology).isEmpty()
+                ? Futures.done()
+                : map.edit(patience, seen -> SharedGateways.handingTo(gateways, seen));
     }
 
     private CompletableFuture<Standing> standing(List<Found> found, Patience patience) {

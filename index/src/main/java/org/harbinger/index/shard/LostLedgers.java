@@ -52,15 +52,19 @@ public final class LostLedgers {
         begin(state, seqFloor).forEach(slot -> distrust(state, slot, seqFloor, keepsReadings));
     }
 
-    /** The debt starts once the leader has seen the table's current change. */
     static void distrust(ShardState state, int slot, long seqFloor, boolean keepsReadings) {
+        spend(state, slot, state.table.change());
+        renumber(state, slot, seqFloor, keepsReadings);
+    }
+
+    /** The debt starts once the leader has seen {@code change}. */
+    static void spend(ShardState state, int slot, long change) {
         SensorTable table = state.table;
         long knownMillis = state.rows().registration(slot, false).getCarried().getDebtMs();
         long assumedMillis = debtMillis(table.readsPerHour(slot), table.has(slot, SensorTable.REPORTS));
-        state.owe(slot, Math.max(knownMillis, assumedMillis), table.change());
+        state.owe(slot, Math.max(knownMillis, assumedMillis), change);
         table.setFlag(slot, SensorTable.REPORTING, true);
         state.arms.set(slot, null);
-        renumber(state, slot, seqFloor, keepsReadings);
     }
 
     /**

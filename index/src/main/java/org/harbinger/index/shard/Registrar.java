@@ -137,6 +137,7 @@ final class Registrar {
         }
         if (slot == SensorTable.NO_SLOT) {
             arrive(row);
+            spendIfShared(row);
             return OK;
         }
         if (!state.isWritable(table.cell(slot))) {
@@ -169,7 +170,14 @@ final class Registrar {
         if (row.getOutOfService()) {
             state.unvouch(table.slotOf(row.getId()));
         }
+        spendIfShared(row);
         return OK;
+    }
+
+    private void spendIfShared(Registration row) {
+        if (row.getWasShared()) {
+            LostLedgers.spend(state, table.slotOf(row.getId()), change);
+        }
     }
 
     /** An older release could send a row to the next kind of that name, and its log may still hold the entry. */
