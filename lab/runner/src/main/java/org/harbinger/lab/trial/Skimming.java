@@ -1,18 +1,21 @@
 package org.harbinger.lab.trial;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.harbinger.client.transport.Line;
 import org.harbinger.client.transport.Transport;
+import org.harbinger.lab.evidence.Outcome;
 
 /**
  * Receives each JSON answer whole, and passes on only the summary that ends it. Parsing the rows of answers that nobody
- * judges would cost the load several times what answering costs the servers.
+ * judges would cost the load several times what answering costs the servers. Of its counts, only whether the
+ * scope was large is kept.
  */
 record Skimming(Transport real) implements Transport {
-    private static final byte[] SUMMARY = "],\"counts\":{".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] SUMMARY = "],\"counts\":{\"in_scope\":".getBytes(US_ASCII);
 
     @Override
     public Line lineTo(URI server, Runnable onHeard) {
@@ -30,14 +33,21 @@ record Skimming(Transport real) implements Transport {
         });
     }
 
-    private static Line.Response skim(Line.Response whole) {
+    static Line.Response skim(Line.Response whole) {
         byte[] body = whole.body();
         for (int at = whole.length() - SUMMARY.length; at >= 0; at--) {
             if (body[at] == ']' && Arrays.equals(body, at, at + SUMMARY.length, SUMMARY, 0, SUMMARY.length)) {
-                int length = whole.length() - at - 1;
-                System.arraycopy(body, at + 1, body, 0, length);
-                body[0] = '{';
-                return new Line.Response(whole.status(), whole.holders(), body, length, whole.sentBytes());
+                String summary = new String(body, at + SUMMARY.length, whole.length() - at - SUMMARY.length, US_ASCII);
+                int inScope = Integer.parseInt(summary, 0, summary.indexOf(','), 10);
+                boolean isPage = summary.contains("\"page_rows\":");
+                if (inScope > Outcome.LARGE_SCOPE && !isPage) {
+                    return whole;
+                }
+                // A reader refuses an answer that counts rows which it lacks, unless they are on other pages.
+                byte[] skimmed = ("{\"candidates\":[],\"counts\":{\"rejected\":" + (isPage ? inScope : 0) + "}"
+                                + summary.substring(summary.indexOf(",\"complete\":")))
+                        .getBytes(US_ASCII);
+                return new Line.Response(whole.status(), whole.holders(), skimmed, skimmed.length, whole.sentBytes());
             }
         }
         return whole;
