@@ -3,13 +3,23 @@ package org.harbinger.gateway;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /** How old an HTTP answer's headers say that it is (RFC 9110, 6.6.1 and 8.8.2; RFC 9111, 5.1). The oldest counts. */
 final class HeaderAge {
     /** An age or a date that cannot be read counts as too great to be of use. */
     private static final long UNREADABLE_MILLIS = 1000L * Integer.MAX_VALUE;
+
+    /** The warnings from 100 to 199 are about freshness (RFC 7234, 5.5). */
+    private static final Pattern STALE_WARNING = Pattern.compile("(^|\",)\\s*+1\\d\\d\\b");
+
+    /** A cache need not send an age, and may write a new date. Then only a header such as these tells of it. */
+    private static final Pattern CACHE_REPORT = Pattern.compile("(?i)(.*-)?cache(-status)?");
+
+    private static final Pattern HIT = Pattern.compile("(?i)(^|[,;_])\\s*+(hit|stale|updating)(?![^\\s,;_])");
 
     private HeaderAge() {}
 
@@ -18,6 +28,16 @@ final class HeaderAge {
         LongStream.Builder ages = LongStream.builder();
         for (String age : headers.getAll(HttpHeaderNames.AGE)) {
             ages.add(age.matches("\\d{1,9}") ? 1000 * Long.parseLong(age) : UNREADABLE_MILLIS);
+        }
+        if (!headers.contains(HttpHeaderNames.AGE)
+                && headers.getAll(HttpHeaderNames.WARNING).stream().anyMatch(STALE_WARNING.asPredicate())) {
+            ages.add(UNREADABLE_MILLIS);
+        }
+        for (Map.Entry<String, String> header : headers) {
+            if (CACHE_REPORT.matcher(header.getKey()).matches()
+                    && HIT.matcher(header.getValue()).find()) {
+                ages.add(0);
+            }
         }
         // A date has whole seconds. One within the request's own second is all that a new message can show.
         long madeAgoMillis =

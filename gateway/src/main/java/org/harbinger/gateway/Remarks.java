@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * What the other members of a device's reply say about when its value was measured.
@@ -52,7 +53,7 @@ final class Remarks {
         this.nowMillis = nowMillis;
         reply.forEachEntry((name, member) -> {
             if (!name.equals("value")) {
-                noteTimes(words(name), member);
+                noteEntry(name, member);
             }
         });
     }
@@ -67,10 +68,28 @@ final class Remarks {
         return ageMillis;
     }
 
+    /** A key may be the time of its member. It may also be an address or a tariff's hour, so most only raise doubt. */
+    private void noteEntry(String name, JsonNode member) {
+        JsonNode key = StringNode.valueOf(name);
+        if (looksLikeTime(key)) {
+            long millis = unixMillis(key);
+            if (isRecent(millis)) {
+                takenBy(millis);
+            } else {
+                ageMillis = OptionalLong.of(ageMillis.orElse(0));
+            }
+        }
+        noteTimes(words(name), member);
+    }
+
+    private boolean isRecent(long millis) {
+        return nowMillis - TEN_YEARS_MILLIS < millis && millis < nowMillis;
+    }
+
     private void noteTimes(String key, JsonNode member) {
         if (member.isContainer()) {
             int foundBefore = timesFound;
-            member.forEachEntry((name, inner) -> noteTimes(words(name), inner));
+            member.forEachEntry(this::noteEntry);
             if (member.isArray()) {
                 member.forEach(inner -> noteTimes(key, inner));
             }
@@ -99,7 +118,7 @@ final class Remarks {
             }
         } else if (NAME_KEY.matcher(key).matches()) {
             long millis = unixMillis(member);
-            if (nowMillis - TEN_YEARS_MILLIS < millis && millis < nowMillis) {
+            if (isRecent(millis)) {
                 takenBy(millis);
             }
         } else if (TIME_KEY.matcher(key).matches() || looksLikeTime(member)) {

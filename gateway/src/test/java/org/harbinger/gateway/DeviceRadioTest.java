@@ -155,6 +155,31 @@ class DeviceRadioTest {
         assertThat(readHttpBytes(answerWith(clockAhead), false)).isEqualTo(Reply.aged(7, 600_000));
     }
 
+    @Test
+    void anHttpAnswerThatACacheOwnsUpToVerifiesNothing() throws Exception {
+        for (String header : List.of(
+                "Warning: 110 - \"Response is Stale\"",
+                "Warning: 214 a \"Transformed\", 111 a \"Revalidation Failed\"",
+                "X-Cache: Hit from cloudfront",
+                "X-Cache: TCP_MEM_HIT",
+                "X-Cache-Status: STALE",
+                "Cache-Status: edge; hit")) {
+            assertThat(readHttpBytes(answerWith(header), false).result())
+                    .as(header)
+                    .isEqualTo(Result.RESULT_STALE_READING);
+        }
+        assertThat(readHttpBytes(answerWith("Warning: 110 - \"Stale\"\r\nAge: 60"), false))
+                .isEqualTo(Reply.aged(7, 60_000));
+        for (String header : List.of(
+                "Warning: 299 - \"Deprecated, 110 days left\"",
+                "X-Cache: MISS from hit.example",
+                "X-Cache-Hits: 0",
+                "Cache-Status: edge; fwd=stale",
+                "Cache-Control: max-age=0, stale-if-error=60")) {
+            assertThat(readHttpBytes(answerWith(header), false)).as(header).isEqualTo(Reply.fresh(7));
+        }
+    }
+
     private static String answerWith(String headers) {
         return "HTTP/1.1 200 OK\r\n" + headers + "\r\nContent-Length: 1\r\n\r\n7";
     }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
+import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.wire.Result;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,6 +84,11 @@ class MoreRemarksTest {
                 "\"data_available\": false",
                 "\"has_data\": false",
                 "\"alive\": false",
+                "\"readings\": {\"2027-01-15T07:50:00Z\": 0}",
+                "\"1799999400\": 0",
+                "\"samples\": [{\"1799999400000\": {\"n\": 0}}]",
+                "\"2027-01-15 07:50\": 0",
+                "\"log\": {\"07:50\": 0}",
                 "\"age\": 0.0004",
                 "\"age\": -1",
                 "\"age\": null",
@@ -116,7 +123,10 @@ class MoreRemarksTest {
                 "\"air_quality\": \"bad\"",
                 "\"air_quality\": \"unhealthy\"",
                 "\"aqi\": {\"status\": \"critical\"}",
-                "\"air_quality\": \"412\""
+                "\"air_quality\": \"412\"",
+                "\"peers\": {\"00:1b:44:11:3a:b7\": -70, \"356938035643809\": -81}",
+                "\"tariff\": {\"08:00\": 2}",
+                "\"forecast\": {\"2027-01-15T09:00:00Z\": 2}"
             })
     void aWorkingDeviceIsStillHeard(String member) {
         assertThat(read(member)).as(member).isIn(Result.RESULT_READING, Result.RESULT_STALE_READING);
@@ -154,6 +164,7 @@ class MoreRemarksTest {
             strings = {
                 "\"state\": \"not occupied\"",
                 "\"door_closed\": true",
+                "\"slots\": {\"1\": 0, \"2\": 1}, \"pm2.5\": 3",
                 "\"link\": {\"up\": 12, \"down\": 48}",
                 "\"not_fresh\": false",
                 "\"availability\": \"unavailable\"",
@@ -165,6 +176,12 @@ class MoreRemarksTest {
             })
     void anEverydayNegationStillVerifies(String member) {
         assertThat(read(member)).as(member).isEqualTo(Result.RESULT_READING);
+    }
+
+    @Test
+    void aTimeThatIsAKeyAgesTheValue() {
+        byte[] body = "{\"value\": 7, \"log\": {\"1799999400\": 7}}".getBytes(StandardCharsets.UTF_8);
+        assertThat(Payloads.read(body, OptionalLong.empty(), SENT, SENT + 200)).isEqualTo(Reply.aged(7, 600_000));
     }
 
     private static Result read(String member) {
