@@ -146,6 +146,19 @@ test("counts time that a device slept against a verification", async (context) =
   assert.equal((await client.search(QUERY)).candidates[0].label, "unchecked");
 });
 
+for (const stepMs of [-100, 60_000]) {
+  test(`goes on to the next server though the wall clock steps by ${stepMs} ms`, async (context) => {
+    const wallMs = Date.now;
+    /** @type {Behaviour} */
+    const failsAfterAStep = (response, request) => {
+      context.mock.method(Date, "now", () => wallMs() + stepMs);
+      replies({ detail: "no leader" }, 503)(response, request);
+    };
+    const { client } = await cluster(context, [failsAfterAStep, good], { patienceMs: 30_000, timeoutMs: 7000 });
+    assert.equal((await client.search(QUERY)).candidates.length, 1);
+  });
+}
+
 test("follows pages with its key", async (context) => {
   /** @type {Behaviour} */
   const pages = (response, request) => {

@@ -96,7 +96,8 @@ export class Servers {
    * @returns {Promise<Arrival>}
    */
   async #race(request) {
-    const startMs = nowMs();
+    // Not by nowMs, which leaps ahead when the wall clock steps, and would leave no time for the next server.
+    const startMs = performance.now();
     const count = this.#urls.length;
     let last = this.#preferred;
     const underWay = new Map([[last, this.#ask(last, request, 0)]]);
@@ -108,22 +109,22 @@ export class Servers {
       const next = turns.find((server) => !underWay.has(server) && server !== incomplete?.server);
       if (next === undefined || !pay()) return;
       last = next;
-      underWay.set(next, this.#ask(next, request, nowMs() - startMs));
+      underWay.set(next, this.#ask(next, request, performance.now() - startMs));
     };
     /** @type {HarbingerError} */
     let error = new Unanswered("no server answered in time");
     let deadlineMs = startMs + request.waitMs + this.#timeoutMs;
     let [opinionsLeft, failures, silences, freeMoves] = [Math.min(2, count), 0, 0, 1];
-    while (nowMs() < deadlineMs) {
+    while (performance.now() < deadlineMs) {
       const quietMs =
         underWay.size > 0
-          ? Math.max(0, startMs + request.waitMs - nowMs()) + this.#patienceMs * 2 ** silences
+          ? Math.max(0, startMs + request.waitMs - performance.now()) + this.#patienceMs * 2 ** silences
           : Math.min(FIRST_PAUSE_MS * 2 ** (failures / count - 1), LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2);
-      const outcome = await firstWithin(Math.min(quietMs, deadlineMs - nowMs()), [...underWay.values()]);
+      const outcome = await firstWithin(Math.min(quietMs, deadlineMs - performance.now()), [...underWay.values()]);
       request.signal.throwIfAborted();
       if (!outcome) {
         const need = underWay.size > 0 && silences++ === 0 ? HEDGE : RETRY;
-        if (nowMs() < deadlineMs) askNext(() => this.#budget.trySpend(need));
+        if (performance.now() < deadlineMs) askNext(() => this.#budget.trySpend(need));
         continue;
       }
       underWay.delete(outcome.server);
@@ -143,7 +144,7 @@ export class Servers {
         return outcome;
       } else {
         incomplete = outcome;
-        deadlineMs = Math.min(deadlineMs, Math.max(nowMs(), startMs + request.waitMs) + 2 * this.#patienceMs);
+        deadlineMs = Math.min(deadlineMs, Math.max(performance.now(), startMs + request.waitMs) + 2 * this.#patienceMs);
       }
       if (--opinionsLeft === 0) break;
       if (underWay.size === 0) askNext(() => this.#budget.trySpend(incomplete ? SECOND_OPINION : HEDGE));
