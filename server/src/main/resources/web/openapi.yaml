@@ -792,6 +792,7 @@ components:
       properties:
         queries_per_s: {type: number, description: "On each server"}
         new_secret: {type: boolean, description: "Replace the secret of an existing key"}
+        proposed_secret: {type: string, minLength: 32, maxLength: 256, description: "A random secret, in case one is made. A repeat with the same one shows it again."}
         secret_hash: {type: string, description: "Keep the secret that has this hash, as a restore does"}
     Key:
       type: object

@@ -1,6 +1,7 @@
 package org.harbinger.cli;
 
 import java.util.Map;
+import org.harbinger.server.Secrets;
 import org.harbinger.wire.Url;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +30,10 @@ final class KeysCommand implements Runnable {
             // Ends a key's old secret; there is no gain to measure. Off, since a change of quota must not lock its app
             // out. Turn it on when the secret is lost or has leaked. See journal/bug-revoked-key-returns.md.
             @Option(names = "--new-secret", description = "Replace the secret of an existing key.") boolean newSecret) {
-        JsonNode key = cluster.call("PUT", pathOf(name), Map.of("queries_per_s", quota, "new_secret", newSecret));
+        JsonNode key = cluster.call(
+                "PUT",
+                pathOf(name),
+                Map.of("queries_per_s", quota, "new_secret", newSecret, "proposed_secret", Secrets.newApiKey()));
         if (key.has("secret")) {
             System.out.println(key.path("secret").asString());
         } else {

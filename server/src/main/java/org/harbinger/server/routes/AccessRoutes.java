@@ -62,12 +62,16 @@ public final class AccessRoutes {
 
     /** Creates a key, or changes its quota. An existing key keeps its secret unless a new one is asked for. */
     private KeyView putKey(Request request) {
-        Fields fields = request.fields().allowOnly(List.of("queries_per_s", "new_secret", "secret_hash"));
+        Fields fields =
+                request.fields().allowOnly(List.of("queries_per_s", "new_secret", "secret_hash", "proposed_secret"));
         String name = request.pathValue();
         boolean keepSecret = !fields.flag("new_secret", false);
         Optional<String> givenHash =
                 fields.has("secret_hash") ? Optional.of(fields.text("secret_hash")) : Optional.empty();
-        String secret = Secrets.newApiKey();
+        // A repeat, after a reply was lost, finds its own secret stored, and so shows it again.
+        String secret = fields.has("proposed_secret")
+                ? Secrets.requireUsable("proposed_secret", fields.text("proposed_secret"))
+                : Secrets.newApiKey();
         ApiKey fresh = new ApiKey(name, Secrets.hash(secret), fields.number("queries_per_s"));
         // The hash is chosen from the map that the write is conditional on, or it could be one revoked since.
         ApiKey key = request.write(() -> admin.changeKey(

@@ -1,0 +1,85 @@
+package org.harbinger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.harbinger.server.Secrets;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class KeysCommandTest {
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+    @Test
+    void aNewKeysSecretIsShownThoughTheFirstReplyIsLost(@TempDir Path folder) throws IOException {
+        try (OneServer server = new OneServer(folder);
+                ServerSocket proxy = new ServerSocket(0, 50, LOOPBACK)) {
+            AtomicBoolean lost = new AtomicBoolean();
+            int port = URI.create(server.url).getPort();
+            Thread.startVirtualThread(
+                    () -> relay(proxy, port, reply -> reply.contains("\"secret\"") && !lost.getAndSet(true)));
+
+            String secret = put(server, "http://127.0.0.1:" + proxy.getLocalPort());
+            assertThat(lost).isTrue();
+            assertThat(Secrets.hash(secret)).as(secret).isEqualTo(hashOfKey(server));
+
+            assertThat(put(server, server.url)).contains("Its secret is the same");
+            assertThat(hashOfKey(server)).isEqualTo(Secrets.hash(secret));
+        }
+    }
+
+    /** The command's last line. */
+    private static String put(OneServer server, String url) throws IOException {
+        Map<String, String> environment = Map.of("HARBINGER_TOKEN", server.token, "HARBINGER_URL", url);
+        try (Launched command = new Launched(environment, "keys", "put", "app", "--queries-per-s", "5")) {
+            assertThat(command.awaitExit()).as(command.output()).isZero();
+            return command.output().lines().toList().getLast();
+        }
+    }
+
+    private static String hashOfKey(OneServer server) {
+        return server.operator
+                .call("GET", "/v1/keys?hashes=true", null)
+                .join()
+                .at("/keys/0/secret_hash")
+                .asString("");
+    }
+
+    private static void relay(ServerSocket proxy, int port, Predicate<String> losesReply) {
+        try {
+            while (true) {
+                Socket near = proxy.accept();
+                Socket far = new Socket(LOOPBACK, port);
+                Thread.startVirtualThread(() -> copy(near, far, _ -> false));
+                Thread.startVirtualThread(() -> copy(far, near, losesReply));
+            }
+        } catch (IOException _) {
+            // The test has closed the proxy.
+        }
+    }
+
+    private static void copy(Socket from, Socket to, Predicate<String> breaks) {
+        byte[] bytes = new byte[8192];
+        try (from;
+                to) {
+            int count;
+            while ((count = from.getInputStream().read(bytes)) > 0
+                    && !breaks.test(new String(bytes, 0, count, StandardCharsets.ISO_8859_1))) {
+                to.getOutputStream().write(bytes, 0, count);
+            }
+        } catch (IOException _) {
+            // The other direction has closed both.
+        }
+    }
+}
