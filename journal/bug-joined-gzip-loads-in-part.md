@@ -4,7 +4,7 @@
 
 **Cause.** Java's `GZIPInputStream` takes whatever follows a part, and is not a sound header, for the end of the file.
 
-**Fix.** Import unzips with Commons Compress, which refuses such bytes. A backup is written as one part, so its reader is left as it is.
+**Fix.** Import refuses such bytes: first by unzipping with Commons Compress, and [now](bug-gzip-extra-field-refused.md) by a check of its own. A backup is written as one part, so its reader is left as it is.
 
 **What failed first.** The first attempt passed.
 
@@ -12,6 +12,6 @@
 
 **Checked.** A tester imported the five files of the report into a real server with 2d5ba659: the whole one loaded, and the four others changed nothing. In dry runs of ten more, three damaged ones were refused, and six sound ones loaded, with a header checksum, a name, empty parts, or the marks of macOS, Windows and bgzip. One whose extra field is not made of subfields is called damaged, where aa481e6 loads it.
 
-**What remains.** A file that is cut exactly between two parts is a whole gzip file.
+**What remains.** A file that is cut exactly between two parts is a whole gzip file: see [lookalike-files](bug-lookalike-files.md).
 
-**Cost.** One more library, with two that it needs. A gzipped file with anything after its last part, even zeros, is refused; unpacking it is the way on. Not timed.
+**Cost.** A gzipped file with anything after its last part, even zeros, is refused; unpacking it is the way on. Not timed.

@@ -1,17 +1,17 @@
 package org.harbinger.transfer;
 
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -22,8 +22,6 @@ final class Text extends Reader {
 
     /** A smaller file fits one packet and one block of a disk, so a transfer or a write leaves all of it or none. */
     private static final int LEAST_BREAKABLE_BYTES = 1024;
-
-    private static final int GZIP_BUFFER_BYTES = 1 << 16;
 
     /** Zip, old Office, xz and zstd. */
     private static final List<String> OTHER_ARCHIVES = List.of("PK\3", "\320\317\21", "\3757zX", "(\265/\375");
@@ -48,10 +46,10 @@ final class Text extends Reader {
             throw new BadFile("the file is a workbook, or an archive other than gzip; unpack it, or save it as CSV");
         }
         boolean zipped = isGzip(file);
-        InputStream raw = Files.newInputStream(file);
+        SeekableByteChannel raw = Files.newByteChannel(file);
         try {
             BOMInputStream bytes = BOMInputStream.builder()
-                    .setInputStream(zipped ? unzipped(raw) : raw)
+                    .setInputStream(zipped ? new WholeGzip(raw) : Channels.newInputStream(raw))
                     .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                     .get();
             Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : source.encoding();
@@ -61,14 +59,6 @@ final class Text extends Reader {
             raw.close();
             throw asDamage(e, zipped);
         }
-    }
-
-    /** Gzipped files may be joined. Java's own reader takes a later part's damaged header for the file's end. */
-    private static InputStream unzipped(InputStream raw) throws IOException {
-        return GzipCompressorInputStream.builder()
-                .setInputStream(new BufferedInputStream(raw, GZIP_BUFFER_BYTES))
-                .setDecompressConcatenated(true)
-                .get();
     }
 
     private static BadFile asDamage(IOException failure, boolean zipped) throws IOException {
