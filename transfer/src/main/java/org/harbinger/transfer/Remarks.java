@@ -60,7 +60,7 @@ final class Remarks {
             Matcher announcement = ANNOUNCED.matcher(before);
             boolean announced = announcement.find();
             // In capitals, MM is more likely a month.
-            boolean otherwiseAWord = word.matches("[A-Z]{1,2}|PP[MB]|c|f")
+            boolean otherwiseAWord = word.matches("[A-Z]{1,2}|PP[MB]|c|f|k|Kelvin")
                     || AFTER_AMOUNT.matcher(before).find()
                     || NAME.matcher(text).region(words.start(), text.length()).lookingAt();
             boolean counts = announced || !otherwiseAWord;

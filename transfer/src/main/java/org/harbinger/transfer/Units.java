@@ -30,6 +30,9 @@ public final class Units {
             Map.entry("inch(es)?", "in"),
             Map.entry("micrograms?(/|per)(cubicmeter|cubicmetre|m3)|ugm3|mcg/m3", "ug/m3"),
             Map.entry("percent|pct", "%"),
+            Map.entry("ppbv|nmol/mol", "ppb"),
+            Map.entry("ppmv|umol/mol", "ppm"),
+            Map.entry("(°|deg(rees?)?)?(k|kelvins?)", "k"),
             Map.entry("(°|deg(rees?)?)?(c|celsius)", "°c"),
             Map.entry("(°|deg(rees?)?)?(f|fahrenheit)", "°f"));
 
@@ -38,8 +41,14 @@ public final class Units {
             Map.of("m", 1.0, "dm", 0.1, "cm", 0.01, "mm", 0.001, "ft", 0.3048, "in", 0.0254),
             Map.of("ug/m3", 1.0, "mg/m3", 1000.0, "ng/m3", 0.001));
 
-    private static final Set<String> OTHERS = Set.of(
-            "%", "°c", "°f", "ppm", "ppb", "cfs", "m3/s", "l/s", "hpa", "db", "aqi", "km", "kpa", "mbar", "psi", "mv");
+    /** A scale of temperature, by the size of its degree in kelvins and what it reads as water freezes. */
+    private record Scale(double degree, double freezing) {}
+
+    private static final Map<String, Scale> TEMPERATURES =
+            Map.of("°c", new Scale(1, 0), "°f", new Scale(5 / 9.0, 32), "k", new Scale(1, 273.15));
+
+    private static final Set<String> OTHERS =
+            Set.of("%", "ppm", "ppb", "cfs", "m3/s", "l/s", "hpa", "db", "aqi", "km", "kpa", "mbar", "psi", "mv");
     /** A word that makes another unit of the one beside it. */
     private static final Pattern COMPOUND = Pattern.compile("(?i)per|/.*|cubic|cu\\.?|square|sq\\.?|\\p{L}+[-−]\\d");
 
@@ -49,13 +58,13 @@ public final class Units {
     private static final Pattern PER_CUBIC_METER_IN_PROSE = Pattern.compile(
             "(?i)(?<=g|gram|grams)(?:[ ·⋅*]m\\^?[-−]3|(?: ?/ ?| per )(?:m\\^?3|cubic met(?:er|re)))\\b");
     private static final Pattern AFTER_DEGREES =
-            Pattern.compile("(?i)(?<=°|\\bdeg|\\bdegree|\\bdegrees)\\.?[ _](?=(?:[cf]|celsius|fahrenheit)\\b)");
+            Pattern.compile("(?i)(?<=°|\\bdeg|\\bdegree|\\bdegrees)\\.?[ _](?=(?:[cfk]|celsius|fahrenheit|kelvin)\\b)");
     private static final Pattern BEFORE_DATUM = Pattern.compile(
             "(?i)(?<=\\b(?:[cdm]?m|ft|feet))[-+/]?(?=(?:" + DATUM + "|navd|ngvd|msl|mllw|pnp)\\d*+\\b)(?-i:(?![a-z]))");
     private static final Pattern RUN_TOGETHER = Pattern.compile("(?<=level|stage|height|depth|value)(?=[cm]m\\b|ft\\b)"
             + "|(?<=\\b(?:[cm]m|ft))(?=\\d{4}\\b)|\\bper (?=gauge|station|site|sensor)");
-    private static final Pattern MAY_BE_A_WORD = Pattern.compile("(?i)in|c|f|m");
-    private static final Set<String> TEMPERATURES = Set.of("°c", "°f");
+    private static final Pattern MAY_BE_A_WORD = Pattern.compile("(?i)in|c|f|k|m");
+    private static final Pattern PARTS_PER = Pattern.compile("(?i)\\bparts[ -]per[ -]([bm])illion\\b");
     private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\s,;:_()\\[\\]]++");
 
     /** Decimal, so that 341 cm is exactly 3.41 m. */
@@ -95,13 +104,17 @@ public final class Units {
     /** Whether a word in a column's name is surely a unit. */
     static boolean isUnit(String word) {
         String unit = canonical(word);
-        return OTHERS.contains(unit) || FAMILIES.stream().anyMatch(family -> family.containsKey(unit));
+        return OTHERS.contains(unit)
+                || TEMPERATURES.containsKey(unit)
+                || FAMILIES.stream().anyMatch(family -> family.containsKey(unit));
     }
 
     /** The text with each unit as one word: "mg m-3" and "deg F" are joined, and "ft-NAVD88" is split. */
     static String asWords(String text) {
         String plain = Normalizer.normalize(text.replace('º', '°'), Normalizer.Form.NFKC);
-        String joined = PER_CUBIC_METER_IN_PROSE.matcher(plain).replaceAll("/m3");
+        String joined = PER_CUBIC_METER_IN_PROSE
+                .matcher(PARTS_PER.matcher(plain).replaceAll("pp$1"))
+                .replaceAll("/m3");
         return BEFORE_DATUM
                 .matcher(AFTER_DEGREES.matcher(joined).replaceAll(""))
                 .replaceAll(" ");
@@ -120,7 +133,7 @@ public final class Units {
     /** Whether two units are known to measure one quantity. */
     static boolean areComparable(String one, String other) {
         List<String> both = List.of(canonical(one), canonical(other));
-        return TEMPERATURES.containsAll(both)
+        return TEMPERATURES.keySet().containsAll(both)
                 || FAMILIES.stream().anyMatch(family -> family.keySet().containsAll(both));
     }
 
@@ -192,12 +205,23 @@ public final class Units {
             Double size = family.get(from);
             Double wantedSize = family.get(to);
             if (size != null && wantedSize != null) {
-                BigDecimal factor =
-                        BigDecimal.valueOf(size).divide(BigDecimal.valueOf(wantedSize), MathContext.DECIMAL32);
-                return "--convert " + unit + "=" + factor.stripTrailingZeros().toPlainString();
+                return "--convert " + unit + "=" + rounded(size / wantedSize);
             }
         }
+        Scale scale = TEMPERATURES.get(from);
+        Scale wantedScale = TEMPERATURES.get(to);
+        if (scale != null && wantedScale != null) {
+            double factor = scale.degree / wantedScale.degree;
+            double offset = wantedScale.freezing - factor * scale.freezing;
+            return "--convert " + unit + "=" + rounded(factor) + (offset < 0 ? "" : "+") + rounded(offset);
+        }
         return "--convert '" + unit + "=FACTOR' (1 if they are the same)";
+    }
+
+    private static String rounded(double number) {
+        return new BigDecimal(number, MathContext.DECIMAL32)
+                .stripTrailingZeros()
+                .toPlainString();
     }
 
     boolean converts(String canonicalUnit) {

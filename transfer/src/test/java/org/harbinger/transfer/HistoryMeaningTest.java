@@ -365,6 +365,10 @@ class HistoryMeaningTest {
         air   | In milligrams per cubic metre      | mg/m3
         air   | Unit of measure: ppb               | ppb
         air   | NO2 in ppb                         | ppb
+        air   | NO2 (ppbv)                         | ppb
+        air   | CO [ppmV]                          | ppm
+        air   | O3 in parts per billion            | ppb
+        air   | NO2 (nmol/mol)                     | ppb
         air   | Values in degrees F                | °f
         air   | Values in "%"                      | %
         river | unit: 'cm'                         | cm
@@ -413,6 +417,9 @@ class HistoryMeaningTest {
         °C    | Values in °C
         °C    | Values in degrees C
         °F    | Temperatures in °F. Data (c) 2026 the city
+        °C    | Station K, 12 K-type probes, 4k rows
+        K     | Temp [K]
+        ppbv  | NO2 in ppb
         %     | Readings in %
         %     | Values (in %)
         ug/m3 | Values in µg m-3
@@ -422,5 +429,21 @@ class HistoryMeaningTest {
         Remarks remarks = new Remarks();
         remarks.note(1, remark);
         assertThatCode(() -> remarks.requireNoOtherUnit("kind", unit)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        °C | Temp [K]               | 1-273.15
+        °C | Temperatures in kelvin | 1-273.15
+        °C | Air, deg K             | 1-273.15
+        °C | Temp (F)               | 0.5555556-17.77778
+        K  | Temp [°C]              | 1+273.15
+        °F | Temp [°C]              | 1.8+32
+        """)
+    void anotherScaleOfTemperatureNeedsAFactorAndAnOffset(String unit, String remark, String rule) {
+        Remarks remarks = new Remarks();
+        remarks.note(1, remark);
+        assertThatThrownBy(() -> remarks.requireNoOtherUnit("kind", unit))
+                .hasMessageContaining("give --convert " + rule + ",");
     }
 }

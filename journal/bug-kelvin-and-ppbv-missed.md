@@ -1,0 +1,16 @@
+# Kelvin and ppbv in a comment were passed over
+
+**How it showed.** A tester, on a real server, had histories under `# NO2 (ppbv)` and `# Temp [K]` learnt unconverted, with exit 0. aa481e6 does the same.
+
+**Cause.** Neither unit was known.
+
+**Fix.** Import knows kelvin, `ppbv`, `ppmv`, `nmol/mol`, `umol/mol` and "parts per billion" or "million". A bare `K`, like `C`, counts only where a bracket or a word such as "in" announces it.
+The advice for a temperature was a factor alone, which cannot be right. It now gives the factor and the offset, as in `--convert 1-273.15`.
+
+**What failed first.** The first attempt passed.
+
+**Test.** Ten new cases of `HistoryMeaningTest` fail without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** `# Values (K)` stops a history of any kind that is not in kelvin, until it is given `--convert`.
