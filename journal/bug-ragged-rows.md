@@ -33,7 +33,7 @@ Reversing the burden for every file was tried too. It refuses the last row of ne
 
 **Checked.** A tester wrote 60 real stations of Paris as CSV in five layouts, and cut the last row in 22 ways. Dry runs of 2d5ba659 refused the row or the file each time. A whole file of 200 that ends in a name with no line break lost its last row, with exit 3, as the manual says.
 
-**What remains.** No reader can tell these from whole files, and refusing them means refusing those too:
+**What remains.** No reader can tell these from whole files, and refusing them means refusing those too. `LookalikeFilesTest` has the first two:
 
 - A file that broke off between two rows, and states no total. Rows are missing, but no value is wrong.
 - A cut that leaves the cell as long as the longest above it, as 120 to 12 in a column of two digits, or leaves a word of the column, or ends at the first of two doubled quotes.
@@ -41,4 +41,4 @@ Reversing the burden for every file was tried too. It refuses the last row of ne
 
 The summary names the last row in the second and third case, unless it ends in a quote. A gateway's list of devices is judged as a small file is, and has no summary, since one refused row would keep the gateway from starting.
 
-**Cost.** A large whole file with no last line break often has its last row refused, with exit 3, until the line break is added; see the table. Files whose writer drops trailing blank cells have those rows refused, with the cause. Checking 400,000 rows took 6.3 s of CPU after all the later changes to import and 5.2 s before, in one run each on a busy machine.
+**Cost.** A large whole file with no last line break often has its last row refused, with exit 3, until the line break is added; see the table, and [the fix that lessens it](bug-whole-last-row-refused.md). Files whose writer drops trailing blank cells have those rows refused, with the cause. Checking 400,000 rows took 6.3 s of CPU after all the later changes to import and 5.2 s before, in one run each on a busy machine.

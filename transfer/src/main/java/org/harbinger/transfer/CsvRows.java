@@ -119,6 +119,9 @@ final class CsvRows {
         } else {
             if (width(fields) == 1) {
                 rows.remark(line, fields.getFirst());
+            } else if (lineOfWords > 0 && !looksLikeData(fields)) {
+                refuse(line, fields, "is below a line of words, which may be another header");
+                return;
             } else if (lineOfWords > 0) {
                 throw new BadFile("line " + lineOfWords
                         + " is another header whose columns are unknown, or a row of words; name them as in"
@@ -231,21 +234,25 @@ final class CsvRows {
                 || (start.startsWith("#") && width(record.getFields()) == 1);
     }
 
-    /** A title is skipped. What may be data is refused, since nothing says which columns it has. */
-    private void takeAboveHeader(long line, List<String> fields) {
+    /** Whether a line whose columns are unknown is more likely a row than a title or a footer. */
+    private boolean looksLikeData(List<String> fields) {
         List<String> cells =
                 fields.stream().flatMap(ANY_SEPARATOR::splitAsStream).toList();
         boolean timed = wanted.required().contains(Column.TIME);
         long dates = cells.stream().filter(DATE.asMatchPredicate()).count();
         long numbers = cells.stream().filter(NUMBER.asMatchPredicate()).count();
-        boolean data = (width(cells) >= 3 && numbers > 0 && numbers + (timed ? dates : 0) >= 2)
+        return (width(cells) >= 3 && numbers > 0 && numbers + (timed ? dates : 0) >= 2)
                 || (!timed
                         && PLACE.matcher(joined(fields)).find()
                         && fields.getFirst().indexOf(':') < 0)
                 || (width(fields) == width(names)
-                        && ((hasNumbers(fields) && dates < 2)
+                        && ((hasNumbers(fields) && dates < (timed ? 2 : 1))
                                 || cell(fields, Column.URL).contains("://")));
-        if (data) {
+    }
+
+    /** A title is skipped. What may be data is refused, since nothing says which columns it has. */
+    private void takeAboveHeader(long line, List<String> fields) {
+        if (looksLikeData(fields)) {
             paging.noteRecord(() -> joined(fields));
             Refusal flaw = Refusal.invalid(
                     "row",
@@ -266,11 +273,24 @@ final class CsvRows {
         while (waiting.size() > kept) {
             CsvRecord record = waiting.remove();
             List<String> fields = record.getFields();
-            take(record.getStartingLineNumber(), fields, end != End.CLOSED, shape.flawOf(fields, layout, end));
+            boolean cut = shape.looksCut(fields, layout, end);
+            Refusal ragged = shape.flawOf(fields, layout, end);
+            if (ragged == null && cut && !canAwaitVerdict(fields)) {
+                ragged = Refusal.invalid("row", CsvShape.CUT_SHORT);
+            }
+            take(record.getStartingLineNumber(), fields, end != End.CLOSED, cut, ragged);
         }
     }
 
-    private void take(long line, List<String> fields, boolean unended, @Nullable Refusal ragged) {
+    /** Whether the importer may judge a row that looks cut: not if the last cell has to be compared here. */
+    private boolean canAwaitVerdict(List<String> fields) {
+        int last = fields.size() - 1;
+        return fields.size() == width(names)
+                && !layout.filters().containsKey(last)
+                && layout.positions().values().stream().noneMatch(places -> places.size() > 1 && places.contains(last));
+    }
+
+    private void take(long line, List<String> fields, boolean unended, boolean cut, @Nullable Refusal ragged) {
         anySound |= ragged == null;
         Layout.Cells record = (position, _) -> position < fields.size() ? textAt(fields, position) : "";
         // In a ragged row, the filter may be looking at the wrong cell.
@@ -291,8 +311,11 @@ final class CsvRows {
             cells.put(Column.ID, CellText.unguard(cell(fields, Column.ID)));
         }
         boolean open = unended && flaw == null && fields.size() == width(names);
+        if (open && cut) {
+            flaw = Refusal.invalid("row", CsvShape.CUT_SHORT);
+        }
         Row row = new Row(line, cells, layout, layout.readOthers(record), first.separator() == ';', open, flaw);
-        if (flaw == null) {
+        if (flaw == null || open) {
             paging.noteRow(row, () -> joined(fields));
         } else if (width(fields) > 1) {
             paging.noteRecord(() -> joined(fields));

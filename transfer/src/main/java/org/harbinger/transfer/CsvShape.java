@@ -20,7 +20,7 @@ final class CsvShape {
     static final int OPENING_ROWS = 20;
 
     static final String CUT_SHORT =
-            "may be cut short, since the file ends in it with no line break; if it is whole, add one at the file's end";
+            "may be cut short, since the file ends in it with no line break; if it is whole, add one in a text editor";
 
     /** How a row ends. */
     enum End {
@@ -58,7 +58,7 @@ final class CsvShape {
                         .thenComparingInt(size -> -Math.abs(size - header.size())));
     }
 
-    /** Judges each row in turn. */
+    /** Judges each row in turn, but for whether it {@link #looksCut}. */
     @Nullable
     Refusal flawOf(List<String> row, Layout layout, End end) {
         if (row.size() > cells || width(row) > header.size()) {
@@ -73,7 +73,7 @@ final class CsvShape {
             return Refusal.invalid(
                     "row",
                     "seems to have a cell too many or too few, since a coordinate is in the next column; if it is right, write both coordinates with decimals");
-        } else if (end != End.CLOSED && looksCut(row, layout, end)) {
+        } else if (end != End.CLOSED && row.getLast().endsWith("\0")) {
             return Refusal.invalid("row", CUT_SHORT);
         }
         lastCells.add(row.getLast());
@@ -105,12 +105,10 @@ final class CsvShape {
         return shifted;
     }
 
-    /** Many writers leave out the last line break, so that alone shows nothing. */
-    private boolean looksCut(List<String> row, Layout layout, End end) {
+    /** Many writers leave out the last line break, so that alone shows nothing. Ask before {@link #flawOf}. */
+    boolean looksCut(List<String> row, Layout layout, End end) {
         String cell = row.getLast();
-        if (cell.endsWith("\0")) {
-            return true;
-        } else if (!isRead(cells - 1, layout)) {
+        if (end == End.CLOSED || row.size() != cells || !isRead(cells - 1, layout) || endsInSurePlace(cell, layout)) {
             return false;
         } else if (end == End.DOUBTFUL) {
             return !lastCells.showWhole(cell);
@@ -121,6 +119,15 @@ final class CsvShape {
             return lastCells.showShortCoordinate(cell, row.get(Math.min(lat.getFirst(), lon.getFirst())));
         }
         return lastCells.showShortNumber(cell);
+    }
+
+    private boolean endsInSurePlace(String cell, Layout layout) {
+        return (endsIn(Column.POINT, layout) && cell.endsWith(")"))
+                || ((endsIn(Column.LAT, layout) || endsIn(Column.LON, layout)) && lastCells.showFineCoordinate(cell));
+    }
+
+    private boolean endsIn(Column column, Layout layout) {
+        return List.of(cells - 1).equals(layout.positions().get(column));
     }
 
     private static boolean isRead(int position, Layout layout) {

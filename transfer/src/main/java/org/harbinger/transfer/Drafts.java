@@ -71,7 +71,7 @@ final class Drafts {
     /** Refuses a file's {@link Row#open} row if its last cell is only the start of what the sensor has there. */
     static void requireUncut(Row row, Sensor sensor) {
         Layout layout = row.layout();
-        int last = CsvShape.width(layout.names().stream().map(ColumnName::text).toList()) - 1;
+        int last = row.lastPosition();
         Map<Column, Object> fields = Map.of(
                 Column.NAME, sensor.name(),
                 Column.GATEWAY, sensor.gateway(),

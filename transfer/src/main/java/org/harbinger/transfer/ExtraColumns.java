@@ -57,6 +57,14 @@ final class ExtraColumns {
         return texts.isEmpty() ? null : texts;
     }
 
+    /** Whether no part of the row's cell at {@code position} is kept. */
+    boolean passesOver(Row row, int position) {
+        String name = row.layout().names().get(position).text();
+        return row.layout().others().contains(position)
+                && !name.equals(EXPORTED)
+                && !isChosen(keyOf(name), !keyOf(name).equals(name));
+    }
+
     void requireChosen(Source.Contents file) {
         List<String> keys = file.others().stream().map(ExtraColumns::keyOf).toList();
         for (String key : chosen == null || keys.contains(EXPORTED) ? List.<String>of() : chosen) {
@@ -100,8 +108,12 @@ final class ExtraColumns {
         }
     }
 
+    private boolean isChosen(String key, boolean unpacked) {
+        return chosen == null ? unpacked || !key.equalsIgnoreCase(DEVICE_ADDRESS) : chosen.contains(key);
+    }
+
     private void add(String key, String text, boolean unpacked, Map<String, String> texts) {
-        if (chosen == null ? key.equalsIgnoreCase(DEVICE_ADDRESS) && !unpacked : !chosen.contains(key)) {
+        if (!isChosen(key, unpacked)) {
             note(notChosen, key);
         } else if (texts.containsKey(key) || !Attributes.allows(key, text)) {
             leaveOut(key, text);

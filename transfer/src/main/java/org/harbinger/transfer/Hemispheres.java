@@ -130,6 +130,14 @@ final class Hemispheres {
         return -Math.abs(written);
     }
 
+    /** Whether the row's cell at {@code position} may be a side, by its column's name or as one of a pair. */
+    static boolean mayBeSide(Row row, int position) {
+        return Stream.of(Column.LAT, Column.LON).anyMatch(axis -> mayStateSide(axis, row.layout(), position))
+                || row.others().stream()
+                        .map(Hemispheres::asSide)
+                        .anyMatch(LAT_CELL.asMatchPredicate().or(LON_CELL.asMatchPredicate()));
+    }
+
     /** Once all rows are read, refuses a file in which a side that is stated elsewhere may hold for bare numbers too. */
     void requireSettled(SideRemarks remarks) {
         for (Bare numbers : bare) {
@@ -209,11 +217,11 @@ final class Hemispheres {
     }
 
     private String sideIn(Row row, int position) {
-        return row.others()
-                .get(layout.others().indexOf(position))
-                .toUpperCase(Locale.ROOT)
-                .replace("HEMISPHERE", "")
-                .strip();
+        return asSide(row.others().get(layout.others().indexOf(position)));
+    }
+
+    private static String asSide(String cell) {
+        return cell.toUpperCase(Locale.ROOT).replace("HEMISPHERE", "").strip();
     }
 
     private static boolean isSure(Column axis, ColumnName name) {

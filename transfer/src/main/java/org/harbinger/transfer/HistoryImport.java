@@ -118,7 +118,7 @@ public final class HistoryImport {
         RowNumbers rowNumbers = new RowNumbers();
         Source.Contents contents = source.read(COLUMNS, List.of(), row -> {
             rowNumbers.add(row, source.idPrefix().length());
-            take(row, spill);
+            take(row.mayBeCut() && meanings.passesOver(row, row.lastPosition()) ? row.takenAsWhole() : row, spill);
         });
         if (!source.choices().columns().containsKey(Column.ID)) {
             rowNumbers.requireNone(contents);

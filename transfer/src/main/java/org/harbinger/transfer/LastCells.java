@@ -12,7 +12,11 @@ final class LastCells {
     private static final Pattern NUMERIC = Pattern.compile("[\\d\\s.,:+TZ/-]++");
     private static final Pattern FRACTION = Pattern.compile("[.,](\\d++)");
 
+    /** Further decimals of a degree are worth 11 cm at most. */
+    private static final Pattern FINE_COORDINATE = Pattern.compile("(\\s*+-?\\d{1,3})[.,]\\d{6,}+");
+
     private final Set<String> words = new HashSet<>();
+    private String previous = "";
     private long rows;
     private boolean allNumeric = true;
     private int fewestChars = Integer.MAX_VALUE;
@@ -24,6 +28,7 @@ final class LastCells {
 
     void add(String cell) {
         rows++;
+        previous = cell;
         allNumeric &= isNumeric(cell);
         fewestChars = Math.min(fewestChars, cell.length());
         mostChars = Math.max(mostChars, cell.length());
@@ -43,6 +48,12 @@ final class LastCells {
         boolean fraction = isNumeric(cell) && decimals(cell) > 0;
         boolean longest = fraction ? charsAfterMark(cell) >= mostCharsAfterMark : cell.length() >= mostChars;
         return rows >= FEWEST_TELLING && (knownWord || longest);
+    }
+
+    /** Whether a coordinate can lack only decimals that move nothing. A lost exponent would change its whole degrees. */
+    boolean showFineCoordinate(String cell) {
+        Matcher fine = FINE_COORDINATE.matcher(cell);
+        return allNumeric && fine.matches() && previous.startsWith(cell.substring(0, fine.end(1) + 1));
     }
 
     boolean showShortNumber(String cell) {

@@ -102,6 +102,12 @@ final class Meanings {
         return zone;
     }
 
+    /** Whether the row's cell at {@code position} says nothing of its reading. */
+    boolean passesOver(Row row, int position) {
+        int index = row.layout().others().indexOf(position);
+        return index >= 0 && qualifiersOf(row).columns().stream().noneMatch(column -> column.index() == index);
+    }
+
     /** Ends the noting of rows, and refuses a conversion that applies to none of them. */
     void finish(Remarks ofFile) {
         remarks = ofFile;

@@ -90,6 +90,9 @@ public final class SensorImport {
     private long rows;
     private long copies;
 
+    /** Whether the file's last row may be taken though it {@link Row#mayBeCut}. The first pass settles it. */
+    private boolean cutIsHarmless;
+
     public SensorImport(ClusterRegistry registry, Options options, ImportReport report, Progress progress) {
         this.registry = registry;
         this.options = options;
@@ -107,7 +110,7 @@ public final class SensorImport {
         }
         try (Pipeline pipeline = new Pipeline()) {
             source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
-                take(row, source.idPrefix(), commented);
+                take(judged(row), source.idPrefix(), commented);
                 if (batch.size() == Operator.BATCH_ROWS) {
                     send(pipeline);
                 }
@@ -143,8 +146,9 @@ public final class SensorImport {
         List<SensorDraft> sample = new ArrayList<>();
         Source.Contents contents = source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
             progress.at("Checking", ++rows, 0);
+            cutIsHarmless |= row.mayBeCut() && isHarmless(row.takenAsWhole());
             try {
-                SensorDraft draft = Drafts.of(row, sides, null, options);
+                SensorDraft draft = Drafts.of(judged(row), sides, null, options);
                 arrivals.add(draft.kind(), draft.lat(), draft.lon());
                 commented.note(row, draft);
                 crowd.add(draft.lat(), draft.lon());
@@ -165,6 +169,25 @@ public final class SensorImport {
         }
         extras.requireChosen(contents);
         return contents;
+    }
+
+    private Row judged(Row row) {
+        return row.mayBeCut() && cutIsHarmless ? row.takenAsWhole() : row;
+    }
+
+    /** A cut does no harm in a cell that is not used, or in a row that changes nothing. */
+    private boolean isHarmless(Row row) {
+        if (extras.passesOver(row, row.lastPosition()) && !Hemispheres.mayBeSide(row, row.lastPosition())) {
+            return true;
+        }
+        SensorDraft draft;
+        try {
+            draft = Drafts.of(row, new Hemispheres(), new ExtraColumns(options.attributes()).of(row), options);
+        } catch (Refusal | BadFile _) {
+            return false;
+        }
+        return registry.find(List.of(draft.id())).values().stream()
+                .anyMatch(sensor -> draft.couldBe(sensor) && draft.over(sensor).equals(sensor));
     }
 
     private SensorDraft asItWillBeSent(SensorDraft draft) {

@@ -60,6 +60,10 @@ class EveryRowCountsTest {
         `name,id,lat,lon~A,a,1,2~#checked 5 May, all 3~##B,b,1,3~#x,'y'z,'~` | a | 0 | Skipped 3 lines
         id,lat,lon~a,1,2~new,to come,not surveyed~                  | a   | 1 | words where numbers belong
         id,lat,lon~a,1,2~new,tbd,unknown~sensor,TBC,TBC~b,1,3~      | a b | 2 | words where numbers belong
+        id,lat,lon~a,1,2~Source,City council,Open licence~Updated,2026-12-01,~ | a | 2 | words where numbers belong
+        id,lat,lon~a,1,2~Source,City council,Open licence~Updated,2026-12-01,08:00~Docks,1,~ | a | 3 | below a line of words
+        id,lat,lon~a,1,2~Nr,Länge,Breite~b,.2,.1~                   | a   | 2 | below a line of words
+        Exported,2026-12-01,08:00~id,lat,lon~a,1,2~                 | a   | 0 | Skipped 1 lines above
         id,geom~a,POINT (2 1)~b,POINT EMPTY~                        | a   | 1 | must be like POINT
         id,lat,lon~a,1,2~NULL,1,3~N/A,1,4~                          | a   | 2 | a missing value
         x 48.851 2.351~y,Point (2 1)~id,lat,lon~a,1,2~              | a   | 2 | above the header
