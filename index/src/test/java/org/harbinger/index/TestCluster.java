@@ -33,6 +33,7 @@ import org.harbinger.index.map.Settings;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.Relay;
+import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Role;
@@ -198,6 +199,10 @@ public final class TestCluster {
 
     public Answer search(String server, Query query) {
         return await(startSearch(server, query));
+    }
+
+    public Clock clock(String server) {
+        return hosts.get(server).clock();
     }
 
     public Loop queryLoop(String server) {

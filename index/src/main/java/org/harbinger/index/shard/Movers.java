@@ -3,6 +3,7 @@ package org.harbinger.index.shard;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.index.shard.wire.Mover;
@@ -22,32 +23,47 @@ public final class Movers {
         Mover at(long nowNanos) {
             return mover.toBuilder().setAgeNs(nowNanos - atNanos).build();
         }
+
+        boolean isFreeze() {
+            return mover.getStep() == Step.STEP_FROZEN;
+        }
+
+        boolean isOld(long nowNanos) {
+            return !isFreeze() && nowNanos - atNanos > LIFE_NANOS;
+        }
     }
 
-    private final Map<String, Noted> byId = new ConcurrentHashMap<>();
+    /** Each id's steps, in order. A later one hides no arrival or departure, since a reader may show the table before it. */
+    private final Map<String, List<Noted>> byId = new ConcurrentHashMap<>();
 
     /** The writer's latest look at the clock. */
     private long latestNanos;
 
-    /** Replaces what was known of this id. Call it before the table publishes the mover's change. */
+    /** Adds a step, which ends the id's last freeze. Call it before the table publishes the mover's change. */
     void note(Mover mover, long nowNanos) {
         latestNanos = nowNanos;
-        byId.put(mover.getId(), new Noted(mover, nowNanos - mover.getAgeNs()));
+        byId.merge(
+                mover.getId(),
+                List.of(new Noted(mover, nowNanos - mover.getAgeNs())),
+                (earlier, step) -> Stream.concat(earlier.stream().filter(noted -> !noted.isFreeze()), step.stream())
+                        .toList());
     }
 
     void forgetOld(long nowNanos) {
         latestNanos = nowNanos;
-        byId.values()
-                .removeIf(noted -> noted.mover.getStep() != Step.STEP_FROZEN && nowNanos - noted.atNanos > LIFE_NANOS);
+        byId.replaceAll((_, steps) -> steps.getFirst().isOld(nowNanos)
+                ? steps.stream().filter(noted -> !noted.isOld(nowNanos)).toList()
+                : steps);
+        byId.values().removeIf(List::isEmpty);
     }
 
     int size() {
-        return byId.size();
+        return byId.values().stream().mapToInt(List::size).sum();
     }
 
     /** Each has its age, so that a shard which is rebuilt every few seconds still forgets it. */
     List<Mover> all() {
-        return byId.values().stream().map(noted -> noted.at(latestNanos)).toList();
+        return steps().map(noted -> noted.at(latestNanos)).toList();
     }
 
     /** Those whose place here is in an area. Call it after reading the table. */
@@ -56,10 +72,13 @@ public final class Movers {
             return List.of();
         }
         Shape shape = new Shape(area);
-        return byId.values().stream()
-                .filter(noted -> shape.contains(
+        return steps().filter(noted -> shape.contains(
                         noted.mover.getPlace().getLat(), noted.mover.getPlace().getLon()))
                 .map(noted -> noted.at(nowNanos))
                 .toList();
+    }
+
+    private Stream<Noted> steps() {
+        return byId.values().stream().flatMap(List::stream);
     }
 }

@@ -1,0 +1,145 @@
+package org.harbinger.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.TestCluster.KIND;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.harbinger.api.Area;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.ShardReplicas;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.shard.Contents;
+import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.runtime.Clock;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A part reads its shard's table and then its movers. A sensor may move again in between, as while a large part waits its turn. */
+class QuickMovesTest {
+    private static final String ID = "mover";
+    private static final Area.Box TOWN = new Area.Box(-0.3, 51.4, 0, 51.6);
+
+    private final TestCluster cluster = new TestCluster(3, 3);
+    private final List<Sensor> sensors = cluster.register(200);
+
+    private Sensor inFirst;
+    private Sensor inLast;
+    private long startedNanos;
+
+    @BeforeEach
+    void settle() {
+        cluster.runSeconds(30);
+        cluster.settle();
+        List<Sensor> byCell = sensors.stream()
+                .sorted(Comparator.comparingLong(QuickMovesTest::cellOf))
+                .toList();
+        inFirst = byCell.getFirst();
+        inLast = byCell.getLast();
+        moveTo(inFirst.lat(), inFirst.lon());
+        cluster.runSeconds(15);
+        startedNanos = cluster.sim.nowNanos();
+    }
+
+    @Test
+    void aSensorThatTwoPartsListIsNamedThoughItHasLeftTheArea() {
+        ShardPart source = part(inFirst, () -> {});
+        moveTo(inLast.lat(), inLast.lon());
+        double outOfTownLat = DoubleStream.of(51.3, 51.7, 60, 40)
+                .filter(lat -> Cells.of(lat, inLast.lon()) > cellOf(inLast))
+                .findFirst()
+                .orElseThrow();
+        ShardPart target = part(inLast, () -> moveTo(outOfTownLat, inLast.lon()));
+
+        assertThat(List.of(source, target)).allMatch(QuickMovesTest::listsIt);
+        assertThat(new Parts(List.of(source, target)).movers(roundNanos())).contains(ID);
+    }
+
+    @Test
+    void aSensorThatNoPartListsIsMissedThoughItCameBackAndLeftAgain() {
+        ShardPart target = part(inLast, () -> {});
+        moveTo(inLast.lat(), inLast.lon());
+        ShardPart source = part(inFirst, () -> {
+            moveTo(inFirst.lat(), inFirst.lon());
+            cluster.registry().put(Sensor.of(ID, KIND, "north", inLast.lat(), inLast.lon()));
+            cluster.sim.runUntil(this::isFrozenInFirst, Duration.ofSeconds(1));
+        });
+
+        assertThat(isFrozenInFirst()).isTrue();
+        assertThat(List.of(source, target)).noneMatch(QuickMovesTest::listsIt);
+        assertThat(new Parts(List.of(source, target)).movesInDoubt(TOWN, roundNanos()))
+                .isNotEmpty();
+    }
+
+    private boolean isFrozenInFirst() {
+        SensorTable table = contentsAt(inFirst).table();
+        int slot = table.slotOf(ID);
+        return slot != SensorTable.NO_SLOT && table.has(slot, SensorTable.FROZEN);
+    }
+
+    private long roundNanos() {
+        return cluster.sim.nowNanos() - startedNanos;
+    }
+
+    private void moveTo(double lat, double lon) {
+        cluster.await(cluster.registry().put(Sensor.of(ID, KIND, "north", lat, lon)));
+        cluster.sim.runFor(Duration.ofMillis(400));
+    }
+
+    /** The part of the shard that holds a sensor, whose thread is held up once it has chosen the change to show. */
+    private ShardPart part(Sensor held, Runnable meanwhile) {
+        Clock real = cluster.clock("s0");
+        Clock stalling = new Clock() {
+            @Override
+            public long monotonicNanos() {
+                return real.monotonicNanos();
+            }
+
+            @Override
+            public long wallMillis() {
+                meanwhile.run();
+                return real.wallMillis();
+            }
+        };
+        Contents contents = contentsAt(held);
+        PartRequest request = new PartRequest(
+                TestCluster.everything().withArea(TOWN),
+                0,
+                contents.fromCell(),
+                contents.toCell(),
+                1_000,
+                PartRequest.NOW,
+                null,
+                0,
+                0,
+                ApiKey.ANONYMOUS,
+                RecentRefusals.NO_ASKER,
+                0,
+                List.of());
+        return Objects.requireNonNull(
+                new PartMaker(request, contents, null, stalling, new RecentRefusals(real)).step(""));
+    }
+
+    private Contents contentsAt(Sensor sensor) {
+        return ShardReplicas.docks(cluster, "s0").stream()
+                .map(ShardMachine::contents)
+                .filter(contents -> contents.fromCell() <= cellOf(sensor) && cellOf(sensor) < contents.toCell())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static boolean listsIt(ShardPart part) {
+        return IntStream.range(0, part.rows().size()).mapToObj(part.rows()::id).anyMatch(ID::equals);
+    }
+
+    private static long cellOf(Sensor sensor) {
+        return Cells.of(sensor.lat(), sensor.lon());
+    }
+}

@@ -1,0 +1,15 @@
+# A sensor's second move hid its first from a search
+
+**How it showed.** A tester read it from the code; 4,660 complete answers amid such moves on real servers were exact. In the simulation, with a part held up after it had chosen its change, two parts listed one sensor and neither
+named it as a mover. In another order no part listed it, and none raised a doubt. Either answer would have been complete.
+
+**Cause.** A part shows the table as of one change, and reads the shard's movers afterwards: several turns later, if its scope is over 4,096. The shard kept only each sensor's last step.
+A move out of the area, or a new freeze, replaced the step that the search needed.
+
+**Fix.** A shard keeps every arrival and departure for its ten seconds. Only a freeze is ended by the next step. A snapshot has them in the list that it had, in order.
+
+**Test.** `QuickMovesTest` makes the parts itself, from a simulated server's replicas. Both cases failed without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** Many moves of one sensor take the memory, and the room in replies, of as many moves of different ones.
