@@ -69,7 +69,7 @@ public final class Directory implements Registry {
         this.sensors = new SensorWriter(partitions, resolver, handover, mapWriter, host.background());
         this.models = new ModelWriter(resolver, sensors, shards, mapWriter);
         this.reconciler = new Reconciler(host, partitions, shards, map);
-        new IntentSweeper(host, replicas, handover).start();
+        new IntentSweeper(host, replicas, map, handover).start();
     }
 
     @Override

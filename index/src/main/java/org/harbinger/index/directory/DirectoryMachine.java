@@ -123,8 +123,8 @@ public final class DirectoryMachine implements StateMachine {
         return rows.build();
     }
 
-    List<Row> unfinished(int limit) {
-        return table.unfinished(limit);
+    List<Row> unfinished() {
+        return table.unfinished();
     }
 
     private boolean fence(KindFence fence) {

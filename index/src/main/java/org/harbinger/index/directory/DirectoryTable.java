@@ -192,9 +192,9 @@ final class DirectoryTable {
                 + (tombstone == null ? 0 : TOMBSTONE_BYTES + tombstone.length);
     }
 
-    /** Up to {@code limit} rows whose change has begun and not finished, the oldest ids first. */
-    List<Row> unfinished(int limit) {
-        return intents.keySet().stream().sorted().limit(limit).map(view()::row).toList();
+    /** The rows whose change has begun and not finished, the oldest ids first. */
+    List<Row> unfinished() {
+        return intents.keySet().stream().sorted().map(view()::row).toList();
     }
 
     /** Whether any row is of a kind, or is about to be. */

@@ -1,14 +1,19 @@
 package org.harbinger.index.directory;
 
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Topology;
 import org.harbinger.runtime.Host;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,13 +26,24 @@ final class IntentSweeper {
     private static final Logger LOG = LoggerFactory.getLogger(IntentSweeper.class);
     private static final long PERIOD_NANOS = 4_000_000_000L;
 
+    /** The shards of an intent's old home and of its new one. */
+    private record Route(long source, long target) {
+        static Route of(Row row, Topology topology) {
+            return new Route(
+                    ShardCalls.ownerOf(row.getHome(), topology),
+                    ShardCalls.ownerOf(row.getIntent().getTarget(), topology));
+        }
+    }
+
     private final Host host;
     private final Replicas replicas;
+    private final MapCache map;
     private final Handover handover;
 
-    IntentSweeper(Host host, Replicas replicas, Handover handover) {
+    IntentSweeper(Host host, Replicas replicas, MapCache map, Handover handover) {
         this.host = host;
         this.replicas = replicas;
+        this.map = map;
         this.handover = handover;
     }
 
@@ -45,17 +61,36 @@ final class IntentSweeper {
                 .thenComposeAsync(rows -> finish(rows, seenBefore), host.background())
                 .whenComplete((seen, failure) -> {
                     if (failure != null) {
-                        LOG.warn(
-                                "Cannot finish abandoned registrations yet: {}",
-                                Futures.cause(failure).toString());
+                        warn(failure);
                     }
                     sweepLater(failure == null ? seen : Set.of());
                 });
     }
 
+    /** A batch ends only when all its shards have taken it, so each route has its own: a stuck shard holds up no other. */
     private CompletableFuture<Set<Row>> finish(List<Row> unfinished, Set<Row> seenBefore) {
-        List<Row> abandoned = unfinished.stream().filter(seenBefore::contains).toList();
-        return handover.finish(abandoned, new Patience(host, PERIOD_NANOS)).thenApply(_ -> new HashSet<>(unfinished));
+        Topology topology = map.topology();
+        Map<Route, List<Row>> abandoned = unfinished.stream()
+                .filter(seenBefore::contains)
+                .collect(
+                        Collectors.groupingBy(row -> Route.of(row, topology), LinkedHashMap::new, Collectors.toList()));
+        return Futures.each(abandoned.values(), this::finishSome).handle((_, failure) -> {
+            if (failure != null) {
+                warn(failure);
+            }
+            return new HashSet<>(unfinished);
+        });
+    }
+
+    private CompletableFuture<Void> finishSome(List<Row> rows) {
+        List<Row> batch = rows.subList(0, Math.min(rows.size(), Registry.MAX_BATCH));
+        return Futures.attempt(() -> handover.finish(batch, new Patience(host, PERIOD_NANOS)));
+    }
+
+    private static void warn(Throwable failure) {
+        LOG.warn(
+                "Cannot finish abandoned registrations yet: {}",
+                Futures.cause(failure).toString());
     }
 
     private static boolean leadsPartition(Group group) {
@@ -63,7 +98,6 @@ final class IntentSweeper {
     }
 
     private static CompletableFuture<List<Row>> unfinished(Group group) {
-        return CompletableFuture.supplyAsync(
-                () -> ((DirectoryMachine) group.machine()).unfinished(Registry.MAX_BATCH), group.loop());
+        return CompletableFuture.supplyAsync(() -> ((DirectoryMachine) group.machine()).unfinished(), group.loop());
     }
 }

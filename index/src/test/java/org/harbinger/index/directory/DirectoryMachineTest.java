@@ -37,7 +37,7 @@ class DirectoryMachineTest {
 
         assertThat(apply(Step.STEP_FINISH, row("d", 0))).isFalse();
 
-        assertThat(directory.unfinished(10))
+        assertThat(directory.unfinished())
                 .containsExactly(
                         row("d", 1).setHome(HERE.getTarget()).setIntent(THERE).build());
     }

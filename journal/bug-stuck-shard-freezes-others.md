@@ -1,0 +1,14 @@
+# One stuck shard kept the sensors of sound shards frozen
+
+**How it showed.** A tester read it from the code. In the simulation a load moved one sensor into a shard without a majority, and five between two sound shards, and was refused.
+After 25 s a search at the old place of one of the five still listed it. Such a sensor is in two shards, until the stuck one returns or somebody asks for its id. One that has yet to reach its new shard is not read.
+
+**Cause.** A partition's leader finishes the writes that were given up. It took them as one batch, which ends only when every shard has taken its part. It also looked only at the first 10,000 ids.
+
+**Fix.** Each pair of an old and a new shard has its own batch, of up to 10,000.
+
+**Test.** `StuckShardTest.theOtherMovesAreFinishedForTheirWriter` failed without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** More and smaller commands after a load that was given up. A sensor on its way to a stuck shard still waits for that.
