@@ -1,0 +1,15 @@
+# An incomplete count had moving sensors twice
+
+**How it showed.** A tester saw an incomplete count of 100,881 for 100,000 sensors, on real servers, during a load that moved them. In the simulation, with one shard stuck and five sensors
+on their way between two others, a count was 405 of 400, and the totals of a long listing 10,255 of 10,250. The surplus lay outside `missing` (P9).
+
+**Cause.** A census asks its shards which of the moving sensors each holds, and counts those once. It skipped that step if any shard was not current.
+
+**Fix.** It asks the shards that are current, whatever the others do.
+
+**Test.** Two cases of `StuckShardTest`, which failed with the figures above.
+
+**Checked.** Not yet.
+
+**Cost.** One more look, for an incomplete answer amid moves. If a shard fails that look, `missing` is the whole area.
+A count can still be too high by sensors that a replica which is not current holds at their old places. Those are inside `missing`.
