@@ -146,9 +146,15 @@ final class SmallServer implements AutoCloseable {
                 .body();
     }
 
-    /** Gives the header of a new key. */
+    /** Gives the header of a new key. A server that has stalled refuses a write, which is repeated as the manual says. */
     Map<String, String> newApp(String name, int queriesPerSecond) {
-        String key = write("PUT", "/v1/keys/" + name, "{\"queries_per_s\":" + queriesPerSecond + "}");
+        String key;
+        do {
+            key = write("PUT", "/v1/keys/" + name, "{\"new_secret\":true,\"queries_per_s\":" + queriesPerSecond + "}");
+        } while (key.contains("\"status\":503"));
+        if (!key.contains("\"hbk_")) {
+            throw new IllegalStateException("no key was made: " + key);
+        }
         return Map.of("x-api-key", key.replaceFirst("(?s).*\"(hbk_[^\"]+)\".*", "$1"));
     }
 
