@@ -18,6 +18,7 @@ import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 import org.harbinger.server.StallWatch.Stall;
+import org.harbinger.server.http.Receipt;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 
@@ -70,8 +71,9 @@ final class OperatorRequests implements AutoCloseable {
     }
 
     private RequestArrival admit(Request request, boolean writes) {
-        long readNanos = request.arrivedNanos();
-        Optional<Stall> paused = process.around(readNanos);
+        Receipt receipt = request.receipt();
+        long readNanos = receipt.readNanos();
+        Optional<Stall> paused = process.around(receipt.earliestNanos());
         if (writes
                 && paused.filter(stall -> stall.lengthNanos() >= LONG_STALL_NANOS)
                         .isPresent()) {
@@ -79,15 +81,15 @@ final class OperatorRequests implements AutoCloseable {
                     Refusal.Code.UNAVAILABLE,
                     "this server stalled, so the request may be one that was given up; repeat it if it is still wanted");
         }
-        Optional<Stall> lagged = loops.getOrDefault(request.loop(), process).around(readNanos);
+        Optional<Stall> lagged = loops.getOrDefault(request.loop(), process).around(receipt.earliestNanos());
         long unseenNanos = Stream.concat(paused.stream(), lagged.stream())
                 .mapToLong(stall -> stall.waitBefore(readNanos))
-                .max()
-                .orElse(0);
+                .reduce(readNanos - receipt.earliestNanos(), Math::max);
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
         Consumer<String> tokenCheck = hash -> gatekeeper.checkOperator(hash, authorization);
         long agoNanos = clock.monotonicNanos() - readNanos;
-        RequestArrival arrival = new RequestArrival(node.clock(), agoNanos, agoNanos + unseenNanos, tokenCheck);
+        RequestArrival arrival =
+                new RequestArrival(node.clock(), agoNanos, agoNanos + unseenNanos, tokenCheck, receipt.pipeline());
         if (writes) {
             node.admin()
                     .currentTopology()

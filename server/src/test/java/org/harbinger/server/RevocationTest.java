@@ -20,12 +20,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.map.Precedence;
 import org.harbinger.index.map.Settings;
 import org.harbinger.index.map.Topology;
 import org.harbinger.ports.Ports;
@@ -42,6 +45,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** On a real server: what has been revoked stays revoked, and a request that has waited too long is not carried out. */
@@ -116,6 +120,33 @@ class RevocationTest {
                     .isEqualTo(503);
         }
         assertThat(node.admin().currentTopology().join().key("stalled")).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNotUndoARevocationByAWriteThatWasPipelinedBeforeIt(boolean leftInTheSocket) throws Exception {
+        String path = "/v1/keys/pipelined";
+        String put = raw("PUT " + path, QUOTA);
+        operator("PUT", path, QUOTA);
+
+        String replies = leftInTheSocket
+                ? behindASlowRequest(raw("GET /v1/kinds", ""), put, () -> operator("DELETE", path, ""))
+                : behindASlowRequest(put, "", () -> operator("DELETE", path, ""));
+
+        assertThat(node.admin().currentTopology().join().key("pipelined")).isNull();
+        assertThat(replies).contains("HTTP/1.1 503");
+    }
+
+    @Test
+    void shouldNotRefuseAPipelinedWriteForThoseAheadOfIt() throws Exception {
+        String puts = IntStream.rangeClosed(1, 3)
+                .mapToObj(quota -> raw("PUT /v1/keys/often", "{\"queries_per_s\":" + quota + "}"))
+                .collect(Collectors.joining());
+
+        String replies = behindASlowRequest(puts, puts, () -> {});
+
+        assertThat(replies.split("HTTP/1.1 ")).hasSize(9);
+        assertThat(replies).doesNotContain("arrived later");
     }
 
     @Test
@@ -214,6 +245,37 @@ class RevocationTest {
             socket.getOutputStream().write(body.getBytes(UTF_8));
             return Integer.parseInt(in.readLine().split(" ", 3)[1]);
         }
+    }
+
+    /** Sends some requests with a slow one and others once it has begun, runs {@code meanwhile}, and gives all replies. */
+    private static String behindASlowRequest(String with, String afterwards, Runnable meanwhile) throws Exception {
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        Admin slow = overriding(Admin.class, node.admin(), (method, result) -> {
+            if (method.equals("status")) {
+                begun.complete(null);
+                released.join();
+            }
+            return result;
+        });
+        IndexNode held = overriding(IndexNode.class, node, (method, result) -> method.equals("admin") ? slow : result);
+        try (ApiServer api = new ApiServer(host, held, standIn, Origins.NONE);
+                Socket socket = new Socket(InetAddress.getLoopbackAddress(), listen(api))) {
+            socket.getOutputStream().write((raw("GET /v1/status", "") + with).getBytes(UTF_8));
+            begun.join();
+            Thread.sleep(Precedence.SIMULTANEOUS_MILLIS);
+            socket.getOutputStream()
+                    .write((afterwards + "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n").getBytes(UTF_8));
+            Thread.sleep(4 * Precedence.SIMULTANEOUS_MILLIS);
+            meanwhile.run();
+            released.complete(null);
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    private static String raw(String line, String body) {
+        return line + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token + "\r\nContent-Length: "
+                + body.length() + "\r\n\r\n" + body;
     }
 
     private static boolean works(String secret) {

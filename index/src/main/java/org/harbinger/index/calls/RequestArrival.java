@@ -19,6 +19,7 @@ public final class RequestArrival {
     private final long earliestNanos;
     private final long earliestWallMillis;
     private final @Nullable Consumer<String> tokenCheck;
+    private final @Nullable Pipeline pipeline;
     private @Nullable Long stampMillis;
 
     /**
@@ -27,6 +28,17 @@ public final class RequestArrival {
      * @param tokenCheck given the hash of the operator's token, throws unless the request carries that token
      */
     public RequestArrival(Clock clock, long leastAgoNanos, long mostAgoNanos, @Nullable Consumer<String> tokenCheck) {
+        this(clock, leastAgoNanos, mostAgoNanos, tokenCheck, null);
+    }
+
+    /** The same for a request that may have others ahead of it on its connection. */
+    public RequestArrival(
+            Clock clock,
+            long leastAgoNanos,
+            long mostAgoNanos,
+            @Nullable Consumer<String> tokenCheck,
+            @Nullable Pipeline pipeline) {
+        this.pipeline = pipeline;
         long nowNanos = clock.monotonicNanos();
         this.clock = clock;
         this.latestNanos = nowNanos - leastAgoNanos;
@@ -58,8 +70,16 @@ public final class RequestArrival {
     public synchronized long stampMillis(LongSupplier choose) {
         if (stampMillis == null) {
             stampMillis = choose.getAsLong();
+            if (pipeline != null && isUncertain()) {
+                pipeline.add(stampMillis);
+            }
         }
         return stampMillis;
+    }
+
+    /** Whether one of this server's stamps is known to be of a request that came before on the same connection. */
+    public boolean follows(long otherStampMillis) {
+        return pipeline != null && pipeline.contains(otherStampMillis);
     }
 
     /** The longest that the request may have been here. Only the wall clock shows a suspend. */

@@ -96,6 +96,7 @@ public final class Precedence {
         Map<String, List<WriteStamp>> byServer = stamps.stream()
                 .distinct()
                 .filter(stamp -> !stamp.getServer().isEmpty() && !stamp.equals(own))
+                .filter(stamp -> !(stamp.getServer().equals(rpc.self()) && arrival.follows(stamp.getArrivedMs())))
                 .collect(Collectors.groupingBy(WriteStamp::getServer, TreeMap::new, Collectors.toList()));
         return Futures.gather(byServer.values(), ofOneServer -> later(arrival, ofOneServer, MOST_ASKS))
                 .thenApply(Set::copyOf);

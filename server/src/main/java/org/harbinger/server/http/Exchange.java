@@ -42,7 +42,10 @@ abstract class Exchange {
     private final HttpLane lane;
     private final Turn turn;
     private final Footprint footprint;
+    private final Receipt receipt;
+    /** When its turn came. */
     private final long arrivedNanos = System.nanoTime();
+
     private @Nullable Route route;
     /** Null unless the request was let in, and has no reply yet. */
     private @Nullable Request request;
@@ -66,7 +69,8 @@ abstract class Exchange {
     private boolean replied;
     private boolean finished;
 
-    Exchange(HttpFront front, HttpLane lane, Turn turn, Footprint footprint) {
+    Exchange(HttpFront front, HttpLane lane, Turn turn, Footprint footprint, Receipt receipt) {
+        this.receipt = receipt;
         this.front = front;
         this.lane = lane;
         this.turn = turn;
@@ -118,8 +122,7 @@ abstract class Exchange {
             parameters.allowOnly(route.parameters());
             // Of several bodies that do not fit together, the first then goes through.
             makeRoom((int) Math.max(0, declaredBytes));
-            request =
-                    new Request(caller, headers, parameters, match.pathValue(), this::reply, lane.loop(), arrivedNanos);
+            request = new Request(caller, headers, parameters, match.pathValue(), this::reply, lane.loop(), receipt);
             return null;
         } catch (RuntimeException e) {
             return Reply.failure(e);

@@ -30,11 +30,15 @@ import org.jspecify.annotations.Nullable;
 final class Http1Client extends ChannelInboundHandlerAdapter {
     private static final long LINGER_NANOS = 5_000_000_000L;
 
+    private record Early(HttpObject part, Receipt receipt) {}
+
     private final HttpFront front;
     private final Turn turn;
     private final Footprint footprint;
     /** Requests sent ahead of their turn. Reading stops while there are any, so this holds one read's worth. */
-    private final Deque<HttpObject> early = new ArrayDeque<>(1);
+    private final Deque<Early> early = new ArrayDeque<>(1);
+
+    private final Backlog backlog = new Backlog();
 
     private HttpLane lane;
     private boolean moving;
@@ -63,25 +67,32 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
             ReferenceCountUtil.release(message);
             context.close();
         } else if (early.isEmpty() && wantsInput()) {
-            take(context, part);
+            take(context, part, backlog.receipt());
         } else {
-            early.add(part);
-            context.channel().config().setAutoRead(false);
+            early.add(new Early(part, backlog.receipt()));
+            backlog.stopReading(context.channel());
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        backlog.readEnded(context.channel());
+        context.fireChannelReadComplete();
     }
 
     private boolean wantsInput() {
         return !moving && (current == null || !current.fullyRead);
     }
 
-    private void take(ChannelHandlerContext context, HttpObject part) {
+    private void take(ChannelHandlerContext context, HttpObject part, Receipt receipt) {
         if (!context.channel().isOpen()) {
             // The decoder gives what it has left after a close, and nothing would finish an exchange begun then.
             ReferenceCountUtil.release(part);
             return;
         }
         if (lane.equals(front.reserve()) && part instanceof HttpRequest head && !front.mayUseReserve(head)) {
-            early.addFirst(part);
+            early.addFirst(new Early(part, receipt));
+            backlog.stopReading(context.channel());
             moveToQueryLoop(context);
             return;
         }
@@ -91,7 +102,7 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
                     transfer.readerCaughtUp();
                     transfer = null;
                 }
-                current = new Current(context, head);
+                current = new Current(context, head, receipt);
                 current.begin(head);
             }
             if (current != null && part.decoderResult().isFailure()) {
@@ -115,9 +126,12 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
 
     private void takeEarly(ChannelHandlerContext context) {
         while (!early.isEmpty() && wantsInput()) {
-            take(context, early.remove());
+            Early next = early.remove();
+            take(context, next.part, next.receipt);
         }
-        context.channel().config().setAutoRead(early.isEmpty());
+        if (early.isEmpty()) {
+            backlog.resumeReading(context.channel());
+        }
     }
 
     @Override
@@ -129,7 +143,7 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        early.forEach(ReferenceCountUtil::release);
+        early.forEach(left -> ReferenceCountUtil.release(left.part));
         early.clear();
     }
 
@@ -151,8 +165,8 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
         private boolean fullySent;
         private boolean ended;
 
-        Current(ChannelHandlerContext context, HttpRequest head) {
-            super(front, lane, turn, footprint);
+        Current(ChannelHandlerContext context, HttpRequest head, Receipt receipt) {
+            super(front, lane, turn, footprint, receipt);
             this.context = context;
             this.http11 = head.protocolVersion().equals(HttpVersion.HTTP_1_1);
             this.keepAlive = HttpUtil.isKeepAlive(head) && http11;

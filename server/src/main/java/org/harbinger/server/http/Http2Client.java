@@ -214,7 +214,7 @@ final class Http2Client extends Http2ConnectionHandler {
         private Http2Replies.@Nullable Outgoing outgoing;
 
         StreamExchange(ChannelHandlerContext context, Http2Stream stream, HttpMethod method) {
-            super(front, lane, turn, footprint);
+            super(front, lane, turn, footprint, Receipt.at(System.nanoTime()));
             this.context = context;
             this.stream = stream;
             this.method = method;

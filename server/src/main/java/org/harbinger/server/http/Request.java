@@ -22,7 +22,7 @@ public final class Request {
     private final String pathValue;
     private final Consumer<Reply> sender;
     private final Loop loop;
-    private final long arrivedNanos;
+    private final Receipt receipt;
     private final List<byte[]> bodyParts = new ArrayList<>();
     private @Nullable Runnable whenAbandoned;
     private volatile boolean abandoned;
@@ -34,14 +34,14 @@ public final class Request {
             String pathValue,
             Consumer<Reply> sender,
             Loop loop,
-            long arrivedNanos) {
+            Receipt receipt) {
         this.caller = caller;
         this.headers = headers;
         this.parameters = parameters;
         this.pathValue = pathValue;
         this.sender = sender;
         this.loop = loop;
-        this.arrivedNanos = arrivedNanos;
+        this.receipt = receipt;
     }
 
     /** Who sent it, as the {@link HttpFront.Guard} named them. */
@@ -68,7 +68,11 @@ public final class Request {
     }
 
     public long arrivedNanos() {
-        return arrivedNanos;
+        return receipt.readNanos();
+    }
+
+    public Receipt receipt() {
+        return receipt;
     }
 
     /** Answers, once, on the connection's loop. An abandoned request needs no answer, and ignores one. */

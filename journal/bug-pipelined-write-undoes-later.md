@@ -1,0 +1,16 @@
+# A pipelined write undid a later one
+
+**How it showed.** A tester found it, on three real servers with no fault. One HTTP/1.1 connection sent a search that waited 3 s, and a `DELETE` behind it. Another client's `PUT` of that sensor was acknowledged
+a second later, and was then undone, 6 times of 6. A revoked key's name came back in the same way.
+
+**Cause.** [The order of writes](write-order.md) goes by their arrival, and a request's arrival was taken when its turn came. Until then it lay in the connection's queue, or in the socket, which is not read meanwhile.
+
+**Fix.** A request keeps the time at which it was read. One that may have been left in the socket counts as having come at any time since that was last empty.
+
+**What failed first.** Two such writes to one thing then refused each other, since the first may have come after the second's earliest time. A write now never gives way to the last 128 of that sort on its own connection.
+
+**Test.** `RevocationTest` holds a write in the queue, and one in the socket; both were carried out without the fix. A third case fails without the exception for a connection's own writes.
+
+**Checked.** Not yet.
+
+**Cost.** A write that was left in the socket gets a 503 if another client wrote the same thing while the connection was not being read, even if that came first.
