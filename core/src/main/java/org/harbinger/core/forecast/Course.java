@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast;
 
+import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ final class Course {
     private static final long MEMORY_MILLIS = 2 * Profile.HOUR_MILLIS;
 
     private static final long PROVING_MILLIS = 40_000;
+
+    /** Over less than this share of the distance so far, a scale's slope would be lost in rounding. */
+    private static final float LEAST_SECANT = 0.01f;
 
     private static final Move[] NONE = {};
 
@@ -116,6 +120,49 @@ final class Course {
         long startMillis = moves[first].startMillis();
         float pace = distance(startMillis - 1, nowMillis) * 1000 / Math.max(1000, nowMillis - startMillis);
         return part(0, first).then(Move.slope(startMillis, pace, pace / 3), newWeight);
+    }
+
+    /** Whether it has gone further since its last turn than another course has, and the same way. */
+    boolean goesFurtherThan(Course other, long nowMillis) {
+        return distance(turnMillis() - 1, nowMillis) / other.distance(turnMillis() - 1, nowMillis) > 1;
+    }
+
+    /**
+     * Makes this new account of another course's last moves as sure of their whole distance as that is, but for how far they
+     * differ. It has met none of the readings that showed it, and second ones tell only the pace, so would shrink the whole.
+     */
+    Course heldTo(Course shown, long nowMillis) {
+        long fromMillis = turnMillis() - 1;
+        float apart = distance(fromMillis, nowMillis) - shown.distance(fromMillis, nowMillis);
+        float doubt = shown.variance(fromMillis, nowMillis) + apart * apart;
+        update(fromMillis, nowMillis, 0, 1 / (variance(fromMillis, nowMillis) + doubt + Float.MIN_NORMAL));
+        return this;
+    }
+
+    /** Takes its moves to a new {@link Scale}, given what a distance from calm on the old one is on that. */
+    void rescale(FloatUnaryOperator newDistance, long nowMillis) {
+        int size = moves.length;
+        float[] factors = new float[size];
+        long endMillis = Math.max(nowMillis, turnMillis());
+        for (int i = size - 1; i >= 0; i--) {
+            // A slope and the step at its start share a factor, which keeps what is known of their sum.
+            if (i < size - 1 && moves[i].startMillis() < moves[i + 1].startMillis()) {
+                endMillis = moves[i + 1].startMillis() - 1;
+            }
+            float from = distance(Long.MIN_VALUE, moves[i].startMillis() - 1);
+            float gone = distance(moves[i].startMillis() - 1, endMillis);
+            gone = Math.copySign(Math.max(Math.abs(gone), LEAST_SECANT * Math.abs(from)), gone);
+            factors[i] = gone == 0 ? 0 : (newDistance.apply(from + gone) - newDistance.apply(from)) / gone;
+        }
+        moves = moves.clone();
+        covariance = covariance.clone();
+        for (int i = 0; i < size; i++) {
+            for (int j = 0; j < size; j++) {
+                covariance[i * size + j] *= factors[i] * factors[j];
+            }
+            moves[i] = moves[i].believed(factors[i] * moves[i].size(), covariance[i * size + i]);
+        }
+        uptake.doubtVariety();
     }
 
     /** Whether its last move, if recent, is too small to be anything but weather, and small beside its others too. */
@@ -300,18 +347,25 @@ final class Course {
      * @param curvature the negative of that slope's own
      */
     void correct(long fromMillis, long toMillis, float slope, float curvature) {
+        // No one reading settles all doubt, which also keeps the covariance positive.
+        update(
+                fromMillis,
+                toMillis,
+                slope,
+                Math.min(curvature, 0.9f / (variance(fromMillis, toMillis) + Float.MIN_NORMAL)));
+    }
+
+    private void update(long fromMillis, long toMillis, float slope, float curvature) {
         int size = moves.length;
         float[] reach = new float[size];
         for (int i = 0; i < size; i++) {
             reach[i] = covarianceOf(i, fromMillis, toMillis);
         }
-        // No one reading settles all doubt, which also keeps the covariance positive.
-        float limited = Math.min(curvature, 0.9f / (variance(fromMillis, toMillis) + Float.MIN_NORMAL));
         moves = moves.clone();
         covariance = covariance.clone();
         for (int i = 0; i < size; i++) {
             for (int j = 0; j < size; j++) {
-                covariance[i * size + j] -= reach[i] * (reach[j] * limited);
+                covariance[i * size + j] -= reach[i] * (reach[j] * curvature);
             }
             moves[i] = moves[i].believed(moves[i].size() + reach[i] * slope, covariance[i * size + i]);
         }

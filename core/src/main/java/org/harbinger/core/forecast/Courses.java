@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast;
 
+import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,8 @@ final class Courses {
     /** What each reading leaves of the weight of a course that has shrunk to mere weather. */
     private static final float SLIGHT_KEPT = 0.7f;
 
+    private static final float LEAST_TOLD_SLOPE_CHANCE = 0.9f;
+
     private final List<Course> beam = new ArrayList<>(List.of(new Course(1)));
     private long readMillis;
     private float unwatchedSeconds;
@@ -68,7 +71,7 @@ final class Courses {
         return readMillis;
     }
 
-    void learn(Follower sensor, double value) {
+    void learn(Follower sensor, double value, LearningRules rules) {
         long nowMillis = sensor.atMillis;
         long gapMillis = Math.clamp(nowMillis - readMillis, 200, Profile.STEP_MILLIS);
         long startMillis = nowMillis - gapMillis / 2;
@@ -87,7 +90,7 @@ final class Courses {
         Course smoothed =
                 best.smoothed(nowMillis, YOUNG_MILLIS / 2, best.weight * SMOOTH_CHANCE * Math.min(1, seconds / 10));
         if (smoothed != null && sensor instanceof LevelFollower) {
-            beam.add(smoothed);
+            beam.add(rules.keepsMoves() ? smoothed.heldTo(best, nowMillis) : smoothed);
         }
         if (news != null && hasMade(best, news) && best.weight > 0.5f) {
             news = null;
@@ -96,15 +99,15 @@ final class Courses {
             add(best, news.startingAt(startMillis), newsChanceAt(nowMillis) * Math.min(1, seconds / NEWS_SECONDS));
         }
         for (Course course : beam) {
-            course.weight *=
-                    sensor.teach(course, value) * (course.isSlight(nowMillis, sensor.leastMove()) ? SLIGHT_KEPT : 1);
+            course.weight *= sensor.teach(course, value, rules)
+                    * (course.isSlight(nowMillis, sensor.leastMove()) ? SLIGHT_KEPT : 1);
             course.simplify(nowMillis, sensor.leastMove());
         }
         // Where one reading says little, a turn may have slipped past the last several.
         unwatchedSeconds = unwatchedSeconds * (1 - sensor.clarity()) + seconds;
         float chance = before.weight * unwatchedSeconds * surprisesPerSecond(before, nowMillis, sensor.clarity());
         long hiddenMillis = nowMillis - (long) (500 * unwatchedSeconds);
-        sensor.suggest(before, value, hiddenMillis, new Follower.Suggestions() {
+        sensor.suggest(before, value, hiddenMillis, rules, new Follower.Suggestions() {
             @Override
             public void add(Course course, Move move, float likelihood) {
                 branch(course, move, chance * likelihood);
@@ -112,7 +115,12 @@ final class Courses {
 
             @Override
             public void revise(Course without, Move move, float likelihood) {
-                beam.add(without.then(move, before.weight * SMOOTH_CHANCE / 2 * likelihood));
+                Course revised = without.then(move, before.weight * SMOOTH_CHANCE / 2 * likelihood);
+                if (!rules.keepsMoves()) {
+                    beam.add(revised);
+                } else if (revised.goesFurtherThan(before, nowMillis)) {
+                    beam.add(revised.heldTo(before, nowMillis));
+                }
             }
         });
         readMillis = Math.max(nowMillis, Math.min(readMillis, nowMillis + Profile.STEP_MILLIS));
@@ -216,9 +224,17 @@ final class Courses {
         return sum;
     }
 
+    private float chanceOfSlope() {
+        float sum = 0;
+        for (Course course : beam) {
+            sum += course.isSloping() ? course.weight : 0;
+        }
+        return sum;
+    }
+
     /** A turn that has become sure since this was last asked, or null. */
     @Nullable
-    Move takeNews(long nowMillis) {
+    Move takeNews(long nowMillis, LearningRules rules) {
         Course best = best();
         long turnMillis = best.turnMillis();
         // A slope's first readings look like a step, so one that was told as that is told again.
@@ -227,6 +243,11 @@ final class Courses {
         // A district that was seldom read dates its turn further back, and less exactly.
         long slackMillis = Math.max(YOUNG_MILLIS / 2, nowMillis - turnMillis - YOUNG_MILLIS / 2);
         if (!fresh || turnMillis <= nowMillis - Profile.STEP_MILLIS || turnedSince(turnMillis - slackMillis) < 0.97f) {
+            return null;
+        }
+        // A step's first readings can look like a slope too, and each district that heard of that would be read to
+        // refute it.
+        if (rules.keepsMoves() && best.isSloping() && chanceOfSlope() < LEAST_TOLD_SLOPE_CHANCE) {
             return null;
         }
         Move last = best.lastMade();
@@ -295,6 +316,13 @@ final class Courses {
         beam.set(0, course);
         beam.subList(1, beam.size()).clear();
         readMillis = course.turnMillis();
+    }
+
+    /** Moves every course to a new {@link Scale}, given what a distance from calm on the old one is on that. */
+    void rescale(FloatUnaryOperator newDistance, long nowMillis) {
+        beam.forEach(course -> course.rescale(newDistance, nowMillis));
+        news = null;
+        settle(nowMillis);
     }
 
     void clear() {

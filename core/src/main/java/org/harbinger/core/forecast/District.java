@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast;
 
+import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -74,6 +75,11 @@ final class District implements Districts.Area {
 
     void adopt(Course course) {
         courses.adopt(course);
+        publishSettled();
+    }
+
+    void rescale(FloatUnaryOperator newDistance, long nowMillis) {
+        courses.rescale(newDistance, nowMillis);
         publishSettled();
     }
 

@@ -100,9 +100,9 @@ abstract sealed class Follower permits StateFollower, LevelFollower {
     }
 
     /** Corrects the course by a reading, and returns the reading's likelihood under it as it was. */
-    final float teach(Course course, double value) {
+    final float teach(Course course, double value, LearningRules rules) {
         place(course);
-        return teachFromPlace(course, value);
+        return teachFromPlace(course, value, rules);
     }
 
     /** Whether the course moved this sensor between its anchor and its last reading, so that the anchor is to be kept. */
@@ -161,10 +161,10 @@ abstract sealed class Follower permits StateFollower, LevelFollower {
 
     abstract float atLeastFromPlace(Course course, double edge, float alone);
 
-    abstract float teachFromPlace(Course course, double value);
+    abstract float teachFromPlace(Course course, double value, LearningRules rules);
 
     /** Offers the moves that would explain a reading which the course does not, had they begun at that time. */
-    abstract void suggest(Course course, double value, long startMillis, Suggestions out);
+    abstract void suggest(Course course, double value, long startMillis, LearningRules rules, Suggestions out);
 
     /** Takes courses that would explain a reading. */
     interface Suggestions {

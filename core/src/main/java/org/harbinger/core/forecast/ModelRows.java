@@ -48,6 +48,13 @@ final class ModelRows {
         return SensorModel.wrap(kind, pages[slot / PAGE_SLOTS].bytes, startOf(slot));
     }
 
+    /** Loads a slot's last reading with no desk, and returns whether there is one. As for {@link #export}, writer thread only. */
+    boolean peekLast(int slot, Track into) {
+        ByteBuffer row = ByteBuffer.wrap(pages[slot / PAGE_SLOTS].bytes).position(startOf(slot));
+        Packing.of(kind.family()).readLast(row, into);
+        return !into.isEmpty();
+    }
+
     /** As {@link #export} for every slot, put off until it is needed. */
     IntFunction<byte[]> capture() {
         byte[][] copies = Arrays.stream(pages).map(page -> page.bytes.clone()).toArray(byte[][]::new);

@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,11 +69,11 @@ final class Neighbours {
     }
 
     /** Learns sudden moves from a reading, and returns the likeliest course of the sensor's district. */
-    Course learnMoves(int slot, Follower sensor, double value) {
+    Course learnMoves(int slot, Follower sensor, double value, LearningRules rules) {
         District district = districts.of(slot);
-        district.courses.learn(sensor, value);
+        district.courses.learn(sensor, value, rules);
         float share = sensor.shareMoved(district.courses.best());
-        Move news = share > 0.5f ? district.courses.takeNews(sensor.atMillis) : null;
+        Move news = share > 0.5f ? district.courses.takeNews(sensor.atMillis, rules) : null;
         publish(district, sensor);
         if (news != null) {
             float chance = NEWS_CHANCE * share * share;
@@ -147,7 +148,36 @@ final class Neighbours {
         spread.learn(spreadSlope, nowMillis, SPREAD_FADE_MILLIS, SHARD_SPREAD_VARIANCE);
     }
 
-    void learnScale(double value, float unit) {
+    /** If that changes the scale, each district's moves are measured again on the new one. */
+    void learnScale(double value, float unit, ModelRows rows, long nowMillis) {
+        Scale old = scale.copy();
+        if (scale.learn(value, unit, kind.family() == Family.CONTINUOUS)) {
+            // Until its turn comes, a district's outlook would be read on the wrong scale.
+            districts.all().forEach(district -> district.outlook = Outlook.CALM);
+            for (District district : districts.all()) {
+                double calm = calmValue(district, old, rows);
+                district.rescale(distance -> scale.between(calm, calm + old.changeOf(calm, distance)), nowMillis);
+                changed.add(district);
+            }
+        }
+    }
+
+    /** What a district's middle sensor would read but for its moves, which are on that scale. */
+    private double calmValue(District district, Scale on, ModelRows rows) {
+        Course course = district.courses.best();
+        Track track = new Track(kind.family());
+        DoubleArrayList values = new DoubleArrayList();
+        district.slots.forEach(slot -> {
+            if (rows.peekLast(slot, track)) {
+                values.add(track.value + on.changeOf(track.value, -course.distance(Long.MIN_VALUE, track.lastMillis)));
+            }
+        });
+        values.sort(null);
+        return values.isEmpty() ? 0 : values.getDouble(values.size() / 2);
+    }
+
+    /** As {@link #learnScale}, but a change drops every move. */
+    void learnScaleAndForget(double value, float unit) {
         if (scale.learn(value, unit, kind.family() == Family.CONTINUOUS)) {
             for (District each : districts.all()) {
                 each.courses.clear();

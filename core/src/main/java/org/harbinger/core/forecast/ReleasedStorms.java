@@ -130,7 +130,7 @@ final class ReleasedStorms {
                 Storm storm = over(table, slot);
                 withModel(rows, slot, model -> {
                     Track track = model.track;
-                    neighbours.learnScale(track.anchorValue, 2 * model.profile.speed() + Float.MIN_NORMAL);
+                    neighbours.learnScaleAndForget(track.anchorValue, 2 * model.profile.speed() + Float.MIN_NORMAL);
                     if (storm != null) {
                         float sinceSeconds = 1 + (track.lastMillis - storm.arrivalMillis) / 1000f;
                         track.anchorSeconds = Math.max(track.anchorSeconds, sinceSeconds);

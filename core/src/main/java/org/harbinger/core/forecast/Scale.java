@@ -29,6 +29,13 @@ final class Scale {
 
     private float falls;
 
+    /** For measuring alone: it has not learnt anything. */
+    Scale copy() {
+        Scale copy = new Scale();
+        copy.knee = knee;
+        return copy;
+    }
+
     float of(double value) {
         return knee == 0 ? Maths.narrow(value) : Maths.squash(Maths.narrow(value / knee));
     }
@@ -78,7 +85,7 @@ final class Scale {
         float kept = 1 - 1 / readings;
         variance = kept * (variance + x * x / readings);
         covariance = kept * (covariance + x * y / readings);
-        // A change makes every district forget its moves, so the way back is longer than the way there.
+        // A change blurs every district's moves, so the way back is longer than the way there.
         boolean grows = isLogarithmic()
                 ? covariance > 0.1f * variance && negativeShare < 0.05f
                 : covariance > 0.4f * variance && negativeShare < 0.01f;

@@ -100,7 +100,7 @@ final class StateFollower extends Follower {
     }
 
     @Override
-    float teachFromPlace(Course course, double value) {
+    float teachFromPlace(Course course, double value, LearningRules rules) {
         float before = course.distance(anchorMillis, fromMillis);
         float since = course.distance(fromMillis, nowMillis);
         float variance = course.variance(fromMillis, nowMillis);
@@ -118,7 +118,7 @@ final class StateFollower extends Follower {
     }
 
     @Override
-    void suggest(Course course, double value, long startMillis, Suggestions out) {
+    void suggest(Course course, double value, long startMillis, LearningRules rules, Suggestions out) {
         if (value != track.value && startMillis > track.lastMillis) {
             place(course);
             float size = value > 0 ? USUAL_SHARE : -USUAL_SHARE;

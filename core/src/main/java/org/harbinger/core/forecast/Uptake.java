@@ -13,6 +13,7 @@ final class Uptake {
     /** The share that follows rests on about this many readings, so that it can change as a front passes. */
     private static final float MOST_WITNESSES = 40;
 
+    private static final float FIRST_VARIETY = 0.08f;
     private static final float EDGE_RATE = 0.4f;
     private static final float EDGE_KEPT = 0.99f;
     private static final float STAGGER_RATE = 0.15f;
@@ -24,7 +25,7 @@ final class Uptake {
 
     private float bystanders = 0.5f;
     /** The variance between followers, over the square of the move. */
-    private float variety = 0.08f;
+    private float variety = FIRST_VARIETY;
     /** About how far apart in time a slope begins for them, once their places are allowed for. */
     private float staggerSeconds = 5;
 
@@ -57,6 +58,11 @@ final class Uptake {
 
     float variety() {
         return variety;
+    }
+
+    /** Sensors that move alike on one scale need not on another. */
+    void doubtVariety() {
+        variety = Math.max(variety, FIRST_VARIETY);
     }
 
     float staggerSeconds() {

@@ -37,7 +37,7 @@ class FillingTest {
     /** The checksum is of what the second release made of these readings. */
     @Test
     void anEarlierReleasesReadingsLeadToTheStateThatItsReplicasHold() {
-        fill(30, forecaster::learnAsReleased);
+        fill(30, (slot, value, millis) -> forecaster.learn(slot, value, millis, LearningRules.RELEASED));
 
         CRC32 state = new CRC32();
         state.update(forecaster.exportShared(), 0, forecaster.exportShared().length - Integer.BYTES);

@@ -10,14 +10,12 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard's first readings settle its scale, and here they are a storm's. */
 class YoungShardStormTest {
     private static final int MONITORS = 150;
 
     @Test
-    @ExpectedToFail(value = "second readings in a storm can undo its move", withExceptions = AssertionError.class)
     void noReadingMakesTheShardForgetWhatTheOthersHaveShown() {
         List<String> forgotten = new ArrayList<>();
         Town town = new Town(Kind.AIR_MONITOR, MONITORS);

@@ -4,6 +4,7 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
 import org.harbinger.core.arm.HeldArm;
+import org.harbinger.core.forecast.LearningRules;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.table.SensorTable;
@@ -23,14 +24,23 @@ public final class Readings {
     /** No probe times a report's journey, so its age counts the slowest that gateway.proto allows. */
     private static final long SLOWEST_RADIO_MILLIS = 10_000;
 
+    /** A history may be uploaded while a probe is out. One that ends later than this after the probe began is misdated. */
+    private static final long LATEST_HISTORY_MILLIS = 60_000;
+
     /**
      * Goes into each {@link Close} that holds an answer. One without it is from an earlier release, and is applied as that did,
      * since some replicas hold it in their snapshots.
      */
-    public static final int RULES = 2;
+    public static final int RULES = 3;
 
     /** From these rules on, any sample replaces a reading that has lost its date. */
     private static final int UNDATING_RULES = 2;
+
+    /** From these on, a sample that is older than an uploaded history does not replace that. */
+    private static final int HISTORY_RULES = 3;
+
+    /** From these on, forecasts learn by {@link LearningRules#CURRENT}. */
+    private static final int MOVE_KEEPING_RULES = 3;
 
     private Readings() {}
 
@@ -41,7 +51,9 @@ public final class Readings {
         long askedMillis = charge.getChargedAtMs();
         long takenMillis = askedMillis - (fresh ? 0 : close.getAgeMs());
         double value = fresh || isDated(close) ? valueOf(state, slot, close) : Double.NaN;
-        boolean news = fresh || takenMillis > table.takenAtMillis(slot) || isMisdated(state, slot, close, askedMillis);
+        boolean news = fresh
+                || ((takenMillis > table.takenAtMillis(slot) || isMisdated(state, slot, close, askedMillis))
+                        && takenMillis > historyMillis(state, slot, close, askedMillis));
         if (Double.isNaN(value) && news && wasTakenByFirstRelease(state, close)) {
             state.forgetReadings(slot);
             table.setMisses(slot, 0);
@@ -64,10 +76,8 @@ public final class Readings {
             state.armLosses.note(
                     charge.getGateway(), state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
             contents.forecaster().observe(slot, value, takenMillis);
-        } else if (isReleased(close)) {
-            contents.forecaster().learnAsReleased(slot, value, takenMillis);
         } else {
-            contents.forecaster().learn(slot, value, takenMillis);
+            contents.forecaster().learn(slot, value, takenMillis, learningRules(close));
         }
         boolean verifies = fresh && !table.has(slot, SensorTable.MARKED_OUT);
         keep(table, slot, value, close.getSeq(), takenMillis, verifies ? charge.getTickMs() : 0);
@@ -88,7 +98,9 @@ public final class Readings {
         state.armedOdds.test(slot, value, madeMillis, true);
         long afterMillis = isMisdated(state, slot, report, heardMillis) ? 0 : table.takenAtMillis(slot);
         long takenMillis = Math.max(earliestMillis, afterMillis + 1);
-        state.contents.forecaster().observe(slot, value, takenMillis);
+        if (madeMillis > historyMillis(state, slot, report, heardMillis)) {
+            state.contents.forecaster().observe(slot, value, takenMillis);
+        }
         keep(table, slot, value, report.getSeq(), takenMillis, 0);
         return true;
     }
@@ -96,6 +108,23 @@ public final class Readings {
     /** When a report was most likely made. */
     static long madeMillis(Close report, long heardMillis) {
         return heardMillis - report.getAgeMs();
+    }
+
+    /** When a history that was uploaded since the sensor's last reading ends, or {@link Long#MIN_VALUE}. */
+    private static long historyMillis(ShardState state, int slot, Close close, long nowMillis) {
+        long endMillis = state.contents.forecaster().lastReadMillis(slot);
+        boolean counts = close.getRules() >= HISTORY_RULES
+                && endMillis > state.table.takenAtMillis(slot)
+                && endMillis <= nowMillis + LATEST_HISTORY_MILLIS
+                && !state.table.has(slot, SensorTable.OUTDATED);
+        return counts ? endMillis : Long.MIN_VALUE;
+    }
+
+    private static LearningRules learningRules(Close close) {
+        if (isReleased(close)) {
+            return LearningRules.RELEASED;
+        }
+        return close.getRules() < MOVE_KEEPING_RULES ? LearningRules.FORGETFUL : LearningRules.CURRENT;
     }
 
     private static boolean isReleased(Close close) {
