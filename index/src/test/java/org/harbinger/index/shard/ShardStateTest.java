@@ -170,7 +170,7 @@ class ShardStateTest {
         assertThat(state.table.size()).isZero();
     }
 
-    private static ShardState opened() {
+    static ShardState opened() {
         return opened(Family.COUNT);
     }
 

@@ -1,0 +1,97 @@
+package org.harbinger.index.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.forecast.History;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Ending;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Place;
+import org.harbinger.index.shard.wire.Registration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A dock's uploaded history ends with 1 bike, and it then tells of 40 at some other time. */
+class HistoryAndSampleTest {
+    private static final long END_MILLIS = 1_800_000_000_000L;
+
+    private final ShardState state = ShardStateTest.opened();
+    private final Forecaster forecaster = state.contents.forecaster();
+
+    @BeforeEach
+    void upload() {
+        Registration.Builder row = Registration.newBuilder()
+                .setId("s")
+                .setVersion(1)
+                .setGateway("g")
+                .setReadsPerHour(30);
+        new Registrar(state, 0).place(Place.newBuilder().addRows(row).build());
+        History history = History.ofSamples(new long[] {END_MILLIS}, new double[] {1});
+        forecaster.uploadModel(
+                0,
+                Fitter.train(Kind.BIKE_DOCK, List.of(history), Fitter.Effort.QUICK, 1)
+                        .fitSensor(history));
+    }
+
+    @Test
+    void anOlderSampleLeavesTheModelAsItIsAndIsNoMiss() {
+        byte[] uploaded = forecaster.exportModel(0);
+
+        answer(sample(300_000), END_MILLIS + 1_000);
+
+        assertThat(forecaster.exportModel(0)).isEqualTo(uploaded);
+        assertThat(state.table.misses(0)).isZero();
+    }
+
+    @Test
+    void anOlderReportLeavesTheModelAsItIs() {
+        byte[] uploaded = forecaster.exportModel(0);
+
+        assertThat(Readings.learnReport(state, 0, sample(300_000).build(), END_MILLIS + 1_000))
+                .isTrue();
+
+        assertThat(forecaster.exportModel(0)).isEqualTo(uploaded);
+    }
+
+    @Test
+    void aNewerSampleIsLearnt() {
+        answer(sample(300_000), END_MILLIS + 301_000);
+
+        assertThat(forecaster.lastReadMillis(0)).isEqualTo(END_MILLIS + 1_000);
+    }
+
+    @Test
+    void aHistoryFromTheFutureOverrulesNoSample() {
+        answer(sample(300_000), END_MILLIS - 600_000);
+
+        assertThat(forecaster.lastReadMillis(0)).isEqualTo(END_MILLIS - 900_000);
+    }
+
+    @Test
+    void anOldLogEntryIsAppliedAsOtherReplicasHaveAppliedIt() {
+        answer(sample(300_000).setRules(2), END_MILLIS + 1_000);
+
+        assertThat(forecaster.lastReadMillis(0)).isEqualTo(END_MILLIS - 299_000);
+    }
+
+    private static Close.Builder sample(long ageMillis) {
+        return Close.newBuilder()
+                .setRules(Readings.RULES)
+                .setSeq(1)
+                .setEnding(Ending.ENDING_STALE_READING)
+                .setValue(40)
+                .setAgeMs(ageMillis);
+    }
+
+    private void answer(Close.Builder close, long askedMillis) {
+        Readings.learnAnswer(
+                state,
+                0,
+                close.build(),
+                OpenCharge.newBuilder().setChargedAtMs(askedMillis).build());
+    }
+}
