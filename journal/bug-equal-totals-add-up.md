@@ -10,6 +10,6 @@
 
 **Test.** `EveryRowCountsTest.theFirstPagesOfTwoListingsWithOneTotalAreRefused` fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester imported the same two pages twice on a real server, and both imports were refused. Of 28 other joined files, each imported twice, all 13 whole ones loaded and 9 of the 15 partial ones were refused. The other 6 loaded in part: in five the records reach a stated total or twice that, as two pages of 100 that both say "page 1 of 2" and `"total": 200` do, and in one the last page omits its total.
 
 **Cost.** A listing that grows while every page keeps a stale total needs `--allow-partial`.

@@ -8,6 +8,6 @@
 
 **Test.** Eight cases of `MoreRemarksTest` fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester read the same 25 replies through the reference gateway: the six no longer verified, and all 11 sound ones did, as did 7 more. In both of two runs, 13 other replies verified that should not. Nine of those have a word that now counts only as a plain yes of the device itself, such as `"unavailable": "probe unplugged"` and `"diagnostics": {"unavailable": true}`.
 
 **Cost.** None. Each of four rounds of testing has found more words, and a fifth would too.
