@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.admin.ClusterStatus.GroupStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers are suspended, or seem to have been, and wall clocks are wrong as well. */
 class SuspendWithWrongClockTest {
@@ -78,6 +81,22 @@ class SuspendWithWrongClockTest {
         startWithError(cluster, "s1", Duration.ofHours(1));
         cluster.runSeconds(10);
         cluster.machine("s2").crash();
+        cluster.runSeconds(10);
+
+        assertAllKeepTheRightTime(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s0", "s1"})
+    void shouldKeepItThereThroughASmallStepBack(String stepped) {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        startWithError(cluster, "s1", Duration.ofHours(1));
+        cluster.runSeconds(10);
+        cluster.machine("s2").crash();
+        cluster.runSeconds(10);
+
+        cluster.machine(stepped).clock().jump(Duration.ofMillis(-25));
         cluster.runSeconds(10);
 
         assertAllKeepTheRightTime(cluster);
@@ -167,7 +186,6 @@ class SuspendWithWrongClockTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a server vouches again 5 s after it lost track", withExceptions = AssertionError.class)
     void shouldNotTakeOneForAWitnessLaterEither() {
         TestCluster cluster = new TestCluster(1, 3);
         cluster.settle();
@@ -179,6 +197,74 @@ class SuspendWithWrongClockTest {
         cluster.runSeconds(1);
 
         assertThat(cluster.node("s2").clock().hasJustLostTrack()).isTrue();
+    }
+
+    @Test
+    void shouldTakeOneForAWitnessOfALaterStep() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.settle();
+        cluster.running().forEach(server -> cluster.machine(server).clock().jump(Duration.ofSeconds(-10)));
+        cluster.runSeconds(10);
+        cluster.machine("s2").crash();
+        cluster.start("s2");
+        cluster.runSeconds(10);
+
+        cluster.machine("s2").clock().jump(Duration.ofSeconds(-10));
+        cluster.runSeconds(1);
+
+        assertThat(cluster.node("s2").clock().hasJustLostTrack()).isFalse();
+    }
+
+    /** A follower of the shard wakes first, with the two servers that hold none of it. */
+    @Test
+    void shouldGiveNoAgeThatLacksAHiddenSuspendThoughOthersWokeFirst() {
+        TestCluster cluster = new TestCluster(1, 5);
+        GroupStatus shard = readAndHideASuspend(cluster);
+        String early = followersOf(shard).getFirst();
+
+        resume(cluster, server -> server.equals(early) || !shard.members().contains(server));
+        cluster.runSeconds(8);
+        resume(cluster, server -> cluster.machine(server).isPaused());
+        cluster.runSeconds(10);
+
+        assertThat(cluster.search(early, TestCluster.nearby()).rows().ageSeconds(0))
+                .isEqualTo(Rows.NO_AGE);
+    }
+
+    @Test
+    void shouldGiveNoSuchAgeUnderALeaderThatIsElectedLongAfterWaking() {
+        TestCluster cluster = new TestCluster(1, 5);
+        GroupStatus shard = readAndHideASuspend(cluster);
+        List<String> followers = followersOf(shard);
+        cluster.sim.network().cut(cluster.machine(followers.getFirst()), cluster.machine(followers.getLast()));
+        cluster.sim.network().cut(cluster.machine(followers.getLast()), cluster.machine(followers.getFirst()));
+
+        resume(cluster, server -> !server.equals(shard.leader()));
+        cluster.runSeconds(8);
+        cluster.sim.network().heal();
+        cluster.runSeconds(10);
+
+        Answer answer = cluster.search(followers.getFirst(), TestCluster.nearby());
+        assertThat(answer.complete()).isTrue();
+        assertThat(answer.rows().ageSeconds(0)).isEqualTo(Rows.NO_AGE);
+    }
+
+    @Test
+    void shouldKeepTheAgesOfLaterReadingsUnderLaterLeaders() {
+        TestCluster cluster = new TestCluster(1, 3);
+        Sensor dock = cluster.register(1).getFirst();
+        cluster.settle();
+        cluster.running().forEach(server -> cluster.machine(server).clock().jump(Duration.ofSeconds(-3)));
+        cluster.runSeconds(10);
+        GroupStatus shard = readOnce(cluster, dock);
+
+        cluster.machine(shard.leader()).crash();
+        cluster.runSeconds(10);
+
+        assertThat(cluster.search(followersOf(shard).getFirst(), TestCluster.nearby())
+                        .rows()
+                        .ageSeconds(0))
+                .isBetween(10, 20);
     }
 
     /** Nothing tells that from a suspend which the third did not notice. */
@@ -276,6 +362,41 @@ class SuspendWithWrongClockTest {
             cluster.sim.runFor(Duration.ofMillis(50));
         }
         assertThat(clock.isInDoubt()).isFalse();
+    }
+
+    private static GroupStatus readOnce(TestCluster cluster, Sensor dock) {
+        cluster.demand(dock);
+        cluster.runSeconds(2);
+        cluster.gateway(dock.gateway()).crash();
+        return cluster.status().groups().stream()
+                .filter(group -> group.holds().equals(TestCluster.KIND))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Leaves every server suspended. */
+    private static GroupStatus readAndHideASuspend(TestCluster cluster) {
+        Sensor dock = cluster.register(1).getFirst();
+        cluster.settle();
+        GroupStatus shard = readOnce(cluster, dock);
+        for (String server : cluster.running()) {
+            cluster.machine(server).suspend();
+            cluster.machine(server).clock().jump(Duration.ofSeconds(-130));
+        }
+        cluster.runSeconds(120);
+        return shard;
+    }
+
+    private static List<String> followersOf(GroupStatus shard) {
+        return shard.members().stream()
+                .filter(server -> !server.equals(shard.leader()))
+                .toList();
+    }
+
+    private static void resume(TestCluster cluster, Predicate<String> which) {
+        Stream.of("s0", "s1", "s2", "s3", "s4")
+                .filter(which)
+                .forEach(server -> cluster.machine(server).resume());
     }
 
     private static void startWithError(TestCluster cluster, String server, Duration error) {

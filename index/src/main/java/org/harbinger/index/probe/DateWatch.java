@@ -1,5 +1,6 @@
 package org.harbinger.index.probe;
 
+import java.util.OptionalLong;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.index.shard.Misdating;
 import org.harbinger.index.shard.ShardState;
@@ -17,10 +18,14 @@ final class DateWatch {
     /** The furthest that civil time has led the monotonic clock while it dated words, less what it may have slewed since. */
     private long datedLeadMillis = Long.MIN_VALUE;
 
-    private boolean lostTrack;
+    /** The latest date that earlier leaders gave. */
+    private final long inheritedMillis;
 
-    DateWatch(ServerClock clock) {
+    private OptionalLong knownLossNanos = OptionalLong.empty();
+
+    DateWatch(ServerClock clock, ShardState state) {
         this.clock = clock;
+        this.inheritedMillis = Misdating.latestMillis(state);
     }
 
     void noteDating() {
@@ -36,11 +41,20 @@ final class DateWatch {
         } else if (datedLeadMillis > leadMillis) {
             datedLeadMillis = Math.max(leadMillis, datedLeadMillis - SLEW_MILLIS);
         }
-        boolean knewOfLoss = lostTrack;
-        lostTrack = clock.hasJustLostTrack();
-        return wentBack
-                || (lostTrack && !knewOfLoss)
-                || (clock.isCompared() && Misdating.shows(state, clock.wallMillis()));
+        boolean lostTrack = findsLossOfTrack(leadMillis);
+        return wentBack || lostTrack || (clock.isCompared() && Misdating.shows(state, clock.wallMillis()));
+    }
+
+    /** The shard may have had no leader since an earlier loss. One that has dated a word since then has dealt with it. */
+    private boolean findsLossOfTrack(long leadMillis) {
+        OptionalLong lossNanos = clock.lostTrackNanos();
+        if (lossNanos.equals(knownLossNanos)) {
+            return false;
+        }
+        knownLossNanos = lossNanos;
+        long lossMillis = lossNanos.orElseThrow() / 1_000_000 + leadMillis;
+        return clock.hasJustLostTrack()
+                || (inheritedMillis != Long.MIN_VALUE && inheritedMillis <= lossMillis + EvidenceAge.SKEW_MILLIS);
     }
 
     private long leadMillis() {

@@ -17,15 +17,23 @@ public final class Misdating {
 
     /** Whether a server has dated any word later than clocks may differ. */
     public static boolean shows(ShardState state, long nowMillis) {
-        long latestMillis = nowMillis + EvidenceAge.SKEW_MILLIS;
+        return latestMillis(state) > nowMillis + EvidenceAge.SKEW_MILLIS;
+    }
+
+    /** The latest date that a server has given any word, or {@link Long#MIN_VALUE}. */
+    public static long latestMillis(ShardState state) {
+        long latestMillis = Long.MIN_VALUE;
         for (int slot = 0; slot < state.table.slots(); slot++) {
-            boolean ahead = ServiceOdds.outOfServiceMillis(state.table, slot) > latestMillis
-                    || (state.contents.forecaster().lastReadMillis(slot) > latestMillis && restsOnReading(state, slot));
-            if (ahead && state.owns(slot)) {
-                return true;
+            long saidMillis = ServiceOdds.outOfServiceMillis(state.table, slot);
+            long readMillis = state.contents.forecaster().lastReadMillis(slot);
+            if (Math.max(saidMillis, readMillis) > latestMillis && state.owns(slot)) {
+                latestMillis = Math.max(latestMillis, saidMillis);
+                if (restsOnReading(state, slot)) {
+                    latestMillis = Math.max(latestMillis, readMillis);
+                }
             }
         }
-        return false;
+        return latestMillis;
     }
 
     static void undate(ShardState state) {

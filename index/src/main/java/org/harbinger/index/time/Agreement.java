@@ -17,7 +17,7 @@ record Agreement(int asked, List<Answer> answers) {
     static final long APART_MILLIS = 2_000;
 
     /** See time.proto. */
-    record Answer(long own, long wall, boolean inDoubt, boolean mayBeBehind) {
+    record Answer(long own, long wall, boolean inDoubt, boolean mayBeBehind, long lostTracks) {
         boolean keeps(long lead) {
             return !mayBeBehind && isNear(own, lead);
         }
@@ -36,9 +36,13 @@ record Agreement(int asked, List<Answer> answers) {
                 asked, answers.stream().filter(answer -> !answer.inDoubt).toList());
     }
 
-    /** Whether any can say how much time has passed. */
-    boolean hasWitness() {
-        return count(answer -> !answer.mayBeBehind) > 0;
+    /** Whether any can say how much time has passed since this server had counted {@code lostTracks}. */
+    boolean hasWitness(long lostTracks) {
+        return count(answer -> !answer.mayBeBehind && answer.lostTracks <= lostTracks) > 0;
+    }
+
+    long mostLostTracks() {
+        return answers.stream().mapToLong(Answer::lostTracks).max().orElse(0);
     }
 
     /** Whether a gain of the wall clock was no suspend: more servers keep the time without it than with it. */

@@ -1,5 +1,6 @@
 package org.harbinger.index.time;
 
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.cluster.Rpc;
@@ -42,7 +43,8 @@ public final class ServerClock implements Clock {
     private final SteadyClock steady;
     private final SuspendWatch suspends;
     private volatile Judged judged;
-    private volatile long lostTrackUntilNanos;
+    private volatile OptionalLong lostTrackNanos = OptionalLong.empty();
+    private volatile long lostTracks;
     private volatile boolean compared;
     private volatile boolean leadsAlone;
 
@@ -62,7 +64,6 @@ public final class ServerClock implements Clock {
         this.steady = new SteadyClock(system);
         this.suspends = new SuspendWatch(system::monotonicNanos, system::wallMillis);
         this.judged = new Judged(new Choice(leadOf(steady), false), 0, leadOf(system), false);
-        this.lostTrackUntilNanos = system.monotonicNanos();
         rpc.register(Service.CIVIL_TIME.number(), (_, _) -> CompletableFuture.completedFuture(times().toByteString()));
         // A replica may catch up and answer well before the first of the regular looks.
         loop.execute(this::look);
@@ -107,7 +108,13 @@ public final class ServerClock implements Clock {
      * lasts long enough for leaders to drop them.
      */
     public boolean hasJustLostTrack() {
-        return system.monotonicNanos() - lostTrackUntilNanos < 0;
+        OptionalLong lost = lostTrackNanos;
+        return lost.isPresent() && system.monotonicNanos() - lost.getAsLong() < LOST_TRACK_NANOS;
+    }
+
+    /** When that last happened, on the monotonic clock. */
+    public OptionalLong lostTrackNanos() {
+        return lostTrackNanos;
     }
 
     /** Whether its time has been held to another server's since it started, or there is none to ask. */
@@ -131,6 +138,7 @@ public final class ServerClock implements Clock {
         return Times.newBuilder()
                 .setOwnMs(steady.wallMillis() + doubtedMillis)
                 .setWallMs(system.wallMillis())
+                .setLostTracks(lostTracks)
                 .setInDoubt(doubtedMillis > 0)
                 .setMayBeBehind(
                         hasJustLostTrack() || mayBeBehind(known, leadOf(system) - known.wallLeadMillis, doubtedMillis))
@@ -217,11 +225,16 @@ public final class ServerClock implements Clock {
             steady.step();
         }
         long own = leadOf(steady);
-        Choice time = others.choose(own, doubtedMillis > 0 ? new Choice(own, false) : known.time);
+        // A small step leaves the time that was agreed as good as it was.
+        boolean leapt = doubtedMillis > 0 && !Agreement.isNear(gainMillis, 0);
+        Choice time = others.choose(own, leapt ? new Choice(own, false) : known.time);
         boolean ownStands = Agreement.isNear(own, time.lead());
         boolean mayBeBehind = !ownStands && !takesWall && mayBeBehind(known, gainMillis, doubtedMillis);
-        if (doubtedMillis > 0 && gainMillis <= -Agreement.APART_MILLIS && !others.hasWitness()) {
-            lostTrackUntilNanos = system.monotonicNanos() + LOST_TRACK_NANOS;
+        if (doubtedMillis > 0 && gainMillis <= -Agreement.APART_MILLIS && !others.hasWitness(lostTracks)) {
+            lostTrackNanos = OptionalLong.of(system.monotonicNanos());
+            lostTracks = Math.max(lostTracks + 1, heard.mostLostTracks());
+        } else {
+            lostTracks = Math.max(lostTracks, heard.mostLostTracks());
         }
         judged = doubtedMillis > 0
                 ? new Judged(time, sleptMillis, wall, mayBeBehind)

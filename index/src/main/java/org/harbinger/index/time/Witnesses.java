@@ -64,7 +64,8 @@ final class Witnesses {
                                     theirs.getOwnMs() - nowMillis,
                                     theirs.getWallMs() - nowMillis,
                                     theirs.getInDoubt(),
-                                    theirs.getMayBeBehind()));
+                                    theirs.getMayBeBehind(),
+                                    theirs.getLostTracks()));
                 });
     }
 }
