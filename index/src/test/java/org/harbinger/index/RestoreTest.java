@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
@@ -18,10 +19,13 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.map.Settings;
 import org.junit.jupiter.api.Test;
 
 /** A restore from backup, on a simulated cluster. */
 class RestoreTest {
+    private static final Settings PATIENT = new Settings(25_000, 5_000, 121, 1_000, 600, 12);
+
     @Test
     void shouldGiveNoCompleteAnswerUntilTheRestoreEndsEvenAcrossARestart() {
         TestCluster cluster = new TestCluster(1, 3);
@@ -72,6 +76,36 @@ class RestoreTest {
 
         assertThat(cluster.node(absent).topology().cluster().getRestoring()).isFalse();
         assertThat(cluster.search(absent, TestCluster.everything()).complete()).isFalse();
+    }
+
+    @Test
+    void shouldFinishBesideASilentServerThatIsNotYetTakenForDead() {
+        TestCluster cluster = new TestCluster(5, 3);
+        cluster.await(cluster.admin().changeSettings(_ -> PATIENT));
+        cluster.machine("s2").crash();
+        cluster.runSeconds(5);
+        Sensor dock = TestCluster.sensor("s", new Random(1));
+
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.await(cluster.admin().restoreSensors(List.of(new BackedUp(dock, null, 0, false, ByteString.EMPTY))));
+        assertThat(cluster.await(cluster.admin().endRestore(true))).isEmpty();
+
+        cluster.assertHolds(List.of(dock));
+    }
+
+    @Test
+    void shouldGiveNoCompleteAnswerFromAServerThatTheRestoresStartDidNotWaitFor() {
+        TestCluster cluster = new TestCluster(5, 3);
+        cluster.await(cluster.admin().changeSettings(_ -> PATIENT));
+        cluster.settle();
+        cluster.machine("s2").pause();
+        cluster.await(cluster.admin().markRestore(true));
+
+        CompletableFuture<Answer> waiting = cluster.startSearch("s2", TestCluster.nearby());
+        cluster.machine("s2").resume();
+
+        assertThat(cluster.await(waiting).complete()).isFalse();
     }
 
     @Test

@@ -21,8 +21,9 @@ record Announcer(Host host, MapCache map, MapWatch watch) {
         return Futures.after(map.loop(), COUNT_LIFE_NANOS);
     }
 
-    /** Waits until every server has {@code saved}. One that is silent is given up on once it is marked as down. */
-    CompletableFuture<Void> announce(Topology saved, Patience patience) {
+    /** Fails unless every server that is not marked as down soon has {@code saved}. */
+    CompletableFuture<Void> announceToAll(Topology saved) {
+        Patience patience = new Patience(host, HEARING_NANOS);
         return Futures.discard(Futures.each(
                 saved.serverNames(),
                 server -> patience.retry(() -> map.topology().isDown(server)
@@ -35,8 +36,8 @@ record Announcer(Host host, MapCache map, MapWatch watch) {
                         }))));
     }
 
-    /** Waits only briefly, for a recovery, whose shards themselves turn away a server that has not heard. */
+    /** The same, where a server that has not heard is turned away by the shards, or only calls its answers incomplete. */
     CompletableFuture<Void> announce(Topology saved) {
-        return announce(saved, new Patience(host, HEARING_NANOS)).exceptionally(_ -> null);
+        return announceToAll(saved).exceptionally(_ -> null);
     }
 }

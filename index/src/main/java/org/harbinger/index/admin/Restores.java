@@ -37,8 +37,19 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
         return map.serve(patience -> (underWay ? Futures.done() : announcer.outliveCounts())
                 .thenCompose(_ -> patience.retry(map::refresh))
                 .thenCompose(before -> edit(patience, cluster -> underWay ? begun(cluster, before) : ended(cluster))
-                        .thenCompose(saved -> announcer.announce(saved, patience))
+                        .thenCompose(saved -> underWay ? announceStart(saved) : announcer.announce(saved))
                         .thenApply(_ -> before.cluster().getRestoring())));
+    }
+
+    /** A silent server may still be answering searches, so the shards are closed to its older map. */
+    private CompletableFuture<Void> announceStart(Topology begun) {
+        Command.Builder closing = Command.newBuilder()
+                .setDistrust(
+                        Distrust.newBuilder().setMapVersion(begun.version()).setCautious(true));
+        return announcer
+                .announceToAll(begun)
+                .exceptionallyCompose(_ -> Futures.discard(
+                        Futures.each(begun.kinds(), kind -> shards.submitToAll(kind.name(), closing, patience()))));
     }
 
     CompletableFuture<Void> distrustAll(long highestSeq) {
@@ -78,7 +89,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                     }
                     return cluster;
                 }))
-                .thenCompose(saved -> announcer.announce(saved, patience()))
+                .thenCompose(announcer::announce)
                 .thenApply(_ -> whole
                         ? List.of()
                         : List.of(

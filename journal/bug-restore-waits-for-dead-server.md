@@ -1,0 +1,13 @@
+# A restore failed beside a dead server, and left every answer incomplete
+
+**How it showed.** It was a tester's lead, and the simulation showed it. With `dead_after_s=600` and a dead server, the first step of `restore` failed after 30 s, with the restore marked as under way.
+
+**Cause.** The start and the end of a restore each waited until every server had heard of it or was marked as down.
+
+**Fix.** Each waits about 3 s. If a server has not heard of the start by then, the shards are closed to its older map, so its answers are incomplete. One that misses the end only calls its answers incomplete until it hears.
+
+**Test.** `RestoreTest.shouldFinishBesideASilentServerThatIsNotYetTakenForDead` fails without the fix. `shouldGiveNoCompleteAnswerFromAServerThatTheRestoresStartDidNotWaitFor` fails with the short wait alone.
+
+**Checked.** Not yet.
+
+**Cost.** One more entry in each shard's log, if a server is silent.
