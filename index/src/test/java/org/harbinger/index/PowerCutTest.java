@@ -7,7 +7,9 @@ import static org.harbinger.index.MapWaits.powerCut;
 import static org.harbinger.index.MapWaits.restart;
 import static org.harbinger.index.MapWaits.startAfter;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.map.Topology;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,26 @@ class PowerCutTest {
 
         assertWaitsFor(cluster, dead + ", which does not answer");
         startAfter(cluster, List.of(dead), 0);
+        cluster.assertHolds(sensors);
+    }
+
+    /** As by a second operator, whose looks lie either side of the map's election, or after a reply that was lost. */
+    @ParameterizedTest
+    @ValueSource(ints = {3_400, 20_000})
+    void shouldForceNothingWhenTheWordIsGivenTwice(int afterMillis) {
+        create(5);
+        kill(holder());
+        powerCut(cluster, cluster.running(), 120);
+        Topology before = cluster.node().topology();
+
+        CompletableFuture<?> first = cluster.admin().forceRecovery(List.of());
+        cluster.sim.runFor(Duration.ofMillis(afterMillis));
+        cluster.await(cluster.admin().forceRecovery(List.of()));
+        cluster.await(first);
+
+        Topology after = cluster.await(cluster.admin().currentTopology());
+        assertThat(after.cluster().getSeqFloor()).isEqualTo(before.cluster().getSeqFloor());
+        assertThat(after.epoch()).isEqualTo(before.epoch());
         cluster.assertHolds(sensors);
     }
 

@@ -70,7 +70,7 @@ public interface Admin {
      * answer is complete; an interrupted one is finished by another call. Gives a line for each thing done or found missing.
      *
      * <p>With no lost servers, it is also the operator's word to a map that waits only because it may have gone on somewhere
-     * else. That call forces nothing.
+     * else. That call forces nothing, and where nothing is wrong it does nothing.
      */
     CompletableFuture<List<String>> forceRecovery(List<String> lostServers);
 

@@ -118,9 +118,26 @@ final class ForcedRecovery {
                         map.topology().serverNames(),
                         server -> watch.consult(server).handle((_, _) -> server))
                 .thenCompose(_ -> lookTwice())
-                .thenCompose(found -> lost.isEmpty() && found.last().isMapInDoubt()
-                        ? resume(found.last())
-                        : force(checked(found), startNanos));
+                .thenCompose(found -> {
+                    if (lost.isEmpty() && found.last().isMapInDoubt()) {
+                        return resume(found.last());
+                    } else if (lost.isEmpty() && found.stuck().isEmpty()) {
+                        return patience()
+                                .retry(map::refresh)
+                                .thenCompose(now -> mayNeedRepair(now.cluster())
+                                        ? force(checked(found), startNanos)
+                                        : CompletableFuture.completedFuture(RecoveryReport.needless(
+                                                now.cluster().getRepairs())));
+                    }
+                    return force(checked(found), startNanos);
+                });
+    }
+
+    /** A cluster without an id is from 0.1.0, whose directory and shards may disagree until its first recovery. */
+    private static boolean mayNeedRepair(ClusterEntry cluster) {
+        return cluster.getRecovering()
+                || cluster.getRepairs().hasLoss()
+                || (cluster.getId() == 0 && cluster.getEpoch() == 0);
     }
 
     /** An earlier run that was interrupted is finished too. */
@@ -142,13 +159,20 @@ final class ForcedRecovery {
         return lookTwice().thenApply(this::checked);
     }
 
+    /** Other groups cannot elect before the map has, so they get their time again if it has done so in between. */
     private CompletableFuture<Findings> lookTwice() {
         return Diagnosis.firstHand(map.topology(), surveys)
                 .thenCompose(first -> first.leaderless().isEmpty()
                         ? CompletableFuture.completedFuture(new Findings(first, first))
                         : Futures.after(map.loop(), ELECTION_NANOS)
                                 .thenCompose(_ -> Diagnosis.firstHand(map.topology(), surveys))
-                                .thenApply(last -> new Findings(first, last)));
+                                .thenCompose(last -> lacksMap(first) && !lacksMap(last)
+                                        ? lookTwice()
+                                        : CompletableFuture.completedFuture(new Findings(first, last))));
+    }
+
+    private static boolean lacksMap(Diagnosis found) {
+        return found.leaderless().stream().anyMatch(ForcedRecovery::isMap);
     }
 
     /**
@@ -157,7 +181,7 @@ final class ForcedRecovery {
      * stopped for too long for that: see {@link Absence}.
      */
     private CompletableFuture<Findings> outlastRestart(Findings found, long startNanos) {
-        if (lost.isEmpty() || found.last().leaderless().stream().noneMatch(ForcedRecovery::isMap)) {
+        if (lost.isEmpty() || !lacksMap(found.last())) {
             return CompletableFuture.completedFuture(found);
         }
         return watchLost(startNanos + TimeUnit.MILLISECONDS.toNanos(Absence.LONG_MILLIS))

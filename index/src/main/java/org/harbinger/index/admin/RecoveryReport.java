@@ -31,8 +31,29 @@ final class RecoveryReport {
      * @param firstEpoch that of this recovery's first run
      */
     static List<String> lines(Repairs repairs, long firstEpoch, Reconciliation done) {
-        Recovery recovery = repairs.getRecovery();
-        boolean earlier = recovery.getEpoch() != firstEpoch;
+        List<String> lines = forced(repairs.getRecovery(), repairs.getRecovery().getEpoch() != firstEpoch);
+        lines.add("Every group has a leader. The directory agrees with the shards, and relearnt " + done.relearnt()
+                + " ids.");
+        if (!done.turnedBack().isEmpty()) {
+            lines.add(named("These sensors lost their last change, and are as they were before it", done.turnedBack()));
+        }
+        if (!done.missing().isEmpty()) {
+            lines.add(named("These sensors are missing", done.missing()));
+        }
+        if (repairs.hasLoss()) {
+            lines.add(describe(repairs.getLoss()) + " " + WAY_ON);
+        }
+        return lines;
+    }
+
+    /** For a command that found nothing to do. */
+    static List<String> needless(Repairs repairs) {
+        List<String> lines = forced(repairs.getRecovery(), true);
+        lines.add("No group is stuck, and no recovery is unfinished, so nothing was done.");
+        return lines;
+    }
+
+    private static List<String> forced(Recovery recovery, boolean earlier) {
         List<String> lines = new ArrayList<>();
         if (earlier && recovery.getGroupsCount() > 0) {
             lines.add(
@@ -44,17 +65,6 @@ final class RecoveryReport {
         if (earlier && recovery.getTurnedBack() > 0) {
             lines.add("  " + recovery.getTurnedBack()
                     + " sensors lost their last change. The log of its server names them.");
-        }
-        lines.add("Every group has a leader. The directory agrees with the shards, and relearnt " + done.relearnt()
-                + " ids.");
-        if (!done.turnedBack().isEmpty()) {
-            lines.add(named("These sensors lost their last change, and are as they were before it", done.turnedBack()));
-        }
-        if (!done.missing().isEmpty()) {
-            lines.add(named("These sensors are missing", done.missing()));
-        }
-        if (repairs.hasLoss()) {
-            lines.add(describe(repairs.getLoss()) + " " + WAY_ON);
         }
         return lines;
     }

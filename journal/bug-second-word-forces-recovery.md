@@ -1,0 +1,17 @@
+# A second `servers recover` after a power cut forced a recovery
+
+**How it showed.** A tester read it from the code, and the simulation showed it. `status` says that the plain command forces nothing. Run again once the wait had ended, it began a recovery, which closes the registry and ends every cursor.
+Run 3.2 to 3.6 s after the first, it also forced sound groups, whose sensors then lose their readings and count as having spent their budgets.
+
+**Cause.** Whatever was not a waiting map began a recovery. And a group counted as stuck if two looks found no leader, even when the map, without which it cannot elect, had gone on only just before the second.
+
+**Fix.** Both looks are taken again if the map has elected between them, also with `--lost`. With no server named, no group stuck, no recovery unfinished and no sensor missing, the command says so and does nothing.
+A cluster that 0.1.0 created is the exception until its first recovery, since that pass is what mends its data.
+
+**What is left.** A group that stays without a leader for 5 s under a working map, with all its servers answering, is still forced. That is what the plain command is also for.
+
+**Test.** `PowerCutTest.shouldForceNothingWhenTheWordIsGivenTwice`. Its early case failed without the first part, and its late case without the second.
+
+**Checked.** Not yet.
+
+**Cost.** Some 5 s more for a command that meets the map's election. The plain command no longer compares the directory with the shards of a sound cluster that 0.2.0 created.
