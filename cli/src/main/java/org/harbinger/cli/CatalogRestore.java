@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Refusal;
 import org.harbinger.cli.BackupFile.Catalog;
 import org.harbinger.client.Operator;
 import org.harbinger.index.map.Settings;
@@ -109,22 +111,44 @@ final class CatalogRestore {
                 .map(kind -> basis.kindsWithMaxAge().contains(kind.name()) ? kind : kind.withMaxAgeSeconds(null))
                 .collect(Collectors.toMap(Kind::name, Function.identity()));
         List<String> kept = new ArrayList<>();
+        List<String> ofOtherFamily = new ArrayList<>();
         for (Kind shown : saved.kinds()) {
             Kind kind = hasOwnMaxAge(shown) ? shown : shown.withMaxAgeSeconds(null);
             Kind old = here.get(kind.name());
             if (kind.equals(old)) {
                 continue;
             }
-            if (old == null || (!keepsChoices && Kind.BUILT_IN.contains(old))) {
+            if (old == null || (!keepsChoices && Kind.BUILT_IN.contains(old) && makeWay(old, kind))) {
                 operator.putKind(kind).join();
             } else {
-                kept.add(kind.name());
+                (old.family() == kind.family() ? kept : ofOtherFamily).add(kind.name());
             }
         }
         note("Kept this cluster's own definition of the kinds", kept);
-        lacking(saved.kindModels(), present.kindModels(), Model::id)
+        note("Left out the models and readings of the kinds that have another family here", ofOtherFamily);
+        lacking(saved.kindModels(), present.kindModels(), Model::id).stream()
+                .filter(model -> !ofOtherFamily.contains(model.id()))
                 .forEach(model ->
                         operator.putKindModel(model.id(), model.model()).join());
+    }
+
+    /** A family is fixed, so a kind with another must be deleted first. False if it has sensors or a model. */
+    private boolean makeWay(Kind old, Kind kind) {
+        if (old.family() == kind.family()) {
+            return true;
+        }
+        if (present.kindModels().stream().anyMatch(model -> model.id().equals(old.name()))) {
+            return false;
+        }
+        try {
+            operator.deleteKind(old.name()).join();
+            return true;
+        } catch (CompletionException failure) {
+            if (failure.getCause() instanceof Refusal refusal && refusal.code() == Refusal.Code.CONFLICT) {
+                return false;
+            }
+            throw failure;
+        }
     }
 
     /** A backup shows the age in force. An older one does not say whether that was only the default. */

@@ -15,9 +15,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
+import org.harbinger.client.Operator;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.History;
 import org.harbinger.ports.Ports;
 import org.harbinger.wire.RestoreBasis;
 import org.junit.jupiter.api.Test;
@@ -108,6 +112,57 @@ class BackupFilesTest {
             new CatalogRestore(server.operator, head, released).run(Set.of("g"), false);
 
             assertThat(BackupCommand.catalogOf(server.operator)).isEqualTo(usual);
+        }
+    }
+
+    @Test
+    void aKindThatHasAnotherFamilyNowStopsNoRestore() throws IOException {
+        Path before = folder.resolve("before.jsonl.gz");
+        Path after = folder.resolve("after.jsonl.gz");
+        Kind changed = new Kind("bike-dock", "", Family.CONTINUOUS, 0, 100);
+        try (OneServer server = withASensor("cluster", "g", "d1");
+                OneServer spare = new OneServer(folder.resolve("spare"))) {
+            Operator operator = server.operator;
+            operator.putSensor(Sensor.of("d2", "bike-dock", "g", 51.5, -0.12)).join();
+            History history = History.ofSamples(new long[] {1_000}, new double[] {7});
+            operator.putKindModel(
+                            "bike-dock",
+                            Fitter.train(Kind.BIKE_DOCK, List.of(history), Fitter.Effort.QUICK, 1)
+                                    .kindModel())
+                    .join();
+            BackupCommand.save(operator, before);
+            operator.call("DELETE", "/v1/sensors/d1", null).join();
+            operator.call("DELETE", "/v1/sensors/d2", null).join();
+            operator.deleteKind("bike-dock").join();
+            operator.putKind(changed).join();
+            operator.putSensor(Sensor.of("d1", "bike-dock", "g", 51.5, -0.12)).join();
+
+            assertThat(RestoreCommand.restore(operator, before)).isOne();
+            BackupCommand.save(operator, after);
+            assertThat(RestoreCommand.restore(spare.operator, after)).isEqualTo(2);
+
+            assertThat(spare.operator.kinds().join())
+                    .filteredOn(kind -> kind.name().equals("bike-dock"))
+                    .extracting(Kind::family)
+                    .containsExactly(Family.CONTINUOUS);
+        }
+    }
+
+    @Test
+    void aBuiltInKindThatIsInUseKeepsItsFamily() throws IOException {
+        Path file = folder.resolve("backup.jsonl.gz");
+        try (OneServer old = new OneServer(folder.resolve("old"));
+                OneServer spare = withASensor("spare", "test", "t1")) {
+            old.operator.deleteKind("bike-dock").join();
+            old.operator
+                    .putKind(new Kind("bike-dock", "", Family.CONTINUOUS, 0, 100))
+                    .join();
+            BackupCommand.save(old.operator, file);
+            List<Kind> kinds = spare.operator.kinds().join();
+
+            RestoreCommand.restore(spare.operator, file);
+
+            assertThat(spare.operator.kinds().join()).isEqualTo(kinds);
         }
     }
 

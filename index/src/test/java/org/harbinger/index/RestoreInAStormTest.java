@@ -14,8 +14,11 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.protocol.Radio;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a few sensors have shown of a storm is kept by their shard, and no backup has that. */
 class RestoreInAStormTest {
@@ -48,8 +51,22 @@ class RestoreInAStormTest {
     }
 
     @Test
-    void aCalmBackupForecastsAtOnce() {
+    void soIsOneThatWasImportedFirst() {
+        readAThirdAt(150);
+        importAll();
+
+        restore();
+
+        assertThat(heir.search("s0", BAD_AIR).counts().rejected()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCalmBackupForecastsAtOnce(boolean importedFirst) {
         readAThirdAt(20);
+        if (importedFirst) {
+            importAll();
+        }
 
         restore();
 
@@ -75,6 +92,13 @@ class RestoreInAStormTest {
         }
         old.reply = Radio.Reply.fresh(value);
         old.search("s0", READ_ALL.withWhere(Map.of("third", "0")));
+    }
+
+    /** Into a cluster that cannot read them yet. */
+    private void importAll() {
+        heir.gateway("north").crash();
+        heir.await(heir.registry()
+                .putAll(old.listAll().stream().map(Registered::sensor).toList()));
     }
 
     /** The steps of {@code harbinger restore}. */

@@ -21,6 +21,8 @@ import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.map.Settings;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A restore from backup, on a simulated cluster. */
 class RestoreTest {
@@ -161,6 +163,28 @@ class RestoreTest {
         Answer answer = cluster.search("s0", TestCluster.everything());
         assertThat(answer.rows().probability(0)).isZero();
         assertThat(answer.rows().label(0)).isEqualTo(Label.UNCHECKED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false, PREDICTED_MATCH", "2, false, UNCHECKED", "0, true, UNCHECKED"})
+    void shouldNotVouchForAnImportedSensorThatHadStoppedAnswering(int misses, boolean outOfService, Label label) {
+        TestCluster old = new TestCluster(2, 1);
+        Sensor dock = old.register(1).getFirst();
+        old.demand(dock);
+        Registered saved = old.listAll().getFirst();
+        TestCluster cluster = new TestCluster(3, 1);
+        cluster.runSeconds(10);
+        cluster.await(cluster.registry().put(dock));
+
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(1));
+        cluster.await(cluster.admin()
+                .restoreSensors(List.of(new BackedUp(dock, saved.reading(), misses, outOfService, saved.model()))));
+        cluster.await(cluster.admin().markRestore(false));
+
+        assertThat(cluster.await(cluster.registry().get(dock.id())).modelVersion())
+                .isOne();
+        assertThat(cluster.search("s0", TestCluster.nearby()).rows().label(0)).isEqualTo(label);
     }
 
     @Test

@@ -1,9 +1,12 @@
 package org.harbinger.index.directory;
 
 import com.google.protobuf.ByteString;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.arm.Terms;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.forecast.Habits;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.shard.LostLedgers;
 import org.harbinger.index.shard.wire.Carried;
@@ -27,6 +30,20 @@ public record BackedUp(
     public BackedUp(
             Sensor sensor, @Nullable Reading reading, int misses, boolean answeredOutOfService, ByteString model) {
         this(sensor, reading, misses, answeredOutOfService, model, false);
+    }
+
+    /** This, or only its registration if its kind has been put again with another family since. */
+    BackedUp asOf(Kind kind) {
+        return model.isEmpty() || Forecaster.familyOf(model.toByteArray()) == kind.family()
+                ? this
+                : new BackedUp(sensor, null, 0, false, ByteString.EMPTY);
+    }
+
+    /** Its model as an upload, which carries nothing else. So it has no readings if anything here speaks against them. */
+    ByteString modelAlone(Kind kind) {
+        return misses > 0 || answeredOutOfService || modelOutdated
+                ? ByteString.copyFrom(Habits.alone(kind, model.toByteArray()))
+                : model;
     }
 
     /**

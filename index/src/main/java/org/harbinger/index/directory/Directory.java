@@ -215,27 +215,31 @@ public final class Directory implements Registry {
         return map.serve(patience -> patience.retry(map::refresh)
                 .thenComposeAsync(
                         topology -> {
-                            long seqFloor = topology.cluster().getSeqFloor();
-                            if (!topology.cluster().getRestoring() || seqFloor == 0) {
+                            if (!topology.cluster().getRestoring()
+                                    || topology.cluster().getSeqFloor() == 0) {
                                 throw new Refusal(Refusal.Code.CONFLICT, "no restore is under way; start it again");
                             }
                             BulkRows<BackedUp> bulk =
                                     new BulkRows<>(rows, row -> row.sensor().id(), row -> check(row, topology));
                             return Futures.inSlices(
-                                            bulk.accepted(), sliceRows(), slice -> restore(slice, seqFloor, patience))
+                                            bulk.accepted().stream()
+                                                    .map(row -> row.asOf(kindOf(row, topology)))
+                                                    .toList(),
+                                            sliceRows(),
+                                            slice -> restore(slice, topology, patience))
                                     .thenApply(saved -> bulk.result(saved));
                         },
                         host.background()));
     }
 
     /** A sensor that was registered again since the backup, and has learnt nothing yet, gets its model back. */
-    private CompletableFuture<List<Outcome>> restore(List<BackedUp> rows, long seqFloor, Patience patience) {
-        return sensors.restore(rows, seqFloor, patience).thenCompose(saved -> {
+    private CompletableFuture<List<Outcome>> restore(List<BackedUp> rows, Topology topology, Patience patience) {
+        return sensors.restore(rows, topology.cluster().getSeqFloor(), patience).thenCompose(saved -> {
             Map<Sensor, ByteString> present = new LinkedHashMap<>();
             for (int i = 0; i < rows.size(); i++) {
                 if (saved.get(i).savedOrThrow().change() == Change.UNCHANGED
                         && !rows.get(i).model().isEmpty()) {
-                    present.put(rows.get(i).sensor(), rows.get(i).model());
+                    present.put(rows.get(i).sensor(), rows.get(i).modelAlone(kindOf(rows.get(i), topology)));
                 }
             }
             return registered(present.keySet().stream().map(Sensor::id).toList(), false, patience)
@@ -359,14 +363,18 @@ public final class Directory implements Registry {
     /** A shard takes a carried model on trust. */
     private static void check(BackedUp row, Topology topology) {
         check(row.sensor(), topology);
-        if (!row.model().isEmpty()) {
-            requireSize(row.model(), MAX_MODEL_BYTES);
-            Kind kind = topology.requireKind(row.sensor().kind());
+        requireSize(row.model(), MAX_MODEL_BYTES);
+        Kind kind = kindOf(row, topology);
+        if (!row.asOf(kind).model().isEmpty()) {
             // The range may have been narrowed since the model's last reading, which the shard then forgets.
             double max = kind.family() == Family.TWO_STATE ? 1 : Double.MAX_VALUE;
             Kind widest = new Kind(kind.name(), "", kind.family(), kind.family() == Family.CONTINUOUS ? -max : 0, max);
             Forecaster.validateModel(widest, row.model().toByteArray());
         }
+    }
+
+    private static Kind kindOf(BackedUp row, Topology topology) {
+        return topology.requireKind(row.sensor().kind());
     }
 
     private static void requireSize(ByteString model, int maxBytes) {

@@ -1,0 +1,15 @@
+# A kind with another family stopped a restore
+
+**How it showed.** A tester found it on a real server. A kind had been deleted and put again with another family since the backup. `restore` stopped at its first sensor on every try, so sensors of other kinds never came back, and every answer stayed incomplete.
+A new cluster also refused a backup in which a built-in kind had another family.
+
+**Cause.** Each model was checked against the kind as it is now, and any refusal ended the restore. A built-in kind was put over, though a family is fixed.
+
+**Fix.** A sensor whose model is of another family is restored without its model, reading and misses. The kind's shared model is left out too, and the command names the kind.
+A built-in kind that has no sensors and no model here is deleted to make way for the backup's. Otherwise it stays.
+
+**Test.** `BackupFilesTest.aKindThatHasAnotherFamilyNowStopsNoRestore` and `aBuiltInKindThatIsInUseKeepsItsFamily` fail without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** None.
