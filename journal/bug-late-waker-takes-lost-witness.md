@@ -15,6 +15,8 @@ A server also remembers when it last lost track. Whenever it takes over a shard 
 **Test.** `SuspendWithWrongClockTest`. `shouldNotTakeOneForAWitnessLaterEither` and `shouldGiveNoAgeThatLacksAHiddenSuspendThoughOthersWokeFirst` fail without the fix, and `shouldGiveNoSuchAgeUnderALeaderThatIsElectedLongAfterWaking`
 without its second part alone. Two more cases show that a later step and a later leader cost no dates.
 
+The tester's script, run again on five real servers, left all six shards undated in 2 rounds of 2.
+
 **Checked.** Not yet.
 
 **Cost.** A field in the servers' question about the time, and one scan of a shard's dates by each new leader. After such a loss, a shard that holds only older dates, as from a backup, loses them at its next change of leader.

@@ -8,6 +8,8 @@
 
 **Test.** Two cases of `RestoreTest.shouldNotVouchForAnImportedSensorThatHadStoppedAnswering`, and `RestoreInAStormTest.soIsOneThatWasImportedFirst`, fail without the fix. Each has a control in which the model forecasts at once.
 
+Both of the tester's scripts passed when run again.
+
 **Checked.** Not yet.
 
 **Cost.** Such a sensor that was out of service is unchecked, where a restore alone would keep that word. One miss is enough to drop a sensor's last readings.

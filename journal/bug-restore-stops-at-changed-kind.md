@@ -10,6 +10,8 @@ A built-in kind that has no sensors and no model here is deleted to make way for
 
 **Test.** `BackupFilesTest.aKindThatHasAnotherFamilyNowStopsNoRestore` and `aBuiltInKindThatIsInUseKeepsItsFamily` fail without the fix.
 
+The tester's script passed when run again, less its step that deleted the kind by hand.
+
 **Checked.** Not yet.
 
 **Cost.** None.
