@@ -61,13 +61,15 @@ final class ClusterOptions {
             Thread.ofPlatform().daemon().start(this::warnIfUnreachable);
             return work.apply(client.operator(token));
         } catch (CompletionException e) {
-            if (token.isEmpty()
-                    && e.getCause() instanceof Refusal refusal
-                    && refusal.code() == Refusal.Code.UNAUTHORIZED) {
+            if (token.isEmpty() && isUnauthorized(e)) {
                 throw new IllegalArgumentException("set HARBINGER_TOKEN to the operator's token", e);
             }
             throw e;
         }
+    }
+
+    static boolean isUnauthorized(CompletionException failure) {
+        return failure.getCause() instanceof Refusal refusal && refusal.code() == Refusal.Code.UNAUTHORIZED;
     }
 
     /** The client keeps trying, so that a command outlasts a restart. The user should not have to guess at that. */

@@ -1,10 +1,13 @@
 package org.harbinger.cli;
 
+import static org.harbinger.cli.ClusterOptions.isUnauthorized;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.runtime.PrivateFiles;
 import org.harbinger.server.Secrets;
@@ -48,6 +51,31 @@ final class ReplaceTokenCommand implements Callable<Integer> {
         PrivateFiles.write(file, token + "\n");
         System.out.println("Wrote the new token to " + file + ". If the next step is cut short, keep both tokens.");
         Map<String, String> body = Map.of("token", token);
+        try {
+            replace(body, standIn);
+        } catch (CompletionException failure) {
+            // If the first reply was lost, the client's repeat bore the token that it had just replaced.
+            if (!isUnauthorized(failure) || !isInForce(token, body)) {
+                throw failure;
+            }
+        }
+        System.out.println("The new token is in force.");
+        return 0;
+    }
+
+    private boolean isInForce(String token, Map<String, String> body) {
+        try (HarbingerClient client = cluster.connect()) {
+            client.operator(token).call("PUT", PATH, body).join();
+            return true;
+        } catch (CompletionException failure) {
+            if (isUnauthorized(failure)) {
+                return false;
+            }
+            throw failure;
+        }
+    }
+
+    private void replace(Map<String, String> body, @Nullable StandInToken standIn) {
         if (standIn == null) {
             cluster.call("PUT", PATH, body);
         } else {
@@ -62,7 +90,5 @@ final class ReplaceTokenCommand implements Callable<Integer> {
                         .join();
             }
         }
-        System.out.println("The new token is in force.");
-        return 0;
     }
 }

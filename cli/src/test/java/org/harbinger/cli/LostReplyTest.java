@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
-class KeysCommandTest {
+class LostReplyTest {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
     @Test
@@ -39,11 +40,44 @@ class KeysCommandTest {
         }
     }
 
-    /** The command's last line. */
+    @Test
+    void aTokenThatWasReplacedIsSaidToBeThoughTheFirstReplyIsLost(@TempDir Path folder) throws IOException {
+        try (OneServer server = new OneServer(folder);
+                ServerSocket proxy = new ServerSocket(0, 50, LOOPBACK)) {
+            AtomicBoolean lost = new AtomicBoolean();
+            int port = URI.create(server.url).getPort();
+            Thread.startVirtualThread(
+                    () -> relay(proxy, port, reply -> reply.contains("\"saved\"") && !lost.getAndSet(true)));
+
+            Path file = folder.resolve("new.token");
+            assertThat(run(
+                            0,
+                            server,
+                            "http://127.0.0.1:" + proxy.getLocalPort(),
+                            "replace-token",
+                            "--out",
+                            file.toString()))
+                    .isEqualTo("The new token is in force.");
+            assertThat(lost).isTrue();
+            assertThat(run(1, server, server.url, "replace-token", "--out", file + "2"))
+                    .contains("not the operator's token");
+            assertThat(server.client
+                            .operator(Files.readString(file).strip())
+                            .kinds()
+                            .join())
+                    .isNotEmpty();
+        }
+    }
+
     private static String put(OneServer server, String url) throws IOException {
+        return run(0, server, url, "keys", "put", "app", "--queries-per-s", "5");
+    }
+
+    /** The command's last line. */
+    private static String run(int exit, OneServer server, String url, String... words) throws IOException {
         Map<String, String> environment = Map.of("HARBINGER_TOKEN", server.token, "HARBINGER_URL", url);
-        try (Launched command = new Launched(environment, "keys", "put", "app", "--queries-per-s", "5")) {
-            assertThat(command.awaitExit()).as(command.output()).isZero();
+        try (Launched command = new Launched(environment, words)) {
+            assertThat(command.awaitExit()).as(command.output()).isEqualTo(exit);
             return command.output().lines().toList().getLast();
         }
     }

@@ -1,0 +1,17 @@
+# `replace-token` failed though it had worked
+
+**How it showed.** A tester, on a real server, had a proxy drop the reply. The command exited with 1 and "that is not the operator's token", while the new token was in force. So `replace-token ... && export ...` kept the dead one.
+
+**Cause.** The client repeated the request with the token that its first try had replaced.
+
+**Fix.** After a 401, the command makes the same request with the new token. That succeeds only if the new token is in force.
+
+**What failed first.** The first attempt passed.
+
+**Test.** `LostReplyTest.aTokenThatWasReplacedIsSaidToBeThoughTheFirstReplyIsLost` fails without the fix.
+
+**Checked.** Not yet.
+
+**What remains.** After a lost reply, `sensors remove` and `keys revoke` say "There is no ..." of what they have just removed. That is true by then, and they exit with 0.
+
+**Cost.** One more request when the token is wrong.
