@@ -38,7 +38,7 @@ final class Health {
     private static final String ON = "renting|in_service|operational|installed|online|enabled|active";
     private static final Pattern ON_KEY = Pattern.compile("(is_)?(" + ON + ")");
     private static final String WORKS =
-            ON + "|connected|reachable|running|functional|functioning|reporting|responding|calibrated";
+            ON + "|connected|reachable|running|functional|functioning|reporting|responding|responsive|alive|calibrated";
     private static final Pattern WORKS_KEY = Pattern.compile("(is_)?(" + WORKS + ")");
     private static final Pattern NOT_WORKING =
             holding("((not|isn_t)_([a-z]+ly_|yet_)?|no_longer_|non_?|un)(" + WORKS + "|fresh|live)|inoperative"
@@ -55,10 +55,13 @@ final class Health {
     private static final Pattern ABSENT_KEY =
             Pattern.compile("(is_)?([a-z]+ly_)?(unavailable|not_available|unresponsive|down|dead|suspended|stopped)");
 
+    /** Under {@code down}, this is a link's rate. */
+    private static final Pattern AMOUNT = Pattern.compile("\\d");
+
     private static final Pattern DOUBTFUL_KEY = Pattern.compile(
             "(.*_)?(offline|disconnected|out_of_(service|order)|degraded|warming_up|calibrating|suspect|warnings?)");
     private static final Pattern READY_KEY = Pattern.compile(
-            "(.*_)?(renting|in_service|operational|online|connected|ready)|status|result|(is_)?alive|has_data|(device|sensor|data)_available");
+            "(.*_)?(renting|in_service|operational|online|connected|ready)|status|result|has_data|(is_)?(device|sensor|data)_available");
 
     private static final Pattern STATUS_KEY = Pattern.compile("(" + WHOLE + "_)?(status|quality)");
     private static final Pattern REPORTING_KEY = Pattern.compile(
@@ -122,6 +125,10 @@ final class Health {
                 && PLAIN.matcher(member.asString().strip()).matches();
         if (affirms(member) && !cache) {
             noteClaim(withoutNegatedFaults(key), ofTheDevice && plain);
+            boolean rate = key.equals("down")
+                    && !(ofTheDevice && plain)
+                    && AMOUNT.matcher(member.asString("")).lookingAt();
+            doubtful |= !rate && ABSENT_KEY.matcher(withoutOwner(key)).matches();
         } else if (member.isValueNode() && NO.matcher(textOf(member)).matches()) {
             noteDenial(withoutNegatedFaults(key), ofTheDevice && plain);
         }
@@ -150,7 +157,6 @@ final class Health {
         faulty |= fault && !PAST_FAULT.matcher(key).matches();
         doubtful |= fault
                 || OFF.matcher(withoutOwner(key)).matches()
-                || (surely && ABSENT_KEY.matcher(withoutOwner(key)).matches())
                 || NOT_WORKING.matcher(key).matches()
                 || DOUBTFUL_KEY.matcher(key).matches();
     }
