@@ -67,6 +67,11 @@ test("asks another server as well when one is silent", async (context) => {
   assert.equal((await client.search(QUERY)).candidates.length, 1);
 });
 
+test("leaves a silent server for the one in use, though the budget is spent", async (context) => {
+  const { client } = await cluster(context, [silent, good], { patienceMs: 20, timeoutMs: 20_000 });
+  await Promise.all(Array.from({ length: 300 }, () => client.search({ ...QUERY, wait_ms: 0 })));
+});
+
 test("gives up at its time limit, or when aborted", async (context) => {
   const { client } = await cluster(context, [silent], { timeoutMs: 50 });
   await assert.rejects(client.search(QUERY), { name: "HarbingerError", status: 503 });

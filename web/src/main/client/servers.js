@@ -44,7 +44,8 @@ export class Unanswered extends HarbingerError {
 /**
  * Gets each read answered by some server. The one that last gave a complete answer is asked first. The next is asked
  * when it fails, or as well when it is late. An incomplete answer, or a 429, is worth one other server's opinion.
- * Leaving one server that cannot be reached is free, and every other repeat is paid for from the budget.
+ * Leaving one server that cannot be reached is free, as is leaving a silent one for the one that has since been preferred.
+ * Every other repeat is paid for from the budget.
  */
 export class Servers {
   #urls;
@@ -52,6 +53,8 @@ export class Servers {
   #patienceMs;
   #timeoutMs;
   #preferred = 0;
+  /** @type {number[]} By server, when it last replied. */
+  #heardMs = [];
   #underWay = 0;
   #budget = new Budget();
   #lastRefusal = new HarbingerError(429, "the servers are refusing most requests");
@@ -124,7 +127,11 @@ export class Servers {
       request.signal.throwIfAborted();
       if (!outcome) {
         const need = underWay.size > 0 && silences++ === 0 ? HEDGE : RETRY;
-        if (performance.now() < deadlineMs) askNext(() => this.#budget.trySpend(need));
+        const forsaken = (/** @type {number} */ server) =>
+          server !== this.#preferred && (this.#heardMs[server] ?? -Infinity) < startMs;
+        const free = underWay.size > 0 && [...underWay.keys()].every(forsaken) && freeMoves-- > 0;
+        if (free) last = (this.#preferred + count - 1) % count;
+        if (performance.now() < deadlineMs) askNext(() => free || this.#budget.trySpend(need));
         continue;
       }
       underWay.delete(outcome.server);
@@ -166,6 +173,7 @@ export class Servers {
     try {
       // An answer from a cache would be verified from the wrong moment.
       const response = await fetch(url + path(spentMs), { headers: this.#headers, signal, cache: "no-store" });
+      this.#heardMs[server] = performance.now();
       if (response.ok) {
         const body = await jsonOf(response);
         return { server, body, complete: isComplete(body), sentMs };

@@ -1,0 +1,15 @@
+# The JavaScript client waited on a paused server
+
+**How it showed.** A tester, on real servers, paused one of three. At 200 searches a second, up to 120 of 3,600 failed with "no server answered in time". The Java client failed none.
+
+**Cause.** Only leaving a broken connection was free. Every search that had gone to the silent server paid for its own move, and those that found the budget spent waited until their deadline.
+
+**Fix.** A search's one free move may also go from a silent server to the one that the client has since come to prefer, if the first has answered nothing since the search began. So it is free only once another server has given a complete answer, and a cluster that is slow all over gets no more requests than before.
+
+**What failed first.** The first attempt passed.
+
+**Test.** "leaves a silent server for the one in use" in `client.test.js` fails without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** The searches that a paused server held come to the next one together.
