@@ -15,7 +15,7 @@ import org.harbinger.client.Operator;
  * as it is, so only the registry can tell: it has {@code a} at that place, and no {@code //a}.
  */
 final class CommentedIds {
-    private static final Pattern MARKED = Pattern.compile("(?://++|/\\*++|;++|%\\s)\\s*+(.+)");
+    private static final Pattern MARKED = Pattern.compile("(?:(?://++|/\\*++|;++|%++\\s)\\s*+)+(.+)");
 
     private final List<String> allowed;
     private final String prefix;
@@ -34,7 +34,10 @@ final class CommentedIds {
         String id = draft.id().substring(prefix.length());
         Matcher marked = MARKED.matcher(id);
         if (marked.matches() && Drafts.isExported(row.cells().keySet()) && !allowed.contains(id)) {
-            suspects.put(draft.id(), new Suspect(draft, prefix + CellText.unguard(marked.group(1))));
+            String cell = marked.group(1);
+            String unquoted =
+                    cell.startsWith("\"") ? CsvHeader.cellsOf(cell, ',').getFirst() : cell;
+            suspects.put(draft.id(), new Suspect(draft, prefix + CellText.unguard(unquoted)));
         }
     }
 

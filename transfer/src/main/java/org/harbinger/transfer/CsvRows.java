@@ -25,11 +25,11 @@ final class CsvRows {
     private static final Pattern WKT = Pattern.compile("\\(\\s*-?\\d");
     private static final Pattern BRACKETS = Pattern.compile("[\\[\\]()]");
     private static final Pattern INDENTED_COMMENT = Pattern.compile("[\\s\\h\\uFEFF]++#");
-    private static final Pattern OTHER_COMMENT = Pattern.compile("\\s*+(//|/\\*|;|[%#]\\s|--\\s*+\\p{Alnum})");
+    private static final Pattern OTHER_COMMENT = Pattern.compile("\\s*+(//|/\\*|;|(%++|#)\\s|--++\\s*+[^\\s-])");
     private static final Pattern PLAIN_COMMENT = Pattern.compile("[^#]*+#[#\\s]");
     private static final Pattern DATUM = Pattern.compile("\\d|://");
     private static final Pattern PLACEHOLDER = Pattern.compile("(?i)\\s*+(tb[acd]|todo|unknown|missing|pending)\\s*+");
-    private static final Pattern GUARDED_COMMENT = Pattern.compile("'++(//|/\\*|;|[%#]\\s)");
+    private static final Pattern GUARDED_COMMENT = Pattern.compile("'++(//|/\\*|;|(%++|#)\\s)");
     private static final Pattern PLACE =
             Pattern.compile("(?i)point\\s*+\\(\\s*+-?\\d|\\d\\.\\d{3,}+\\D{1,5}\\d++\\.\\d{3}");
     private static final Pattern DATE = Pattern.compile("[\\s\"]*+\\d{1,4}[-/.]\\d{1,2}[-/.]\\d.*");
@@ -348,7 +348,8 @@ final class CsvRows {
         wanted.requireAll(layout, where);
         underHeader = true;
         lineOfWords = 0;
-        exported = Drafts.isExported(layout.positions().keySet());
+        exported = Drafts.isExported(layout.positions().keySet())
+                && layout.positions().getOrDefault(Column.ID, List.of()).contains(0);
     }
 
     /** A quick test that nearly every row passes, and no header: the required cells but the id start like numbers. */

@@ -69,6 +69,23 @@ class RoundTripTest {
         assertThat(desk.registry.sensors).containsOnlyKeys("melbourne", "paris");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"//", "; ", "--", "-- ", "// // ", "%% "})
+    void norDoesOneWhoseIdIsGuardedOrQuoted(String mark, @TempDir Path folder) throws IOException {
+        Desk desk = new Desk(folder);
+        List<String> ids = List.of("01646500", "école", "#7", "a\"b");
+        ids.forEach(id -> desk.register(Sensor.of(id, "bike-dock", "g", 1, 2)));
+        String edited = desk.export(Export.Format.CSV).replaceAll("\n(?=.)", "\n" + mark);
+        assertThat(desk.load(edited).refused()).isEqualTo(ids.size());
+        assertThat(desk.registry.sensors).containsOnlyKeys(ids);
+    }
+
+    @Test
+    void anExportWhoseNamesWereMovedToTheFrontIsAnOrdinaryFile(@TempDir Path folder) throws IOException {
+        String file = "name,id,kind,gateway,lat,lon,reads_per_hour,paused\n//Main St,a,bike-dock,g,1,2,30,false\n";
+        assertThat(new Desk(folder).load(file).summary()).contains("1 refused", "commented out");
+    }
+
     @Test
     void aTrueIdBesideItsUnmarkedTwinLoadsAgainOrOnRequest(@TempDir Path folder) throws IOException {
         Desk from = new Desk(folder);

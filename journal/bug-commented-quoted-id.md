@@ -1,0 +1,15 @@
+# A commented row was registered if its id was guarded, quoted or not ASCII
+
+**How it showed.** A tester, on a real server, commented rows out of a cluster's own export. `--'01646500`, `--école`, `//"#7"`, `// // paris` and `%% paris` became new sensors. With the name moved to the first column, `//Main St` renamed one.
+
+**Cause.** `--` counted only before an ASCII letter or digit, and other marks only once. The id behind a mark kept its quotes. Any first cell under an export's names was trusted as an id.
+
+**Fix.** `--` counts before any other character, marks may repeat, and the id is unquoted before the registry is asked. A file counts as an export here only if the id is its first column.
+
+**What failed first.** The first attempt passed.
+
+**Test.** The six cases of `RoundTripTest.norDoesOneWhoseIdIsGuardedOrQuoted`, and `anExportWhoseNamesWereMovedToTheFrontIsAnOrdinaryFile`, fail without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** A first cell such as `--?` or `%% a` needs an apostrophe before it.
