@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ final class CsvShape {
     private final List<String> header;
     private final int cells;
 
+    /** Whether a row has had a cell beyond the header's names. */
+    private boolean unnamedInUse;
+
     private final LastCells lastCells = new LastCells();
 
     /** The positions beside the coordinates in which sound rows have had numbers like coordinates. */
@@ -46,6 +50,7 @@ final class CsvShape {
     /** The {@code opening} rows settle how many cells each has. It takes two to outvote the header with a blank one. */
     CsvShape(List<String> header, List<List<String>> opening) {
         this.header = header;
+        unnamedInUse = opening.stream().anyMatch(this::usesUnnamed);
         Map<Integer, Integer> votes = new HashMap<>(Map.of(header.size(), 0));
         opening.stream()
                 .filter(row -> row.size() >= width(header) && width(row) <= header.size())
@@ -61,10 +66,11 @@ final class CsvShape {
     /** Judges each row in turn, but for whether it {@link #looksCut}. */
     @Nullable
     Refusal flawOf(List<String> row, Layout layout, End end) {
-        if (row.size() > cells || width(row) > header.size()) {
+        boolean uneven = row.size() != cells && !(end == End.CLOSED && differsOnlyInPadding(row, layout));
+        if ((uneven && row.size() > cells) || width(row) > header.size()) {
             return Refusal.invalid(
                     "row", "has more cells than the header or the other rows; quote text that holds the separator");
-        } else if (row.size() < cells) {
+        } else if (uneven) {
             return Refusal.invalid(
                     "row",
                     "has fewer cells than the header or the other rows; it may be cut short, and a blank cell needs its"
@@ -76,8 +82,27 @@ final class CsvShape {
         } else if (end != End.CLOSED && row.getLast().endsWith("\0")) {
             return Refusal.invalid("row", CUT_SHORT);
         }
-        lastCells.add(row.getLast());
+        unnamedInUse |= usesUnnamed(row);
+        if (row.size() == cells) {
+            lastCells.add(row.getLast());
+        }
         return null;
+    }
+
+    /**
+     * Whether a row ends just where the header's names do, but for blanks. Had it a cell too many, its last named one
+     * would have to be blank, which a coordinate is not. Had it one too few, it would still have the others' padding.
+     */
+    private boolean differsOnlyInPadding(List<String> row, Layout layout) {
+        int named = width(header);
+        return !unnamedInUse
+                && width(row) == named
+                && (row.size() == named
+                        || Stream.of(Column.LAT, Column.LON).anyMatch(axis -> isOnlyAt(named - 1, axis, layout)));
+    }
+
+    private boolean usesUnnamed(List<String> row) {
+        return width(row) > width(header) && width(row) <= header.size();
     }
 
     /** A spreadsheet pads a shifted row to the usual count. A whole number then stands where a coordinate belongs. */
@@ -122,12 +147,13 @@ final class CsvShape {
     }
 
     private boolean endsInSurePlace(String cell, Layout layout) {
-        return (endsIn(Column.POINT, layout) && cell.endsWith(")"))
-                || ((endsIn(Column.LAT, layout) || endsIn(Column.LON, layout)) && lastCells.showFineCoordinate(cell));
+        return (isOnlyAt(cells - 1, Column.POINT, layout) && cell.endsWith(")"))
+                || (Stream.of(Column.LAT, Column.LON).anyMatch(axis -> isOnlyAt(cells - 1, axis, layout))
+                        && lastCells.showFineCoordinate(cell));
     }
 
-    private boolean endsIn(Column column, Layout layout) {
-        return List.of(cells - 1).equals(layout.positions().get(column));
+    private static boolean isOnlyAt(int position, Column column, Layout layout) {
+        return List.of(position).equals(layout.positions().get(column));
     }
 
     private static boolean isRead(int position, Layout layout) {

@@ -33,7 +33,7 @@ final class Hemispheres {
     private static final Pattern OWN_SIDE = Pattern.compile("[NSEW]\\h*+\\z");
     private static final Pattern RADIANS = Pattern.compile(word("rad|radians?"));
     private static final Pattern RUN_TOGETHER = Pattern.compile("(?:lat|latitude|long?|lng|longitude)?([sw])");
-    private static final String SIDE = "(?:hem\\p{L}*|dir\\p{L}*|ref|ind\\p{L}*)";
+    private static final String SIDE = "(?:hem\\p{L}*|dir\\p{L}*|ref|ind(?!ex|oor)\\p{L}*)";
     private static final Pattern LAT_SIDE =
             Pattern.compile("lat(?:itude)?(?:ns|" + SIDE + ")|(?:ns|northsouth)" + SIDE);
     private static final Pattern LON_SIDE =
@@ -48,6 +48,9 @@ final class Hemispheres {
     private static final Pattern PERHAPS_DISTRICT =
             Pattern.compile("(?:n|s|north|south)(?:or)?(?:n|s|north|south)|(?:e|w|east|west)(?:or)?(?:e|w|east|west)"
                     + "|eo|ow|nz|estouest|esteoeste|oo?stwest|nords[uü]d|nortesu[rl]");
+
+    /** Under a name such as {@code lat_ref}, this is another coordinate. A whole number may be a sign. */
+    private static final Pattern FRACTION = Pattern.compile("-?\\d++[.,]0*+[1-9]\\d*+");
 
     private static final Pattern UNNAMED = Pattern.compile("(?:unnamed|column|field)?\\d*");
     private static final Pattern LAT_CELL = Pattern.compile("([NS])(?:(?:ORTH|OUTH)(?:ERN)?|[EW]|\\.)?");
@@ -165,7 +168,8 @@ final class Hemispheres {
                 if (!agrees && !plain && !isWrittenAsByReceiver(side.axis, row, position)) {
                     throw new BadFile(
                             row.line(),
-                            "the column " + name.text() + " may hold a hemisphere or a part of town; call it "
+                            "the column " + (name.text().isEmpty() ? "with no name" : name.text())
+                                    + " may hold a hemisphere or a part of town; call it "
                                     + side.axis.key()
                                     + "_hemisphere if it is the first, and a name such as district if not");
                 }
@@ -174,7 +178,7 @@ final class Hemispheres {
             Pattern foreign = side.axis == Column.LAT ? OTHER_LAT_CELL : OTHER_LON_CELL;
             Refusal.require(
                     isSure(side.axis, name)
-                            ? Numbers.isBlank(cell)
+                            ? Numbers.isBlank(cell) || FRACTION.matcher(cell).matches()
                             : written < 0
                                     || !foreign.matcher(cell.toLowerCase(Locale.ROOT))
                                             .matches(),

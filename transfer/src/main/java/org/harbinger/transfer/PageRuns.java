@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -30,6 +31,9 @@ final class PageRuns {
     /** The totals that no growth explains: their latest page states them again, or leads on to another. */
     private final Set<Long> standing = new HashSet<>();
 
+    /** By a page's number or offset, the totals of the different pages there. */
+    private final Map<String, LongSummaryStatistics> totalsAt = new TreeMap<>();
+
     void noteNumber(long number) {
         held.merge(number, 1L, Long::sum);
     }
@@ -53,6 +57,21 @@ final class PageRuns {
         } else {
             standing.remove(total);
         }
+    }
+
+    /** Takes in a page that shares no record with an earlier one, and holds only a part of its total. */
+    void noteListingAt(String place, long total) {
+        totalsAt.computeIfAbsent(place, _ -> new LongSummaryStatistics()).accept(total);
+    }
+
+    /** Different pages at one place are of different listings, so their totals add up. Says what is missing, in words. */
+    Optional<String> shortOfSeveral(long records) {
+        return totalsAt.entrySet().stream()
+                .filter(place ->
+                        place.getValue().getCount() > 1 && place.getValue().getSum() > records)
+                .findFirst()
+                .map(place -> "part of one of " + place.getValue().getCount() + " listings, each of which has "
+                        + place.getKey());
     }
 
     /** What the pages' numbers or offsets show to be missing, in words. */

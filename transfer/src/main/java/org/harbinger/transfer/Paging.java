@@ -27,6 +27,7 @@ final class Paging {
     private static final Pattern MORE = Pattern.compile("exceededtransferlimit|hasnext(page)?|(is)?(truncated|partial)"
             + "|(has)?more" + THINGS + "?(available)?|incomplete(results)?");
     private static final Pattern LAST = Pattern.compile("(is)?last(page)?|done");
+    private static final Pattern GOES_ON = Pattern.compile("has(next(page)?|more" + THINGS + "?)");
     private static final String LINK = "(page|records)?(link|ur[li]|href|cursor|token|offset|key|marker)?";
     private static final Pattern NEXT =
             Pattern.compile("(odata|iot)?next" + LINK + "|continuationtoken|lastevaluatedkey");
@@ -93,6 +94,10 @@ final class Paging {
     private @Nullable String more;
     private @Nullable String next;
     private long nextNumber;
+
+    /** Whether the document says that it is the last. Some servers give a link all the same, for later changes. */
+    private boolean ended;
+
     private @Nullable String previous;
 
     /** A total size may be that of the records or of their bytes. Beside a word on pages, it is the first. */
@@ -117,6 +122,7 @@ final class Paging {
         documents++;
         more = null;
         next = null;
+        ended = false;
     }
 
     /** Counts a record by its id and, if it is a reading, its time and value. The rest may change between two pages. */
@@ -188,6 +194,13 @@ final class Paging {
         if (stated > 0) {
             runningTotal = stated > recordsHere ? stated : 0;
         }
+        if (totalHere > recordsHere && recordsHere > 0 && newHere == recordsHere) {
+            if (number >= 0) {
+                runs.noteListingAt("page " + number, totalHere);
+            } else if (offsetHere >= 0 && limit > 0) {
+                runs.noteListingAt("offset " + offsetHere, totalHere);
+            }
+        }
         if (seen != null && runningTotal > 0) {
             runs.notePart(runningTotal, digestsHere, leadsOn || stated > 0);
         }
@@ -236,6 +249,9 @@ final class Paging {
         } else if (plain.equals("count") || TOTAL.matcher(plain).matches()) {
             noteTotal(countIn(text), !plain.equals("count"));
         }
+        ended |= (GOES_ON.matcher(plain).matches() && text.equals("false"))
+                || (LAST.matcher(plain).matches() && text.equals("true") && !plain.equals("done"));
+        next = ended ? null : next;
     }
 
     /** Takes in a title or a comment, such as "Page 1 of 3". */
@@ -280,7 +296,9 @@ final class Paging {
         } else if (pages > pagesHeld && !totalIsSure) {
             throw new BadFile("the file says that it has " + pagesHeld + " of " + pages + " pages" + advice);
         }
-        Optional<String> missing = runs.shortListing(lastLeadsOn).or(() -> totalIsSure ? Optional.empty() : runs.gap());
+        Optional<String> missing = runs.shortListing(lastLeadsOn)
+                .or(() -> totalIsSure ? Optional.empty() : runs.gap())
+                .or(() -> runs.shortOfSeveral(records));
         if (missing.isPresent()) {
             throw new BadFile("the file's pages lack " + missing.get() + advice);
         }

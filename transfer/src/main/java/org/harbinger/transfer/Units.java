@@ -142,7 +142,8 @@ public final class Units {
         if (isUnit(text)) {
             return text;
         }
-        String spaced = RUN_TOGETHER.matcher(text).replaceAll(" ");
+        String joined = PER_CUBIC_METER_IN_PROSE.matcher(text).replaceAll("/m3");
+        String spaced = RUN_TOGETHER.matcher(joined).replaceAll(" ");
         List<String> words = BETWEEN_WORDS
                 .splitAsStream(SPACED_PER_CUBIC_METER.matcher(spaced).replaceAll("/m3"))
                 .filter(word -> !word.isEmpty())

@@ -64,6 +64,13 @@ class EveryRowCountsTest {
         id,lat,lon~a,1,2~Source,City council,Open licence~Updated,2026-12-01,08:00~Docks,1,~ | a | 3 | below a line of words
         id,lat,lon~a,1,2~Nr,Länge,Breite~b,.2,.1~                   | a   | 2 | below a line of words
         Exported,2026-12-01,08:00~id,lat,lon~a,1,2~                 | a   | 0 | Skipped 1 lines above
+        id,lat,lon,name,,~a,1,2,A,,~b,1,3,B~c,1,4,C,,~              | a b c | 0 | 3 created
+        id,name,lat,lon,~a,A,1,2,~b,1,3,~c,C,1,4,~d,D,1,5           | a c | 2 | fewer cells
+        id,name,lat,lon,~b,1,3,15~a,A,1,2,20~c,C,1,4,9~             | a c | 1 | fewer cells
+        id,lat,lon~a,1,2,~b,1,3~c,1,4~                              | a b c | 0 | 3 created
+        id,lat,lon,name~a,1,2,A~b,1,3,,~c,1,4,C~                    | a c | 1 | more cells
+        id,lat,lon,lat_index,lon_index~a,1,2,7,8~                   | a   | 0 | 1 created
+        id,lat,lon,lat_ref,lon_ref~a,1.5,2.5,1.49,2.51~b,1.5,2.5,1,-1~ | a | 1 | has a hemisphere
         id,geom~a,POINT (2 1)~b,POINT EMPTY~                        | a   | 1 | must be like POINT
         id,lat,lon~a,1,2~NULL,1,3~N/A,1,4~                          | a   | 2 | a missing value
         x 48.851 2.351~y,Point (2 1)~id,lat,lon~a,1,2~              | a   | 2 | above the header
@@ -149,6 +156,11 @@ class EveryRowCountsTest {
         {'next':'?page=2','data':[A]}~{'next':null,'previous':'?page=2','data':[B]} | lack page 2
         {'page':0,'pages':2,'data':[A]}~{'page':2,'pages':2,'data':[]}    | 1 of 2 pages
         {'page':1,'data':[A]}~{'page':2,'data':[B]}~{'page':2,'data':[C]} | lack page 1
+        {'total':2,'page':1,'pages':2,'data':[A]}~{'total':2,'page':1,'pages':2,'data':[B]} | one of 2 listings
+        {'total':2,'offset':0,'limit':1,'data':[A]}~{'total':2,'offset':0,'limit':1,'data':[B]} | one of 2 listings
+        {'total':2,'next':'a?page=2','data':[A]}~{'total':2,'next':'b?page=2','data':[B]} | one of 2 listings
+        {'has_more':true,'next':'a2','data':[A]}~{'truncated':false,'next':'a3','data':[B]} | has next
+        {'has_more':null,'next':'a2','data':[A]}                          | has next
         {'total_size':9,'data':[A]}                                       | 1 of 9 records
         {'page':1,'last_page':1,'next_page':2,'data':[A]}                 | next_page
         Rows 1-2 of 3~id,lat,lon~a,1,2~b,1,3~# Rows 3-3 of 3~id,lat,lon~b,1,3~ | 2 of 3 records
@@ -179,6 +191,10 @@ class EveryRowCountsTest {
                 "{'page':1,'more':true,'data':[A]}~{'page':2,'more':false,'data':[B]}~{'page':1,'data':[C]}",
                 "{'offset':0,'limit':2,'data':[A,B]}~{'offset':2,'limit':1,'data':[C]}",
                 "{'total_size':4096,'data':[A,B,C]}",
+                "{'next_cursor':'a2','has_more':false,'data':[A,B,C]}",
+                "{'is_last':true,'next_offset':3,'data':[A,B,C]}",
+                "{'has_next':true,'page':1,'next_page':2,'data':[A]}~{'has_next':false,'page':2,'next_page':3,'data':[B,C]}",
+                "{'total':2,'page':1,'data':[A]}~{'total':2,'page':2,'data':[B]}~{'total':1,'page':1,'data':[C]}",
                 "{'page':1,'last_page':1,'next_page':1,'data':[A,B,C]}",
                 "Records 2026 of 12 districts~id,lat,lon~a,1,2~b,1,3~c,1,4~"
             })

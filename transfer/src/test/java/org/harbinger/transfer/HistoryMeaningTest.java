@@ -431,6 +431,13 @@ class HistoryMeaningTest {
         assertThatCode(() -> remarks.requireNoOtherUnit("kind", unit)).doesNotThrowAnyException();
     }
 
+    @Test
+    void aHeaderMaySpellOutItsCubicMetre() throws IOException {
+        assertLearns(desk(), "id,time,value (Micrograms/cubic meter (LC))~air,T,8", "air,T,8");
+        assertThatThrownBy(() -> desk().loadHistory(text("id,time,value,parameter~air,T,8,CO in mg per m3")))
+                .hasMessageContaining("is in mg/m3");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         °C | Temp [K]               | 1-273.15
