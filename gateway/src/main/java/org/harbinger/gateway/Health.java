@@ -23,6 +23,11 @@ final class Health {
     private static final Pattern FAULTY_STATUS = holding("timeout|timed_out|fatal|no_data|[45]\\d\\d");
 
     private static final Pattern PAST_FAULT = holding("last|previous|count|counter|total|rate");
+    /** A fault under such a key is in something that does not take the reading, or is only a setting's name. */
+    private static final Pattern ASIDE =
+            holding("docks|bikes|slots|packets|(crc|tx|rx)_errors|wifi|mqtt|battery|gps|ntp"
+                    + "|threshold|fault_detection|error_correction|fail_safe|relative_error");
+
     private static final Pattern PRECISION = holding("margin|std|standard|bound|bar|tolerance");
     private static final Pattern SOUND_KEY =
             Pattern.compile("(.*_)?(is)?(valid|validity|ok|success|successful|healthy|good|working|reliable)");
@@ -89,7 +94,7 @@ final class Health {
     Health(JsonNode reply) {
         reply.forEachEntry((name, member) -> {
             if (!name.equals("value")) {
-                note(Remarks.words(name), member, true, false, false);
+                note(Remarks.words(name), member, true, false, false, false);
             }
         });
     }
@@ -112,25 +117,27 @@ final class Health {
         return doubtful;
     }
 
-    /** {@code ofTheDevice} while every key that leads here names the device as a whole. */
-    private void note(String key, JsonNode member, boolean ofTheDevice, boolean inAReport, boolean inAList) {
+    /** {@code ofTheDevice} while every key that leads here names the device as a whole; {@code underAside} if one is {@link #ASIDE}. */
+    private void note(
+            String key, JsonNode member, boolean ofTheDevice, boolean inAReport, boolean inAList, boolean underAside) {
         if (member.isNull()
                 || (member.isValueNode() && NOT_ABOUT_HEALTH_KEY.matcher(key).matches())) {
             return;
         }
         boolean cache = member.isObject() && key.equals("cache");
+        boolean aside = underAside || ASIDE.matcher(key).matches();
         // A list may have a flag for each slot, or name the slots.
         boolean plain = !inAList
                 && member.isValueNode()
                 && PLAIN.matcher(member.asString().strip()).matches();
         if (affirms(member) && !cache) {
-            noteClaim(withoutNegatedFaults(key), ofTheDevice && plain);
+            noteClaim(withoutNegatedFaults(key), ofTheDevice && plain, aside);
             boolean rate = key.equals("down")
                     && !(ofTheDevice && plain)
                     && AMOUNT.matcher(member.asString("")).lookingAt();
             doubtful |= !rate && ABSENT_KEY.matcher(withoutOwner(key)).matches();
         } else if (member.isValueNode() && NO.matcher(textOf(member)).matches()) {
-            noteDenial(withoutNegatedFaults(key), ofTheDevice && plain);
+            noteDenial(withoutNegatedFaults(key), ofTheDevice && plain, aside);
         }
         boolean reports = inAReport
                 || REPORTING_KEY.matcher(key).matches()
@@ -142,30 +149,32 @@ final class Health {
         } else if (member.isString() && !NAME_KEY.matcher(key).matches()) {
             noteText(textOf(member));
         }
-        member.forEachEntry(
-                (name, inner) -> note((cache ? "cache_" : "") + Remarks.words(name), inner, whole, reports, false));
+        member.forEachEntry((name, inner) ->
+                note((cache ? "cache_" : "") + Remarks.words(name), inner, whole, reports, false, aside));
         if (member.isArray()) {
-            member.forEach(inner -> note(key, inner, inner.isValueNode() && ofTheDevice, reports, true));
+            member.forEach(inner -> note(key, inner, inner.isValueNode() && ofTheDevice, reports, true, aside));
         }
     }
 
     /** A key whose member says yes; {@code surely} if it does so plainly, and of the whole device. */
-    private void noteClaim(String key, boolean surely) {
+    private void noteClaim(String key, boolean surely, boolean aside) {
         boolean fault = FAULT.matcher(key).matches() && !PRECISION.matcher(key).matches();
         outOfService |= OFF.matcher(key).matches() && surely;
         old |= OLD.matcher(key).matches();
-        faulty |= fault && !PAST_FAULT.matcher(key).matches();
+        faulty |= fault && !aside && !PAST_FAULT.matcher(key).matches();
         doubtful |= fault
                 || OFF.matcher(withoutOwner(key)).matches()
                 || NOT_WORKING.matcher(key).matches()
                 || DOUBTFUL_KEY.matcher(key).matches();
     }
 
-    private void noteDenial(String key, boolean surely) {
+    private void noteDenial(String key, boolean surely, boolean aside) {
         outOfService |= ON_KEY.matcher(key).matches() && surely;
-        faulty |= SOUND_KEY.matcher(key).matches();
+        boolean unsound = SOUND_KEY.matcher(key).matches();
+        faulty |= unsound && !aside;
         old |= FRESH_KEY.matcher(key).matches();
-        doubtful |= WORKS_KEY.matcher(withoutOwner(key)).matches()
+        doubtful |= unsound
+                || WORKS_KEY.matcher(withoutOwner(key)).matches()
                 || READY_KEY.matcher(key).matches();
     }
 

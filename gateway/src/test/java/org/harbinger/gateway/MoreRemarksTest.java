@@ -193,6 +193,37 @@ class MoreRemarksTest {
         assertThat(read(member)).as(member).isEqualTo(Result.RESULT_READING);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"broken_docks\": 1",
+                "\"bikes_broken\": 1",
+                "\"docks\": [{\"n\": 1, \"fault\": true}]",
+                "\"crc_errors\": 2",
+                "\"bad_packets\": 1",
+                "\"wifi\": {\"rssi\": -60, \"failed_connects\": 2}",
+                "\"battery_ok\": false",
+                "\"gps\": {\"valid\": false}",
+                "\"fault_threshold\": 5",
+                "\"fail_safe\": true",
+                "\"relative_error\": 0.02"
+            })
+    void aFaultOfAPartOrAWordInASettingOnlyRaisesDoubt(String member) {
+        assertThat(read(member)).as(member).isEqualTo(Result.RESULT_STALE_READING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"dock_error\": true",
+                "\"crc_error\": true",
+                "\"crc_ok\": false",
+                "\"probe\": {\"valid\": false}"
+            })
+    void anyOtherStillSilences(String member) {
+        assertThat(read(member)).as(member).isEqualTo(Result.RESULT_NO_REPLY);
+    }
+
     @Test
     void aTimeThatIsAKeyAgesTheValue() {
         byte[] body = "{\"value\": 7, \"log\": {\"1799999400\": 7}}".getBytes(StandardCharsets.UTF_8);
