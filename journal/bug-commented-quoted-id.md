@@ -8,7 +8,7 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** The six cases of `RoundTripTest.norDoesOneWhoseIdIsGuardedOrQuoted`, and `anExportWhoseNamesWereMovedToTheFrontIsAnOrdinaryFile`, fail without the fix.
+**Test.** The six cases of `RoundTripTest.norDoesOneWhoseIdIsGuardedOrQuoted`, and `anExportWhoseNamesWereMovedToTheFrontIsAnOrdinaryFile`, fail without the fix. The tester's script shows it no more on a real server.
 
 **Checked.** Not yet.
 

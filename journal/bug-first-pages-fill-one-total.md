@@ -5,13 +5,14 @@
 **Cause.** Once the records reached a stated total, the pages' places were not looked at.
 
 **Fix.** Pages that have one number or offset, and share no record, are of different listings. The file must then hold the sum of their totals.
+Nor may a page run past the total that it states, as the second of three first pages of 100 does under a total of 150.
 
-**What failed first.** The first attempt passed.
+**What failed first.** The first attempt looked only at numbers and offsets, and two of the tester's files, which have none, still loaded.
 
-**Test.** Three new cases of `EveryRowCountsTest.onlyDifferentRecordsMakeUpAListing` fail without the fix.
+**Test.** Five new cases of `EveryRowCountsTest.onlyDifferentRecordsMakeUpAListing` fail without the fix. The tester's script passes on a real server.
 
 **Checked.** Not yet.
 
-**What remains.** Pages with no numbers, offsets or numbered links still pass if their records fit whole listings, as three first pages of 100 do under a total of 150. See [lookalike-files](bug-lookalike-files.md).
+**What remains.** Pages with no numbers, offsets or numbered links still pass if their records fit whole listings exactly. See [lookalike-files](bug-lookalike-files.md).
 
-**Cost.** Joined pages of a listing that goes by cursors, and says `page: 1` on each, need `--allow-partial`.
+**Cost.** Joined pages of a listing that goes by cursors, and says `page: 1` on each, need `--allow-partial`. So may the shuffled pages of two listings with one total.

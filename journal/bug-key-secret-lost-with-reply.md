@@ -9,7 +9,7 @@ Replacing the secret whenever a key that was absent turns out to exist was the o
 
 **What failed first.** The test's first proxy did not single out the reply with the secret, and the test passed without the fix.
 
-**Test.** `LostReplyTest.aNewKeysSecretIsShownThoughTheFirstReplyIsLost` fails without the fix.
+**Test.** `LostReplyTest.aNewKeysSecretIsShownThoughTheFirstReplyIsLost` fails without the fix. The tester's script shows it no more on a real server.
 
 **Checked.** Not yet.
 

@@ -8,7 +8,7 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** `LostReplyTest.aTokenThatWasReplacedIsSaidToBeThoughTheFirstReplyIsLost` fails without the fix.
+**Test.** `LostReplyTest.aTokenThatWasReplacedIsSaidToBeThoughTheFirstReplyIsLost` fails without the fix. The tester's script shows it no more on a real server.
 
 **Checked.** Not yet.
 

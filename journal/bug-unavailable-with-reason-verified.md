@@ -8,7 +8,7 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** Twelve new cases of `MoreRemarksTest` fail without the fix.
+**Test.** Twelve new cases of `MoreRemarksTest` fail without the fix. The tester's script shows it no more on a real server.
 
 **Checked.** Not yet.
 

@@ -31,6 +31,9 @@ final class PageRuns {
     /** The totals that no growth explains: their latest page states them again, or leads on to another. */
     private final Set<Long> standing = new HashSet<>();
 
+    /** The totals that were stated by a page which ran past them, and so was of another listing. */
+    private final Set<Long> overrun = new HashSet<>();
+
     /** By a page's number or offset, the totals of the different pages there. */
     private final Map<String, LongSummaryStatistics> totalsAt = new TreeMap<>();
 
@@ -50,9 +53,14 @@ final class PageRuns {
         spans.merge(offset, offset + length, Math::max);
     }
 
-    void notePart(long total, LongCollection records, boolean stands) {
-        listings.computeIfAbsent(total, _ -> new LongOpenHashSet()).addAll(records);
-        if (stands) {
+    void notePart(long total, LongCollection records, boolean leadsOn, boolean statesTotal) {
+        LongSet listing = listings.computeIfAbsent(total, _ -> new LongOpenHashSet());
+        long end = (listing.size() / total + 1) * total;
+        listing.addAll(records);
+        if (statesTotal && listing.size() > end) {
+            overrun.add(total);
+        }
+        if (leadsOn || statesTotal) {
             standing.add(total);
         } else {
             standing.remove(total);
@@ -112,6 +120,7 @@ final class PageRuns {
                 .filter(listing -> {
                     long records = listing.getValue().size();
                     return records < listing.getKey()
+                            || overrun.contains(listing.getKey())
                             || (records % listing.getKey() != 0 && standing.contains(listing.getKey()));
                 })
                 .findFirst()

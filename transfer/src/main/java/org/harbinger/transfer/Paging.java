@@ -202,7 +202,7 @@ final class Paging {
             }
         }
         if (seen != null && runningTotal > 0) {
-            runs.notePart(runningTotal, digestsHere, leadsOn || stated > 0);
+            runs.notePart(runningTotal, digestsHere, leadsOn, stated > 0);
         }
     }
 

@@ -160,6 +160,8 @@ class EveryRowCountsTest {
         {'total':2,'offset':0,'limit':1,'data':[A]}~{'total':2,'offset':0,'limit':1,'data':[B]} | one of 2 listings
         {'total':2,'next':'a?page=2','data':[A]}~{'total':2,'next':'b?page=2','data':[B]} | one of 2 listings
         {'has_more':true,'next':'a2','data':[A]}~{'truncated':false,'next':'a3','data':[B]} | has next
+        {'total':3,'data':[A,B]}~{'total':3,'data':[C,{'id':'d'}]}~{'total':3,'data':[{'id':'e'},{'id':'f'}]} | a listing of 3 records
+        {'total':3,'data':[A,B]}~{'total':3,'data':[C,{'id':'d'}]}~{'data':[{'id':'e'}]} | a listing of 3 records
         {'has_more':null,'next':'a2','data':[A]}                          | has next
         {'total_size':9,'data':[A]}                                       | 1 of 9 records
         {'page':1,'last_page':1,'next_page':2,'data':[A]}                 | next_page
