@@ -8,7 +8,7 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** Both cases of "goes on to the next server though the wall clock steps" in `client.test.js` fail without the fix.
+**Test.** Both cases of "goes on to the next server though the wall clock steps" in `client.test.js` fail without the fix. The tester's script passes on three real servers.
 
 **Checked.** Not yet.
 
