@@ -11,6 +11,7 @@ import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.wire.Arm;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dock that north has armed is given to south, still with {@code reports}. It keeps an arm for each gateway. */
 class FormerGatewayTest {
@@ -39,6 +40,31 @@ class FormerGatewayTest {
         assertThat(north.arm.getEdgesList()).isEmpty();
         assertThat(south.arm.getEdgesList()).containsExactly(4.5);
         assertThatNoHourHasOver(30);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the former gateway can have its arm's end confirmed",
+            withExceptions = AssertionError.class)
+    void shouldReadOnlyThroughTheRegisteredGateway() {
+        cluster.runSeconds(10);
+        moveSouth(-0.12);
+        int reads = north.reads;
+        driveFor(600);
+
+        assertThat(north.reads).isEqualTo(reads);
+    }
+
+    @Test
+    void shouldNotReadAPausedSensorToCancelItsArm() {
+        cluster.runSeconds(10);
+        sensor = new Sensor("d", TestCluster.KIND, "south", 51.5, -0.12, "", 0, 30, true).withReports(true);
+        cluster.await(cluster.registry().put(sensor));
+        int reads = north.reads;
+        driveFor(600);
+
+        assertThat(north.reads).isEqualTo(reads);
+        assertThat(south.reads).isZero();
     }
 
     @Test
