@@ -8,11 +8,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.wire.Ballot;
+import org.harbinger.cluster.wire.Candidacy;
 import org.harbinger.cluster.wire.Envelope;
 import org.jspecify.annotations.Nullable;
 
-/** Who may vote and stand, who goes first, and how a leader hands over. */
+/**
+ * Who may vote and stand, who goes first, and how a leader hands over.
+ *
+ * <p>A leader whose frames queue up is never silent, and yet confirms no read in time. Two followers that both find so
+ * agree by a pre-vote, and one takes over as if it had been asked to. Until then both go on following.
+ */
 final class Elections {
     /** Between the turns of voters that would otherwise stand at the same instant, and split the vote. */
     private static final long TURN_NANOS = Duration.ofMillis(100).toNanos();
@@ -47,14 +55,76 @@ final class Elections {
     void onCandidacy(Seat candidate, Envelope in) {
         if (replica.gate.allowsVote(in.getTerm(), in.getCandidacy())
                 && !replica.server.log().isStalled()) {
-            replica.core.node.handle(Messages.candidacy(candidate, in));
+            if (!in.getCandidacy().getPreVote() || !supportsAgainstLateLeader(candidate, in)) {
+                replica.core.node.handle(Messages.candidacy(candidate, in));
+            }
         }
     }
 
+    /** Asks the other follower whether it finds the leader late too. Call on each tick. */
+    void tick() {
+        Seat leader = lateLeader();
+        if (leader == null) {
+            return;
+        }
+        replica.server.rounds().slowServers.note(leader.server());
+        if (isOnlySlowVoter(leader)) {
+            Candidacy.Builder candidacy =
+                    Candidacy.newBuilder().setPreVote(true).setLast(replica.core.last());
+            othersThan(leader).forEach(voter -> send(voter, ofNextTerm().setCandidacy(candidacy)));
+        }
+    }
+
+    private boolean supportsAgainstLateLeader(Seat candidate, Envelope in) {
+        Seat leader = lateLeader();
+        if (leader == null && replica.following.hearsLeader()) {
+            var _ = replica.reads.confirm(); // One that nobody reads has yet to find out.
+        }
+        boolean supports = leader != null
+                && isOnlySlowVoter(leader)
+                && in.getTerm() == replica.core.state.term() + 1
+                && RaftModels.COMPLETENESS.compare(in.getCandidacy().getLast(), replica.core.last()) >= 0;
+        if (supports) {
+            send(
+                    candidate,
+                    ofNextTerm().setBallot(Ballot.newBuilder().setPreVote(true).setGranted(true)));
+        }
+        return supports;
+    }
+
+    /** Null among four voters, whose leader does not answer every follower. */
+    private @Nullable Seat lateLeader() {
+        return replica.reads.isLeaderLate()
+                        && replica.core.state.role() == RaftRole.FOLLOWER
+                        && !replica.core.hasFourVoters()
+                ? (Seat) replica.core.state.leader()
+                : null;
+    }
+
+    /** If another is slow too, the fault is this server's or the network's, and elections would only add to it. */
+    private boolean isOnlySlowVoter(Seat leader) {
+        return othersThan(leader).map(Seat::server).noneMatch(replica.server.rounds().slowServers::contains);
+    }
+
+    private Stream<Seat> othersThan(Seat leader) {
+        return replica.core.otherVoters().stream().filter(voter -> !voter.equals(leader));
+    }
+
+    private Envelope.Builder ofNextTerm() {
+        return replica.envelope().setTerm(replica.core.state.term() + 1);
+    }
+
     void onBallot(Seat voter, Envelope in) {
+        Seat late = lateLeader();
+        boolean seconded = in.getBallot().getPreVote()
+                && in.getBallot().getGranted()
+                && in.getTerm() == replica.core.state.term() + 1;
         // MicroRaft ignores the term in a refused pre-vote, and would go on asking for one that is already past.
         if (in.getBallot().getPreVote() && in.getTerm() > replica.core.state.term() + 1) {
             replica.core.node.toFollower(in.getTerm());
+        } else if (late != null && seconded) {
+            onSupport(Messages.takeOver(
+                    late, replica.address(late, replica.envelope().setTakeOver(replica.core.last()))));
         } else {
             onSupport(Messages.ballot(voter, in));
             if (replica.core.isPairedWith(voter)) {
@@ -87,6 +157,7 @@ final class Elections {
             List<RaftEndpoint> survivors = voters();
             survivors.remove(leader);
             Collections.rotate(survivors, Long.hashCode(replica.id() / Replicas.MAX_VOTERS));
+            replica.server.rounds().stalls.note(replica.server.nowNanos());
             replica.core.forgetLeader();
             standInTurn(turnAmong(survivors));
         }

@@ -42,8 +42,10 @@ final class LeaderService {
             return false;
         }
         if (request.hasMoveLeaderTo() && !request.getMoveLeaderTo().equals(replica.seat.server())) {
-            replica.step(() ->
-                    replica.elections.handOverToAny(voter -> voter.server().equals(request.getMoveLeaderTo())));
+            if (!replica.server.rounds().slowServers.contains(request.getMoveLeaderTo())) {
+                replica.step(() ->
+                        replica.elections.handOverToAny(voter -> voter.server().equals(request.getMoveLeaderTo())));
+            }
             return false;
         }
         return true;

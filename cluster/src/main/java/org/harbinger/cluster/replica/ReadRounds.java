@@ -28,7 +28,8 @@ final class ReadRounds {
     private static final long MOST_GAP_NANOS = 1_000_000;
 
     final Loop loop;
-    final Lossiness lossiness;
+    final RecentStalls stalls;
+    final SlowServers slowServers;
     private final Clock clock;
     private final Outbox outbox;
     private final Map<Long, Replica> directory;
@@ -46,7 +47,8 @@ final class ReadRounds {
         this.clock = host.clock();
         this.outbox = new Outbox(loop, rpc, Services.READS);
         this.directory = directory;
-        this.lossiness = new Lossiness(clock.monotonicNanos());
+        this.stalls = new RecentStalls(clock.monotonicNanos());
+        this.slowServers = new SlowServers(clock);
         this.nextBatchNanos = clock.monotonicNanos();
     }
 
