@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.harbinger.api.Label;
@@ -19,6 +20,7 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.Relay;
 import org.harbinger.protocol.wire.Arming;
 import org.harbinger.protocol.wire.Outcome;
@@ -200,6 +202,54 @@ class RogueGatewayTest {
                 .setSeq(1)
                 .setArming(Arming.ARMING_BROKEN)
                 .setKey(Cells.of(sensor.lat(), sensor.lon()));
+    }
+
+    /** Only a charge leaves room for the numbers of an arm's reports, and none comes before this arm is abandoned. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNumberAReadAboveTheReportsOfADeadGatewayBehindOneThatCannotArm(boolean removed) {
+        restartAltering("south", report -> report.setCanArm(false));
+        cluster.radios = _ -> docks;
+        cluster.gateway("north").crash();
+        cluster.startGateway("north");
+        ArmedDocks.Dock dock = docks.dock("n");
+        demandUntil(northern, () -> dock.arm.getEdgesCount() > 0);
+        long readSeq = shownSeq();
+        dock.report(Reply.fresh(3));
+        cluster.runSeconds(5);
+        assertThat(shownSeq()).isEqualTo(readSeq + 1);
+
+        cluster.gateway("north").crash();
+        Sensor plain = Sensor.of("n", TestCluster.KIND, "south", 51.5, -0.12);
+        Sensor paused =
+                new Sensor("n", plain.kind(), "south", 51.5, -0.12, "", 0, 30, true, false, false, plain.attributes());
+        cluster.await(cluster.registry().put(paused));
+        cluster.await(cluster.admin().deleteGateway("north"));
+        cluster.runSeconds(330);
+        if (removed) {
+            cluster.await(cluster.registry().delete("n"));
+        }
+        cluster.await(cluster.registry().put(plain));
+        demandUntil(
+                plain, () -> cluster.transmissions.getOrDefault("n", List.of()).size() >= 2);
+
+        List<TestCluster.Transmission> reads = cluster.transmissions.get("n");
+        assertThat(reads.getFirst().seq()).isGreaterThan(readSeq + 1);
+        assertThat(reads.get(1).seq())
+                .as("the number of a read that no longer leaves room for an arm")
+                .isEqualTo(reads.getFirst().seq() + 1);
+    }
+
+    private void demandUntil(Sensor sensor, BooleanSupplier done) {
+        for (int step = 0; step < 120 && !done.getAsBoolean(); step++) {
+            cluster.search("s0", TestCluster.nearby());
+            cluster.demand(sensor);
+            cluster.runSeconds(20);
+        }
+    }
+
+    private long shownSeq() {
+        return cluster.await(cluster.registry().get("n")).reading().seq();
     }
 
     private void restartAltering(String gateway, Consumer<Report.Builder> alter) {

@@ -102,7 +102,9 @@ final class UnwantedArms {
     private void presumeOrigin(int slot, GatewayLink own, Consumer<ArmNews.Builder> log) {
         if (own.canArm() || table.has(slot, SensorTable.REPORTS)) {
             tell(slot, own.id(), false, log);
-        } else if (own.bootId() != 0) {
+        } else if (own.bootId() != 0 && table.seq(slot) == table.lastSeq(slot)) {
+            // Reports are numbered past the last charge, so the split lasts until a charge has brought the latest
+            // reading.
             tell(slot, "", false, log);
         }
     }
