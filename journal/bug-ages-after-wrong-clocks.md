@@ -22,7 +22,7 @@
 | **Empty the model's recent track** | Every store already carries that. |
 
 **Its twins.** [A gateway's clock](bug-gateway-clock-set-back.md). And a restore or a recovery took its floor for `seq` from the wall clock of whichever server ran it, so after one that was days ahead a later cluster could give lower numbers.
-Both now take the agreed time. `WrongClockAtStartTest` failed before that for a restore; a recovery has no test of its own.
+Both now take the agreed time. `WrongClockAtStartTest` failed before that for a restore; its case for a recovery fails if that takes the wall clock.
 
 **What no fix can reach.** It takes a server with no other to ask, or a majority with one wrong time.
 

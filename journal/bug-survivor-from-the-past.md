@@ -1,16 +1,46 @@
-# Lost servers return, and there is nobody to wait for (open)
+# Lost servers return, and there is nobody to wait for (one case fixed, two open)
 
 **How it showed.** Found by reading the code, while [the wait](waiting-after-a-power-cut.md) was designed, and shown in the simulation. Servers that a recovery wrote off start on their folders while all that went on are silent.
 They serve as the old cluster, and what they acknowledge is set aside later, if:
 
-| Case | To them it is | Test, expected to fail |
+| Case | State | Test |
 |---|---|---|
-| The survivor starts on a copy of its folder from before the recovery | A power cut after which every server is back | `WipedSurvivorTest.shouldAcknowledgeNothingBesideASurvivorOnACopyFromBeforeTheRecovery` |
-| The recovery went on from the folder of a server that they had removed | The same | `ReturningLostServerTest.shouldWaitForASurvivorThatHadBeenRemoved` |
+| 1. The survivor starts on a copy of its data folder from before the recovery | Fixed | `WipedSurvivorTest.shouldAcknowledgeNothingBesideASurvivorOnACopyFromBeforeTheRecovery` |
+| 2. Its credentials folder is from before too, as in a snapshot of its machine, or could not be written | Open | `WipedSurvivorTest.shouldAcknowledgeNothingBesideASurvivorWhoseWholeMachineIsFromBeforeTheRecovery`, expected to fail |
+| 3. The recovery went on from the folder of a server that they had removed | Open | `ReturningLostServerTest.shouldWaitForASurvivorThatHadBeenRemoved`, expected to fail |
 
-**Why it is open.** Every disk and every message is as after an ordinary power cut, so only a wait in both can help. For the first case that is a wait after every power cut of every cluster. For the second it is a wait for every
-removed server that ever held the map, with nothing left that the operator could do to end it for good. Neither was built.
+**Cause.** Every data folder and every message is as after a power cut.
 
-Lost servers could instead refuse to be written off by a folder that they had removed. Then nothing is set aside, but they would serve beside the recovered cluster for good, also when they start while it runs, which is harmless today.
+**Fix, for the first.** Each server notes the epoch of its last recovery beside its credentials, in `recovered-NAME`, and tells it when asked. A map that has been away waits while any server's mark is later than every copy of the map.
+The mark is written after the server's own copy of the map, so no power cut leaves it ahead. If the operator gives the word all the same, the mark comes down once the map has gone on.
+
+The first case's test fails without the fix. Two more show that the word counts for good, and that such a copy stops no cluster whose other servers know of the recovery.
+
+**Checked.** Not yet.
+
+**Cost.** A file beside the credentials after a recovery, and a field in the servers' reply about the map. A server that cannot write it logs a warning.
+
+## Why the other two have no fix
+
+Each is a pair of histories in which the servers that start have the same files, and hear the same messages. So they must do the same in both.
+
+| Case | One history | The other | Serving in both | Waiting in both |
+|---|---|---|---|---|
+| 2 | All three lose power, and start. | All three lose power. One is copied, recovers, takes on new servers, and is put back. The new ones are off, and the three start. | Loses writes in the second | No cluster ever goes on by itself after a power cut. |
+| 3 | A server dies and is removed. The rest lose power, and start. | The same, but meanwhile the dead one's folder is recovered from, and it is off again. | Loses writes in the second | No cluster that has ever lost a server of the map goes on by itself. |
+
+Nothing else gives evidence that can be relied on:
+
+| Where | Why not |
+|---|---|
+| Gateways | They keep nothing on disk, and a power cut takes them too. One that the recovered cluster never reached knows nothing either. So a silent or ignorant gateway must count as no evidence, and both pairs stand. Asking would help only where one has stayed up, and would let any one gateway stop a cluster. Not built. |
+| Clients | They need not call, and a write does not wait for one that has seen the newer cluster. |
+| Clocks | The first history can be as long as the second. |
+| `servers recover`, in case 3 | The survivor was dead when it was removed. Its folder is the same as if the others had been destroyed a second after it stopped, when it holds the last copy and must be recovered from. |
+| `servers remove` | It cannot reach a dead server. One that was drained has no replica of the map, and cannot be recovered from. |
+| A wait that the operator can end for good | What ends it is the word that the removed server's folder will never be used again. That is what `servers remove` means already, and case 3 is that word being broken. |
+| Lost servers refuse to be written off by a folder that they had removed | Nothing is set aside, but two clusters then serve for good, and each spends every budget. That would also happen when they start while the other runs, which is harmless today. |
+
+What they acknowledged is kept in the `written-off-*` files, and can be [read from there](../docs/operations.md#a-lost-server-that-returns).
 
 **To avoid it,** empty a server's folder when it is removed, and start lost servers empty or while the cluster serves.

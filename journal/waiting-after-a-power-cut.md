@@ -11,7 +11,7 @@ They see what they would after a power cut beside a dead server, or one that cos
 | It refuses a copy of the map that is over some age | Needs a true clock across reboots, and refuses the last copy of the data. |
 | It makes the survivor a new cluster, which writes nobody off | The lost servers then serve for good, and the two clusters each spend every sensor's budget. |
 | A wiped server asks its seeds, and hears from whoever calls | It does, and that settles it whenever one server that went on runs. In the bug none does. |
-| Each server notes its epoch beside its credentials, so that a wiped one can say that it saw no recovery | Would spare the wait where only the data disk is lost. But that folder may be read-only, and is itself often put back from a copy. Not built. |
+| Each server notes its epoch beside its credentials, so that a wiped one can say that it saw no recovery | Would spare the wait where only the data disk is lost. But that folder may be read-only, and is itself often put back from a copy. Built later, but only as [a reason to wait](bug-survivor-from-the-past.md). |
 | Wait for every server that is silent or empty | Safe, but any one of a thousand would stop the cluster. |
 | **Wait only for those that have ever held the map** | Built |
 

@@ -29,6 +29,7 @@ import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.map.RecoveryMark;
 import org.harbinger.index.map.Settings;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.Radio.Reply;
@@ -57,6 +58,9 @@ public final class TestCluster {
     Function<Host, Radio> radios = this::plainRadio;
 
     Duration replyDelay = Duration.ofMillis(100);
+
+    /** What each server keeps beside its credentials. */
+    final Map<String, RecoveryMark.Recovered> marks = new HashMap<>();
 
     private final Map<String, Machine> gateways = new HashMap<>();
     private final Map<String, Machine> machines = new TreeMap<>();
@@ -127,7 +131,22 @@ public final class TestCluster {
                                 usual.address(),
                                 16 << 10,
                                 64 << 10,
-                                usual.copyBytesPerSecond())));
+                                usual.copyBytesPerSecond()),
+                        markOf(name)));
+    }
+
+    private RecoveryMark markOf(String name) {
+        return new RecoveryMark() {
+            @Override
+            public Recovered read() {
+                return marks.getOrDefault(name, Recovered.NEVER);
+            }
+
+            @Override
+            public void write(Recovered last) {
+                marks.put(name, last);
+            }
+        };
     }
 
     public Machine machine(String name) {

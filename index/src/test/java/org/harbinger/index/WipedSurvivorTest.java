@@ -47,12 +47,52 @@ class WipedSurvivorTest {
     }
 
     @Test
-    @ExpectedToFail("those three disks are just what a power cut of the whole cluster leaves")
     void shouldAcknowledgeNothingBesideASurvivorOnACopyFromBeforeTheRecovery() {
         SimDisk.Image before = recoverAndStop();
         cluster.machine("s2").disk().restore(before);
 
         assertKept(writeOnTheFirstThree());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "those three machines are just what a power cut of the whole cluster leaves",
+            withExceptions = AssertionError.class)
+    void shouldAcknowledgeNothingBesideASurvivorWhoseWholeMachineIsFromBeforeTheRecovery() {
+        SimDisk.Image before = recoverAndStop();
+        cluster.machine("s2").disk().restore(before);
+        cluster.marks.remove("s2");
+
+        assertKept(writeOnTheFirstThree());
+    }
+
+    @Test
+    void shouldGoBackToSuchACopyForGoodAtTheOperatorsWord() {
+        SimDisk.Image before = recoverAndStop();
+        cluster.machine("s2").disk().restore(before);
+        List<String> first = List.of("s0", "s1", "s2");
+        MapWaits.startAfter(cluster, first, 0);
+        MapWaits.assertWaitsFor(cluster, "s2, which was part of one");
+
+        MapWaits.goOn(cluster);
+        cluster.runSeconds(10);
+        MapWaits.powerCut(cluster, first, 120);
+
+        assertThat(cluster.listAll()).hasSize(20);
+    }
+
+    @Test
+    void shouldNotWaitForSuchACopyBesideServersThatKnowOfTheRecovery() {
+        SimDisk.Image before = recoverAndStop();
+        List<String> all = List.of("s0", "s1", "s2", "s3", "s4");
+        MapWaits.startAfter(cluster, all, 0);
+        cluster.settle();
+        all.forEach(server -> cluster.machine(server).losePower());
+        cluster.machine("s2").disk().restore(before);
+
+        MapWaits.startAfter(cluster, all, 120);
+
+        assertThat(cluster.listAll()).hasSize(20);
     }
 
     /** Gives the survivor's disk as it was when the others were lost. */

@@ -45,6 +45,7 @@ public final class MapWatch {
     private final Replicas replicas;
     private final Roster roster;
     private final Absence absence;
+    private final MarkedEpoch markedEpoch;
     private final Server self;
     private final Loop loop;
     private final RandomGenerator random;
@@ -54,7 +55,7 @@ public final class MapWatch {
     private volatile @Nullable String reportedLeader;
     private volatile long heardLeaderNanos;
 
-    public MapWatch(Host host, MapCache map, Cluster cluster, Server self) {
+    public MapWatch(Host host, MapCache map, Cluster cluster, Server self, RecoveryMark mark) {
         this.clock = host.clock();
         this.heardLeaderNanos = clock.monotonicNanos() - TIMEOUT.toNanos();
         this.map = map;
@@ -62,6 +63,7 @@ public final class MapWatch {
         this.replicas = cluster.replicas();
         this.roster = cluster.roster();
         this.absence = new Absence(host, replicas);
+        this.markedEpoch = new MarkedEpoch(host, map, mark);
         this.self = self;
         this.loop = map.loop();
         this.random = host.newRandom();
@@ -76,6 +78,7 @@ public final class MapWatch {
     public void start() {
         loop.execute(this::poll);
         absence.start();
+        markedEpoch.start();
         if (map.topology().version() == 0) {
             askUntilJoined(LEAST_GAP_NANOS);
         }
@@ -209,6 +212,7 @@ public final class MapWatch {
                     .addAllMapVoters(soundVoters())
                     .setWasAway(absence.isLong())
                     .setEpoch(roster.epoch())
+                    .setMarkedEpoch(markedEpoch.in(roster.clusterId()))
                     .build()
                     .toByteString();
         });
