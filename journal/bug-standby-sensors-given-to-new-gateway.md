@@ -14,6 +14,8 @@ its ledger refills. `restore --old-cluster-stopped` is the way to say when the o
 
 **Test.** `SecondClusterTest.shouldCountABudgetAsSpentWhenTheSensorIsGivenToAnotherGateway`. All five cases fail without the fix: a change in place, a move, a removal, and two with the paused gateway.
 
+The tester's script, run again once on real servers, gave no contact.
+
 **Checked.** Not yet.
 
 **Cost.** Such a sensor is not read for 260 s, or 650 s with `reports`. That holds too when it leaves a gateway that was paused through a restore of the cluster's own backup. A field in a registration, which older logs lack.

@@ -16,6 +16,8 @@ The mark is written after the server's own copy of the map, so no power cut leav
 
 The first case's test fails without the fix. Two more show that the word counts for good, and that such a copy stops no cluster whose other servers know of the recovery.
 
+On three real servers, in one run, the map waited beside such a copy and refused a write, and went on at the word.
+
 **Checked.** Not yet.
 
 **Cost.** A file beside the credentials after a recovery, and a field in the servers' reply about the map. A server that cannot write it logs a warning.
