@@ -343,7 +343,7 @@ describe("the map page", { timeout: 300_000 }, () => {
     for (const link of [`${demo.link}-other`, demo.link]) {
       await page.evaluate("window.stale = true");
       await page.goto(link);
-      await page.waitForFunction("!window.stale");
+      await page.waitForFunction(() => !("stale" in window));
       await sees("#headline", / among /);
     }
   });
