@@ -25,6 +25,9 @@ a new arm only at the read after, changed no case and was dropped. **Checked.** 
 
 **A third gap, after a restore.** A tester suspected it from reading that fix. A restore into a new cluster took a forgotten arm to be for the present budget, so it was neither dropped nor paid for: one dock had 19 contacts under a budget of 10.
 The leader now takes such an arm to be for 30, if the sensor has `reports`. `LoweredBudgetOnALossyRadioTest.shouldKeepThemThroughARestoreThatHasLostTheLedgersAndTheArmsBudgets` failed before that. **Checked.** A tester had a real server and gateway of 0.1.0 arm 12 scripted CoAP docks, upgraded the server, changed no budget, and asked to verify for 345 s. Six reported: those at 28, 26, 20 and 12 were rejected and not read again in that time, the one at 29 was rejected and read after 147 s, and the one at 30 was acknowledged and read after 6 s. That is the cost below. No restore, whole hour or busy radio was tried.
+On 902762ad a tester lowered 2,563 armed docks behind one CoAP port that was at its limit of message ids, and 238 behind a gateway registered at 20 times its rate: all 767 reports, sent from 3.2 s on, were rejected, and in 90 s and 300 s only one dock passed its budget, with 2 contacts under 1.
+The tester also lowered 72 docks, failed the first cancel of 48, and restored them into a new cluster: in 2,750 s budgets of 7 to 28 held, but the four with `reports` at 6 whose cancel had failed had 7 contacts, as did four with `reports` off in a second run.
+With a restart in place of the restore, none of 72 was over its budget in 2,668 s.
 
 **Left (open).** From 30, these are the least budgets that are sure to be kept in the hour after the change:
 
