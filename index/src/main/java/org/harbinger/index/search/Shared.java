@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
  * never wait for the work, unless it takes longer than the time between renewal and the end of life.
  */
 final class Shared<K, V> {
-    private record Work<V>(long startedNanos, CompletableFuture<V> result) {}
+    private record Work<V>(long startedNanos, long startedMillis, CompletableFuture<V> result) {
+        /** Only the wall clock counts a suspend, and it may have been set back. */
+        long nanosBefore(Work<V> later) {
+            return Math.max(
+                    later.startedNanos - startedNanos, Math.abs(later.startedMillis - startedMillis) * 1_000_000);
+        }
+    }
 
     private record Entry<V>(Work<V> newest, @Nullable Work<V> before) {}
 
@@ -37,18 +43,17 @@ final class Shared<K, V> {
 
     /** Completes on {@code loop}, which may be before the work that this call started has ended. */
     CompletableFuture<V> get(K key, Loop loop, Supplier<CompletableFuture<V>> start) {
-        long nowNanos = clock.wallMillis() * 1_000_000; // Civil time counts a suspend.
         if (recent.size() >= mostKeys) {
             recent.clear();
         }
-        Work<V> fresh = new Work<>(nowNanos, new CompletableFuture<>());
+        Work<V> fresh = new Work<>(clock.monotonicNanos(), clock.wallMillis(), new CompletableFuture<>());
         Entry<V> entry = recent.merge(
                 key,
                 new Entry<>(fresh, null),
-                (old, _) -> Math.abs(nowNanos - old.newest.startedNanos) < renewalNanos
-                                && !old.newest.result.isCompletedExceptionally()
-                        ? old
-                        : new Entry<>(fresh, old.newest));
+                (old, _) ->
+                        old.newest.nanosBefore(fresh) < renewalNanos && !old.newest.result.isCompletedExceptionally()
+                                ? old
+                                : new Entry<>(fresh, old.newest));
         if (entry.newest.equals(fresh)) {
             var _ = Futures.attempt(start).whenComplete((value, failure) -> {
                 if (failure == null) {
@@ -58,12 +63,12 @@ final class Shared<K, V> {
                 }
             });
         }
-        return soonest(entry, nowNanos).result.whenCompleteAsync((_, _) -> {}, loop);
+        return soonest(entry, fresh).result.whenCompleteAsync((_, _) -> {}, loop);
     }
 
-    private Work<V> soonest(Entry<V> entry, long nowNanos) {
+    private Work<V> soonest(Entry<V> entry, Work<V> fresh) {
         Work<V> before = entry.before;
-        if (before == null || entry.newest.result.isDone() || Math.abs(nowNanos - before.startedNanos) >= lifeNanos) {
+        if (before == null || entry.newest.result.isDone() || before.nanosBefore(fresh) >= lifeNanos) {
             return entry.newest;
         }
         return before.result.state() == Future.State.SUCCESS ? before : entry.newest;
