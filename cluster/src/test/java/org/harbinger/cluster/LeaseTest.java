@@ -107,6 +107,24 @@ class LeaseTest {
         assertThat(millisToWrite()).isLessThan(30);
     }
 
+    @Test
+    void aHandoverThatIsAskedForBesideASilentMemberHoldsUpNoRead() {
+        String heir = followers.getFirst();
+        cluster.machine(followers.getLast()).pause();
+        pass(1_000);
+
+        CompletableFuture<?> moved =
+                cluster.on(leader).moveLeader(GROUP, cluster.names, heir, RegisterCluster.PATIENCE);
+        while (!moved.isDone()) {
+            long askedNanos = cluster.simulation.nowNanos();
+            cluster.await(replica(heir).confirmRead());
+            assertThat(millisSince(askedNanos)).isLessThan(50);
+            pass(10);
+        }
+
+        assertThat(moved).isCompleted();
+    }
+
     private boolean readsAtOnce(String name) {
         if (replica(name).readNow(_ -> true) != null) {
             return true;

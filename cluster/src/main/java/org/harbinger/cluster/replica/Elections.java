@@ -27,6 +27,7 @@ final class Elections {
 
     private static final long FIRST_TURN_NANOS = Duration.ofMillis(5).toNanos();
     private static final int TURNS_AFTER_START = 3;
+    private static final int HEARD_TICKS = 2;
 
     private final Replica replica;
     private long quietUntilNanos;
@@ -177,6 +178,19 @@ final class Elections {
             if (suitable.test(voter)) {
                 handOver(voter);
             }
+        }
+    }
+
+    /**
+     * For a handover that can wait. A new leader must sit out the lease that a silent member might hold, and reads stall
+     * meanwhile; this leader will drop that member within seconds.
+     */
+    void handOverIfHarmless(String server) {
+        boolean allHeard = replica.core.state.remoteMembers().stream()
+                .filter(member -> !member.equals(Seat.VACANT))
+                .allMatch(member -> replica.followers.silentTicks((Seat) member) <= HEARD_TICKS);
+        if (allHeard && !replica.server.rounds().slowServers.contains(server)) {
+            handOverToAny(voter -> voter.server().equals(server));
         }
     }
 

@@ -42,10 +42,7 @@ final class LeaderService {
             return false;
         }
         if (request.hasMoveLeaderTo() && !request.getMoveLeaderTo().equals(replica.seat.server())) {
-            if (!replica.server.rounds().slowServers.contains(request.getMoveLeaderTo())) {
-                replica.step(() ->
-                        replica.elections.handOverToAny(voter -> voter.server().equals(request.getMoveLeaderTo())));
-            }
+            replica.step(() -> replica.elections.handOverIfHarmless(request.getMoveLeaderTo()));
             return false;
         }
         return true;
