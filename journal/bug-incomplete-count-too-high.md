@@ -7,7 +7,7 @@ on their way between two others, a count was 405 of 400, and the totals of a lon
 
 **Fix.** It asks the shards that are current, whatever the others do.
 
-**Test.** Two cases of `StuckShardTest`, which failed with the figures above.
+**Test.** Two cases of `StuckShardTest`, which failed with the figures above. Another tester had meanwhile counted up to 2,636 of 1,500 on five real servers, two of them dead. With the fix, that script's 122 counts were exact.
 
 **Checked.** Not yet.
 

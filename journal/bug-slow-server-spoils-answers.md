@@ -33,7 +33,7 @@ On five real servers, with the check's driver and eight faults of 20 s (links of
 a client gave up after 3 s, on a link of 100 kB a second, and that was not traced. Each was one run on a busy machine, and the faults followed one another within the minute.
 
 **Left.** A server's first stall in a minute still ends a search after 200 ms, so a fault that first stalls it late costs a few answers then. The nine pages that came 5 to 7 s after a cut or a kill were never repeated.
-They fall in the patient minute now, which is not shown to cure them. A group of four voters, in the middle of a move, or of two, keeps a slow leader.
+They fall in the patient minute now, and may have been [a handover](bug-handover-beside-silent-member.md). A group of four voters, in the middle of a move, or of two, keeps a slow leader.
 
 **Checked.** Not yet.
 

@@ -7,7 +7,7 @@ After 25 s a search at the old place of one of the five still listed it. Such a 
 
 **Fix.** Each pair of an old and a new shard has its own batch, of up to 10,000.
 
-**Test.** `StuckShardTest.theOtherMovesAreFinishedForTheirWriter` failed without the fix.
+**Test.** `StuckShardTest.theOtherMovesAreFinishedForTheirWriter` failed without the fix. A tester had meanwhile seen 50 and 135 sensors stay at both places on real servers. With the fix, that script found none after 10 s.
 
 **Checked.** Not yet.
 
