@@ -21,7 +21,7 @@ class CountAfterClockStepTest {
     @Test
     void anOldCountIsNotSharedWhenTheWallClockShowsItsTimeAgain() {
         cluster.register(10);
-        cluster.machine("s0").clock().jump(Duration.ofSeconds(-60));
+        cluster.machine("s0").clock().jump(Duration.ofMinutes(-1));
         cluster.runSeconds(15 * 60 - 10); // A server follows such a step after a quarter of an hour.
         Clock clock = cluster.node("s0").clock();
         long countedMillis = clock.wallMillis();
@@ -30,7 +30,7 @@ class CountAfterClockStepTest {
         cluster.await(cluster.registry().put(TestCluster.sensor("new", new Random(1))));
         cluster.runSeconds(20);
         assertThat(clock.wallMillis()).isLessThan(countedMillis);
-        cluster.sim.runUntil(() -> clock.wallMillis() >= countedMillis, Duration.ofSeconds(60));
+        cluster.sim.runUntil(() -> clock.wallMillis() >= countedMillis, Duration.ofMinutes(1));
 
         assertThat(cluster.search("s0", COUNT).counts().inScope()).isEqualTo(11);
     }
