@@ -24,9 +24,19 @@ final class Health {
 
     private static final Pattern PAST_FAULT = holding("last|previous|count|counter|total|rate");
     /** A fault under such a key is in something that does not take the reading, or is only a setting's name. */
-    private static final Pattern ASIDE =
-            holding("docks|bikes|slots|packets|(crc|tx|rx)_errors|wifi|mqtt|battery|gps|ntp"
-                    + "|threshold|fault_detection|error_correction|fail_safe|relative_error");
+    private static final Pattern ASIDE = holding("packets|(crc|tx|rx)_errors|wifi|battery|gps|ntp"
+            + "|threshold$|fault_detection|error_correction|fail_safe|relative_error");
+    /** The reading may be of these, or come through them. So only a count of the broken, or one in a list, is aside. */
+    private static final Pattern PARTS = holding("docks|bikes|slots|mqtt");
+
+    private static final Pattern BROKEN = holding("broken|faulty|defective|malfunctioning|bad|failed|failures");
+
+    /** What the keys that lead to a member are about. */
+    private enum Subject {
+        READING,
+        PARTS,
+        ASIDE
+    }
 
     private static final Pattern PRECISION = holding("margin|std|standard|bound|bar|tolerance");
     private static final Pattern SOUND_KEY =
@@ -94,7 +104,7 @@ final class Health {
     Health(JsonNode reply) {
         reply.forEachEntry((name, member) -> {
             if (!name.equals("value")) {
-                note(Remarks.words(name), member, true, false, false, false);
+                note(Remarks.words(name), member, true, false, false, Subject.READING);
             }
         });
     }
@@ -117,15 +127,16 @@ final class Health {
         return doubtful;
     }
 
-    /** {@code ofTheDevice} while every key that leads here names the device as a whole; {@code underAside} if one is {@link #ASIDE}. */
+    /** {@code ofTheDevice} while every key that leads here names the device as a whole. */
     private void note(
-            String key, JsonNode member, boolean ofTheDevice, boolean inAReport, boolean inAList, boolean underAside) {
+            String key, JsonNode member, boolean ofTheDevice, boolean inAReport, boolean inAList, Subject outer) {
         if (member.isNull()
                 || (member.isValueNode() && NOT_ABOUT_HEALTH_KEY.matcher(key).matches())) {
             return;
         }
         boolean cache = member.isObject() && key.equals("cache");
-        boolean aside = underAside || ASIDE.matcher(key).matches();
+        Subject subject = subjectOf(key, member, outer);
+        boolean aside = subject == Subject.ASIDE;
         // A list may have a flag for each slot, or name the slots.
         boolean plain = !inAList
                 && member.isValueNode()
@@ -150,10 +161,24 @@ final class Health {
             noteText(textOf(member));
         }
         member.forEachEntry((name, inner) ->
-                note((cache ? "cache_" : "") + Remarks.words(name), inner, whole, reports, false, aside));
+                note((cache ? "cache_" : "") + Remarks.words(name), inner, whole, reports, false, subject));
         if (member.isArray()) {
-            member.forEach(inner -> note(key, inner, inner.isValueNode() && ofTheDevice, reports, true, aside));
+            member.forEach(inner -> note(key, inner, inner.isValueNode() && ofTheDevice, reports, true, subject));
         }
+    }
+
+    private static Subject subjectOf(String key, JsonNode member, Subject outer) {
+        if (outer == Subject.ASIDE || ASIDE.matcher(key).matches()) {
+            return Subject.ASIDE;
+        }
+        boolean ofParts = PARTS.matcher(key).matches();
+        if (!ofParts && outer == Subject.READING) {
+            return Subject.READING;
+        }
+        boolean listsThem = member.isArray() && ofParts && !FAULT.matcher(key).matches();
+        boolean countsBroken =
+                (member.isNumber() || member.isArray()) && BROKEN.matcher(key).matches();
+        return listsThem || countsBroken ? Subject.ASIDE : Subject.PARTS;
     }
 
     /** A key whose member says yes; {@code surely} if it does so plainly, and of the whole device. */

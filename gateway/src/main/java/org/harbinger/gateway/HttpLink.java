@@ -122,7 +122,8 @@ final class HttpLink implements DeviceLink {
             if (response.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
                 return;
             }
-            OptionalLong cachedMillis = HeaderAge.of(response.headers(), sentMillis);
+            OptionalLong cachedMillis =
+                    HeaderAge.of(response.headers().copy().add(response.trailingHeaders()), sentMillis);
             boolean good = response.decoderResult().isSuccess()
                     && response.status().equals(HttpResponseStatus.OK)
                     && isText(response);

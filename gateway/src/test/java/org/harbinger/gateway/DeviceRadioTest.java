@@ -132,6 +132,13 @@ class DeviceRadioTest {
     }
 
     @Test
+    void anAgeCountsInATrailerToo() throws Exception {
+        String chunks = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n7\r\n0\r\n";
+        assertThat(readHttpBytes(chunks + "\r\n", false)).isEqualTo(Reply.fresh(7));
+        assertThat(readHttpBytes(chunks + "Age: 60\r\n\r\n", false)).isEqualTo(Reply.aged(7, 60_000));
+    }
+
+    @Test
     void anHttpAnswerMayEndWithItsConnectionOrFollowAnInterimOne() throws Exception {
         assertThat(readHttpBytes("HTTP/1.0 200 OK\r\n\r\n125", false)).isEqualTo(Reply.fresh(125));
         assertThat(readHttpBytes("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n125\r\n", false))

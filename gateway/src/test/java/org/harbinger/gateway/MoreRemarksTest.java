@@ -198,6 +198,8 @@ class MoreRemarksTest {
             strings = {
                 "\"broken_docks\": 1",
                 "\"bikes_broken\": 1",
+                "\"bikes\": {\"broken\": 1}",
+                "\"faulty_slots\": [3, 4]",
                 "\"docks\": [{\"n\": 1, \"fault\": true}]",
                 "\"crc_errors\": 2",
                 "\"bad_packets\": 1",
@@ -218,6 +220,13 @@ class MoreRemarksTest {
                 "\"dock_error\": true",
                 "\"crc_error\": true",
                 "\"crc_ok\": false",
+                "\"bikes_valid\": false",
+                "\"bikes_valid\": 0",
+                "\"bikes_error\": 1",
+                "\"bikes\": {\"error\": \"counter unreadable\"}",
+                "\"docks\": {\"errors\": [\"bus timeout\"]}",
+                "\"threshold_sensor_fault\": true",
+                "\"mqtt\": {\"error\": \"no message yet\"}",
                 "\"probe\": {\"valid\": false}"
             })
     void anyOtherStillSilences(String member) {
