@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Finds what is missing among joined pages, which may be in any order and of several listings. */
 final class PageRuns {
@@ -36,6 +37,13 @@ final class PageRuns {
 
     /** By a page's number or offset, the totals of the different pages there. */
     private final Map<String, LongSummaryStatistics> totalsAt = new TreeMap<>();
+
+    private record Page(String place, long total, long length) {}
+
+    private @Nullable Page lastPlaced;
+
+    /** The places that a page shared with a longer one before it, of the same total. They tell nothing. */
+    private final Set<String> falsePlaces = new HashSet<>();
 
     void noteNumber(long number) {
         held.merge(number, 1L, Long::sum);
@@ -67,16 +75,39 @@ final class PageRuns {
         }
     }
 
-    /** Takes in a page that shares no record with an earlier one, and holds only a part of its total. */
-    void noteListingAt(String place, long total) {
+    /** Takes in that a listing's next page states a greater total. */
+    void noteGrowth(long from, long to) {
+        LongSet records = listings.get(from);
+        if (records != null && records.size() < from) {
+            listings.remove(from);
+            listings.computeIfAbsent(to, _ -> new LongOpenHashSet()).addAll(records);
+        }
+    }
+
+    /**
+     * Takes in a page that shares no record with an earlier one, and holds only a part of its total. Two listings with one
+     * total have equally long pages at one place, so a shorter one is a last page that links to itself or echoes an offset.
+     */
+    void noteListingAt(String place, long total, long length) {
+        if (lastPlaced != null
+                && lastPlaced.place.equals(place)
+                && lastPlaced.total == total
+                && lastPlaced.length > length) {
+            falsePlaces.add(place);
+        }
+        lastPlaced = new Page(place, total, length);
         totalsAt.computeIfAbsent(place, _ -> new LongSummaryStatistics()).accept(total);
     }
 
     /** Different pages at one place are of different listings, so their totals add up. Says what is missing, in words. */
     Optional<String> shortOfSeveral(long records) {
+        // A record that two listings share counts for each.
+        long listed = Math.max(
+                records, listings.values().stream().mapToLong(LongSet::size).sum());
         return totalsAt.entrySet().stream()
+                .filter(place -> !falsePlaces.contains(place.getKey()))
                 .filter(place ->
-                        place.getValue().getCount() > 1 && place.getValue().getSum() > records)
+                        place.getValue().getCount() > 1 && place.getValue().getSum() > listed)
                 .findFirst()
                 .map(place -> "part of one of " + place.getValue().getCount() + " listings, each of which has "
                         + place.getKey());

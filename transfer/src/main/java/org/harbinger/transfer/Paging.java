@@ -73,6 +73,12 @@ final class Paging {
     /** The page's number as its links, or else the page before it, imply it. Negative if nothing does. */
     private long impliedNumber = -1;
 
+    /** Whether this document's link to the next page has given its number. A first page may be its own previous. */
+    private boolean numberedByNext;
+
+    /** The number that the document before this one stated. Negative if it stated none. */
+    private long numberBefore = -1;
+
     /** The documents that repeat others, or lie past the end of their listing. */
     private long idleDocuments;
 
@@ -165,6 +171,8 @@ final class Paging {
         recordsHere = 0;
         newHere = 0;
         totalHere = 0;
+        numberedByNext = false;
+        numberBefore = numberHere;
         numberHere = -1;
         offsetHere = -1;
         countHere = 0;
@@ -191,14 +199,17 @@ final class Paging {
             runs.noteSpan(offsetHere, Math.max(limit, recordsHere));
         }
         long stated = totalHere > 0 ? totalHere : countHere;
+        if (numberBefore >= 0 && numberHere == numberBefore + 1 && runningTotal > 0 && stated > runningTotal) {
+            runs.noteGrowth(runningTotal, stated);
+        }
         if (stated > 0) {
             runningTotal = stated > recordsHere ? stated : 0;
         }
         if (totalHere > recordsHere && recordsHere > 0 && newHere == recordsHere) {
             if (number >= 0) {
-                runs.noteListingAt("page " + number, totalHere);
+                runs.noteListingAt("page " + number, totalHere, recordsHere);
             } else if (offsetHere >= 0 && limit > 0) {
-                runs.noteListingAt("offset " + offsetHere, totalHere);
+                runs.noteListingAt("offset " + offsetHere, totalHere, recordsHere);
             }
         }
         if (seen != null && runningTotal > 0) {
@@ -226,7 +237,8 @@ final class Paging {
         Matcher linked = LINKED_PAGE.matcher(text);
         if (NEXT.matcher(plain).matches() && linked.find()) {
             impliedNumber = countIn(linked.group(1)) - 1;
-        } else if (PREVIOUS.matcher(plain).matches() && linked.find()) {
+            numberedByNext = true;
+        } else if (PREVIOUS.matcher(plain).matches() && linked.find() && !numberedByNext) {
             impliedNumber = countIn(linked.group(1)) + 1;
         }
         if ((MORE.matcher(plain).matches() && yes) || (LAST.matcher(plain).matches() && text.equals("false"))) {

@@ -205,6 +205,31 @@ class EveryRowCountsTest {
         assertThat(desk.registry.sensors).containsOnlyKeys("a", "b", "c");
     }
 
+    /** Each page is its envelope, and then the ids of its records. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        5 | 'total':5,'next':'?page=2' ab; 'total':5,'next':'?page=3' cd; 'total':5,'next':'?page=3' e
+        6 | 'total':6,'next':'?page=2','prev':'?page=1' ab; 'total':6,'next':'?page=3','prev':'?page=1' cd; 'total':6,'prev':'?page=2' ef
+        5 | 'total':5,'offset':0,'limit':2 ab; 'total':5,'offset':0,'limit':2 cd; 'total':5,'offset':0,'limit':2 e
+        6 | 'total':3,'page':1 ab; 'total':3,'page':2 c; 'total':4,'page':1 de; 'total':4,'page':2 fa
+        9 | 'total':3,'page':1 ab; 'total':4,'page':2 cd; 'total':5,'page':1 efg; 'total':5,'page':2 hi
+        0 | 'total':3,'page':1 ab; 'total':4,'page':2 c; 'total':5,'page':1 efg; 'total':5,'page':2 hi
+        0 | 'total':4,'page':1 ab; 'total':3,'page':2 c; 'total':5,'page':1 efg; 'total':5,'page':2 hi
+        0 | 'total':5,'page':1 ab; 'total':5,'page':1 cd; 'total':5,'page':3 e
+        0 | 'total':4,'next':'?page=2','prev':'?page=1' ab; 'total':4,'next':'?page=2','prev':'?page=1' cd
+        """)
+    void oddPagesLoadIfTheyHoldEveryRecord(int loaded, String pages) throws IOException {
+        String file = pages.replaceAll("(\\S+) (\\w+)(; |$)", "{$1,'data':[<$2>]}~")
+                .replaceAll("(\\w)(?=\\w*>)", "{'id':'$1','lat':1,'lon':2},")
+                .replaceAll("<|,>", "");
+        if (loaded > 0) {
+            assertThat(load(file).refused()).isZero();
+        } else {
+            assertThatThrownBy(() -> load(file)).hasMessageContaining("--allow-partial");
+        }
+        assertThat(desk.registry.sensors).hasSize(loaded);
+    }
+
     @Test
     void theFirstPagesOfTwoListingsWithOneTotalAreRefused() {
         assertThatThrownBy(() -> load(withRecords("{'total':3,'data':[A,B]}~{'total':3,'data':[C,{'id':'d'}]}")))
