@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
-import { HarbingerClient } from "../main/client/index.js";
+import { HarbingerClient, demoteExpired, nowMs } from "../main/client/index.js";
 import { QUERY, answer, dock } from "./answers.js";
 
 /** @typedef {(response: ServerResponse, request: IncomingMessage) => void} Behaviour */
@@ -175,4 +175,37 @@ test("follows pages with its key", async (context) => {
   const ids = [];
   for await (const page of client.pages(QUERY)) ids.push(page.candidates[0].id);
   assert.deepEqual(ids, ["key 1", "key 2"]);
+});
+
+test("matches that are only counted run out too, and a listed one keeps its own time", async (context) => {
+  const counts = { in_scope: 7, verified_match: 7, predicted_match: 0, unchecked: 0, rejected: 0 };
+  const { client } = await cluster(context, [replies(answer([dock(1, 9)], { counts, next: "/v1/search?cursor=c" }))]);
+  const query = { ...QUERY, wait_ms: 60_000 };
+  const kept = await client.search(query);
+  assert.deepEqual(kept.counts, counts);
+  assert.equal(demoteExpired(query, kept, nowMs() + 1000), true);
+  assert.deepEqual(kept.counts, { ...counts, verified_match: 1, unchecked: 6 });
+});
+
+test("numbers may come as text, as they do from a form", async (context) => {
+  /** @type {any} */
+  const [options, query] = [
+    { patienceMs: "30000", timeoutMs: "60000" },
+    { ...QUERY, wait_ms: "100" },
+  ];
+  const { client } = await cluster(context, [good], options);
+  assert.equal((await client.search(query)).complete, true);
+});
+
+test("a wait that is none gets the server's refusal", async (context) => {
+  const { client } = await cluster(context, [replies({ detail: "bad", parameter: "wait_ms" }, 400)]);
+  for (const wait_ms of [NaN, -100_000]) {
+    await assert.rejects(client.search({ ...QUERY, wait_ms }), { status: 400, parameter: "wait_ms" });
+  }
+});
+
+test("an id that a URL would drop is refused, and no other path is asked for", async (context) => {
+  const { client, asked } = await cluster(context, [replies({ id: "another" })]);
+  for (const id of [".", ".."]) await assert.rejects(client.estimate(id), { status: 400, parameter: "id" });
+  assert.deepEqual(asked, []);
 });

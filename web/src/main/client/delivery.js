@@ -77,6 +77,7 @@ export class Delivery {
 
 /**
  * Relabels, in place, each verified match that has run out, by its forecast. Call it before using a kept answer.
+ * Matches that are only counted become unchecked together.
  * @param {Query} query
  * @param {Answer} answer
  * @returns {boolean} whether anything changed
@@ -98,7 +99,18 @@ export function demoteExpired(query, answer, atMs = nowMs()) {
       answer.counts[predicted ? "predicted_match" : "unchecked"]++;
     }
   }
-  return expired.length > 0;
+  const unlisted = (answer.counted_until_ms ?? Infinity) <= atMs ? onlyCounted(answer) : 0;
+  answer.counts.verified_match -= unlisted;
+  answer.counts.unchecked += unlisted;
+  return expired.length + unlisted > 0;
+}
+
+/**
+ * How many of the verified matches in an answer's counts are not among its rows.
+ * @param {Answer} answer
+ */
+export function onlyCounted({ counts, candidates }) {
+  return Math.max(0, counts.verified_match - candidates.filter(({ label }) => label === "verified-match").length);
 }
 
 /**

@@ -1,10 +1,14 @@
 /** @import { Answer, Estimate, Kind, Options, Overview, Query } from "./types.js" */
-import { Delivery } from "./delivery.js";
-import { Servers } from "./servers.js";
+import { nowMs } from "./clock.js";
+import { Delivery, onlyCounted } from "./delivery.js";
+import { HarbingerError, Servers } from "./servers.js";
 
 export { nowMs } from "./clock.js";
 export { demoteExpired } from "./delivery.js";
 export { HarbingerError, Unanswered } from "./servers.js";
+
+/** A server counts only the verified matches that will last about this long. */
+const COUNTED_MS = 1000;
 
 /** Searches for one user: across its answers, in the order in which they resolve, no sensor's `seq` goes back. */
 export class HarbingerClient {
@@ -26,7 +30,8 @@ export class HarbingerClient {
    * @returns {Promise<Answer>}
    */
   async search(query, { signal } = {}) {
-    const waitMs = query.wait_ms ?? (query.mode === "count" ? 0 : 1000);
+    // It may be text. One that is no wait at all is for the server to refuse.
+    const waitMs = Math.max(0, Number(query.wait_ms ?? (query.mode === "count" ? 0 : 1000)) || 0);
     /**
      * A repeat waits for what is left, but never for 0: that is another search, which takes forecasts for readings.
      * @param {number} spentMs
@@ -41,6 +46,10 @@ export class HarbingerClient {
       const { body, sentMs } = await this.#servers.get({ path, waitMs, isComplete, signal });
       for (const candidate of /** @type {Answer} */ (body).candidates) {
         if (candidate.verified_for_ms !== undefined) candidate.verified_until_ms = sentMs + candidate.verified_for_ms;
+      }
+      // Matches that are only counted come with no time of their own. Later pages only repeat the first one's totals.
+      if (query.cursor === undefined && onlyCounted(body) > 0) {
+        body.counted_until_ms = Math.min(nowMs(), sentMs + waitMs) + COUNTED_MS;
       }
       return this.#delivery.deliver(ticket, query, body);
     } catch (error) {
@@ -71,7 +80,9 @@ export class HarbingerClient {
    * @param {Pick<Query, "gte" | "gt" | "lte" | "lt">} [range] whose probability is wanted too
    * @returns {Promise<Estimate>}
    */
-  estimate(id, range = {}) {
+  async estimate(id, range = {}) {
+    // However they are encoded, `fetch` takes these for steps along the path.
+    if (id === "." || id === "..") throw new HarbingerError(400, `fetch cannot ask for the id "${id}"`, "id");
     return this.#read(`/v1/sensors/${encodeURIComponent(id)}/estimate?${parameters(Object.entries(range))}`, 0);
   }
 

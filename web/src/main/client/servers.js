@@ -67,8 +67,8 @@ export class Servers {
     if (urls.length === 0) throw new TypeError("give at least one server's URL");
     this.#urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
     this.#headers = new Headers(apiKey ? { "X-Api-Key": apiKey } : {});
-    this.#patienceMs = patienceMs;
-    this.#timeoutMs = timeoutMs;
+    this.#patienceMs = Number(patienceMs);
+    this.#timeoutMs = Number(timeoutMs);
   }
 
   /** @param {Request} request */

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param missing parts of the area for which no replica answered, so that their sensors are absent
  * @param nextCursor where the next page starts, or null on the last
  * @param sentAtMillis Unix time; the HTTP layer sets it again as it sends
- * @param countedUntilNanos on a server, if {@code counts} has verified matches that are not among the rows: the moment
- *     until which they all stay verified
+ * @param countedUntilNanos if {@code counts} has verified matches that are not among the rows: the moment until which
+ *     they are all taken as verified
  */
 public record Answer(
         Counts counts,

@@ -19,6 +19,9 @@ import org.harbinger.wire.SearchUrl;
  * <p>Futures complete on one of the client's threads, so their callbacks must not block. They fail with a {@link Refusal}.
  */
 public final class Session {
+    /** A server counts only the verified matches that will last about this long. */
+    private static final long COUNTED_NANOS = 1_000_000_000;
+
     private final ClientLane lane;
     private final Format format;
     private final Map<String, String> headers;
@@ -44,7 +47,7 @@ public final class Session {
                     .thenApply(arrival -> {
                         observer.accept(arrival);
                         return delivery.deliver(
-                                ticket, query, arrival.answer(), () -> expiredThroughNanos(sleptMillis));
+                                ticket, query, timed(query, arrival), () -> expiredThroughNanos(sleptMillis));
                     })
                     .whenComplete((answer, failure) -> {
                         if (failure != null) {
@@ -62,6 +65,18 @@ public final class Session {
                     ? CompletableFuture.allOf()
                     : forEachPage(query.withCursor(page.nextCursor()), consumer);
         });
+    }
+
+    /**
+     * Matches that are only counted come with no time of their own. Theirs runs from the reply, or from the end of the wait
+     * if the reply was later. Later pages only repeat the first one's totals.
+     */
+    private Answer timed(Query query, Arrival arrival) {
+        long waitedNanos =
+                Math.min(lane.nowNanos() - arrival.sentNanos(), TimeUnit.MILLISECONDS.toNanos(query.waitMillis()));
+        return query.cursor() == null
+                ? arrival.answer().countedUntil(arrival.sentNanos() + waitedNanos + COUNTED_NANOS)
+                : arrival.answer();
     }
 
     /** A suspend since the request began leaves it unknown how long ago that was, and so verifies nothing. */

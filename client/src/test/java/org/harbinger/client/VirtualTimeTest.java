@@ -59,6 +59,25 @@ class VirtualTimeTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 1, 7", "4000, 1, 7", "4000, 3900, 7", "0, 1500, 0"})
+    void matchesThatAreOnlyCountedRunOutToo(int waitMillis, long replyMillis, int delivered) {
+        world.answer = """
+                {"candidates":[],"counts":{"verified_match":7},"complete":true}""";
+        world.replyMillis = replyMillis;
+        Query count = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.COUNT)
+                .withWaitMillis(waitMillis);
+
+        CompletableFuture<Answer> kept = client.search(count);
+        world.runMillis(replyMillis);
+        assertThat(kept.resultNow().counts().verifiedMatch()).isEqualTo(delivered);
+
+        world.runMillis(1_000);
+        Answer later = client.demoteExpired(count, kept.resultNow());
+        assertThat(later.counts().verifiedMatch()).isZero();
+        assertThat(later.counts().unchecked()).isEqualTo(7);
+    }
+
     @Test
     void aRepeatOfASearchThatMayWaitNeverBecomesOneThatMayNot() {
         world.status = server -> world.searchesSent == 1 ? VirtualTransport.SILENCE : 200;

@@ -24,6 +24,8 @@ final class VirtualTransport implements Transport {
     private record Task(long atNanos, long order, Runnable work) {}
 
     ToIntFunction<URI> status = _ -> 200;
+    String answer = ANSWER;
+    long replyMillis = 1;
     boolean complete = true;
     long wallErrorMillis;
     int searchesSent;
@@ -51,11 +53,11 @@ final class VirtualTransport implements Transport {
             targets.add(message.target());
             int code = status.applyAsInt(server);
             boolean[] wanted = {code != SILENCE};
-            schedule(1_000_000, () -> {
+            schedule(message.target().startsWith("/v1/search") ? replyMillis * 1_000_000 : 1_000_000, () -> {
                 if (wanted[0]) {
                     onHeard.run();
                     byte[] body =
-                            ANSWER.replace("true", Boolean.toString(complete)).getBytes(StandardCharsets.US_ASCII);
+                            answer.replace("true", Boolean.toString(complete)).getBytes(StandardCharsets.US_ASCII);
                     listener.replied(new Line.Response(code, null, body, body.length, body.length));
                 }
             });
