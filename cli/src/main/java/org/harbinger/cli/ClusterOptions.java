@@ -99,7 +99,14 @@ final class ClusterOptions {
 
     /** Deletes what is at {@code target}, and says whether there was such a {@code thing}. */
     void remove(String target, String thing) {
-        boolean existed = call("DELETE", target, null).path("existed").asBoolean();
-        System.out.println((existed ? "Removed the " : "There is no ") + thing + ".");
+        Operator.Removal removal =
+                asOperator(operator -> operator.remove(target).join());
+        System.out.println(
+                switch (removal) {
+                    case REMOVED -> "Removed the " + thing + ".";
+                    case THERE_WAS_NONE -> "There is no " + thing + ".";
+                    case UNKNOWN ->
+                        "The " + thing + " is gone. Either a try that failed to answer removed it, or there was none.";
+                });
     }
 }

@@ -14,9 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
 import org.harbinger.api.Refusal;
-import org.harbinger.transfer.ClusterRegistry;
 import org.harbinger.transfer.HistoryImport;
 import org.harbinger.transfer.ImportReport;
 import org.harbinger.transfer.RemoteRegistry;
@@ -195,7 +193,7 @@ final class ImportCommand implements Callable<Integer> {
                 : allowSwapped ? SensorImport.Swapped.KEEP : SensorImport.Swapped.REFUSE;
     }
 
-    private ImportReport load(ClusterRegistry registry, ImportReport report) {
+    private ImportReport load(RemoteRegistry registry, ImportReport report) {
         Source source = reading.source(file);
         try (ProgressBar bar = new ProgressBar()) {
             if (history) {
@@ -224,16 +222,14 @@ final class ImportCommand implements Callable<Integer> {
                         .run(source);
             }
             return report;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } catch (CompletionException e) {
-            if (!dryRun && e.getCause() instanceof Refusal refusal && refusal.code() == Refusal.Code.UNAVAILABLE) {
+        } catch (IOException | RuntimeException e) {
+            if (registry.mayHaveSaved()) {
                 System.err.printf(
                         Locale.ROOT,
                         "Stopped with at least %,d saved. Run the same command again to finish.%n",
                         report.accepted());
             }
-            throw e;
+            throw e instanceof IOException failure ? new UncheckedIOException(failure) : (RuntimeException) e;
         }
     }
 }

@@ -34,7 +34,7 @@ final class KindsCommand implements Runnable {
     }
 
     @Command(
-            description = "Adds a kind, or changes anything but its family.",
+            description = "Adds a kind, or replaces anything but its family. An option left out gets its default.",
             footer = "  harbinger kinds put noise --unit dB --family continuous --min 0 --max 140")
     void put(
             @Parameters(paramLabel = "KIND") String name,

@@ -81,9 +81,14 @@ public final class Main {
                         && type != CommandLine.HelpCommand.class
                         && type.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
-        System.exit(tree(named.isEmpty() ? withOwn(added) : named)
+        int exit = tree(named.isEmpty() ? withOwn(added) : named)
                 .setOut(new PrintWriter(Terminal.RAW_OUT, true, Terminal.RAW_OUT.charset()))
-                .execute(args));
+                .execute(args);
+        if (Terminal.lostOutput()) {
+            System.err.println("harbinger: could not write to standard output; what the command changed stays changed");
+            System.exit(CommandLine.ExitCode.SOFTWARE);
+        }
+        System.exit(exit);
     }
 
     /** The whole command tree, with its error handling. */

@@ -28,6 +28,12 @@ final class Terminal {
         System.setErr(guarded(RAW_ERR));
     }
 
+    /** Whether some of standard output was lost, as on a full disk. A {@link PrintStream} throws nothing for that. */
+    static boolean lostOutput() {
+        System.out.flush();
+        return RAW_OUT.checkError();
+    }
+
     /** Unlike {@link System#console}, it does not ask that standard input be a terminal too. */
     static boolean mayBeOne(Path file) {
         try {

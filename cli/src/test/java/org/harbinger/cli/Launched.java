@@ -23,15 +23,20 @@ public final class Launched implements AutoCloseable {
     }
 
     public Launched(Class<?> main, Map<String, String> environment, String... arguments) throws IOException {
+        process =
+                builder(main, environment, arguments).redirectErrorStream(true).start();
+        lines = process.inputReader(StandardCharsets.UTF_8).lines().iterator();
+    }
+
+    static ProcessBuilder builder(Class<?> main, Map<String, String> environment, String... arguments) {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         List<String> command = new ArrayList<>(List.of(java, "-Xmx512m", "--sun-misc-unsafe-memory-access=allow"));
         command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-cp", System.getProperty("java.class.path")));
         command.add(main.getName());
         command.addAll(List.of(arguments));
-        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        ProcessBuilder builder = new ProcessBuilder(command);
         builder.environment().putAll(environment);
-        process = builder.start();
-        lines = process.inputReader(StandardCharsets.UTF_8).lines().iterator();
+        return builder;
     }
 
     public Process process() {

@@ -2,6 +2,7 @@ package org.harbinger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -10,9 +11,11 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import org.harbinger.api.Gateway;
 import org.harbinger.server.Secrets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,6 +69,80 @@ class LostReplyTest {
                             .kinds()
                             .join())
                     .isNotEmpty();
+        }
+    }
+
+    @Test
+    void aKeyThatWasRevokedIsNotCalledUnknownThoughTheFirstReplyIsLost(@TempDir Path folder) throws IOException {
+        try (OneServer server = new OneServer(folder);
+                ServerSocket proxy = new ServerSocket(0, 50, LOOPBACK)) {
+            AtomicBoolean lost = new AtomicBoolean();
+            int port = URI.create(server.url).getPort();
+            Thread.startVirtualThread(
+                    () -> relay(proxy, port, reply -> reply.contains("\"existed\"") && !lost.getAndSet(true)));
+            server.operator
+                    .call("PUT", "/v1/keys/app", Map.of("queries_per_s", 5))
+                    .join();
+
+            assertThat(run(0, server, "http://127.0.0.1:" + proxy.getLocalPort(), "keys", "revoke", "app"))
+                    .startsWith("The key app is gone.");
+            assertThat(lost).isTrue();
+            assertThat(hashOfKey(server)).isEmpty();
+        }
+    }
+
+    @Test
+    void aCommandFailsIfItsOutputIsLost(@TempDir Path folder) throws IOException {
+        try (OneServer server = new OneServer(folder)) {
+            ProcessBuilder command = Launched.builder(
+                            Main.class,
+                            Map.of("HARBINGER_TOKEN", server.token, "HARBINGER_URL", server.url),
+                            "keys",
+                            "put",
+                            "app",
+                            "--queries-per-s",
+                            "5")
+                    .redirectOutput(new File("/dev/full"));
+            Process process = command.start();
+            String said = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+
+            assertThat(process.onExit().join().exitValue()).as(said).isOne();
+            assertThat(said).contains("could not write to standard output");
+        }
+    }
+
+    @Test
+    void anImportThatIsRefusedPartWaySaysThatSomeWasSaved(@TempDir Path folder) throws IOException {
+        try (OneServer server = new OneServer(folder);
+                ServerSocket proxy = new ServerSocket(0, 50, LOOPBACK)) {
+            AtomicBoolean lost = new AtomicBoolean();
+            int port = URI.create(server.url).getPort();
+            Thread.startVirtualThread(() -> relay(proxy, port, reply -> {
+                if (!reply.contains("\"created\":1") || lost.getAndSet(true)) {
+                    return false;
+                }
+                server.operator
+                        .call("PUT", "/v1/operator-token", Map.of("token", Secrets.newOperatorToken()))
+                        .join();
+                return true;
+            }));
+            server.operator
+                    .putGateways(List.of(new Gateway("g", "127.0.0.1:1", 5, true)))
+                    .join();
+            Path file = Files.writeString(folder.resolve("docks.csv"), "id,kind,gateway,lat,lon\nd1,bike-dock,g,1,2\n");
+
+            Map<String, String> environment = Map.of(
+                    "HARBINGER_TOKEN", server.token, "HARBINGER_URL", "http://127.0.0.1:" + proxy.getLocalPort());
+            try (Launched command = new Launched(environment, "import", file.toString())) {
+                assertThat(command.awaitExit()).as(command.output()).isOne();
+                assertThat(command.output()).contains("not the operator's token", "Stopped with at least 0 saved");
+            }
+            try (Launched command = new Launched(environment, "import", file.toString())) {
+                assertThat(command.awaitExit()).isOne();
+                assertThat(command.output())
+                        .contains("not the operator's token")
+                        .doesNotContain("saved");
+            }
         }
     }
 

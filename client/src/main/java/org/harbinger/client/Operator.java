@@ -3,6 +3,7 @@ package org.harbinger.client;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
@@ -86,7 +87,24 @@ public final class Operator {
         return call("GET", "/v1/sensors?" + parameters + from, null, SensorState.Page.class);
     }
 
-    /** Says whether there was such a sensor. */
+    /** What came of a removal. In each case the thing is gone. */
+    public enum Removal {
+        REMOVED,
+        THERE_WAS_NONE,
+        /** A repeat found none, so an earlier try may have removed it. */
+        UNKNOWN
+    }
+
+    /** Deletes what is at {@code target}, such as {@code /v1/keys/app}. */
+    public CompletableFuture<Removal> remove(String target) {
+        AtomicInteger tries = new AtomicInteger();
+        return send("DELETE", target, new byte[0], JsonNode.class, tries::incrementAndGet)
+                .thenApply(reply -> reply.path("existed").asBoolean()
+                        ? Removal.REMOVED
+                        : tries.get() == 1 ? Removal.THERE_WAS_NONE : Removal.UNKNOWN);
+    }
+
+    /** Says whether the last try found such a sensor. See {@link #remove} for what an earlier one may have done. */
     public CompletableFuture<Boolean> deleteSensor(String id) {
         return call("DELETE", sensorPath(id), null)
                 .thenApply(reply -> reply.path("existed").asBoolean());
@@ -114,7 +132,7 @@ public final class Operator {
                 .thenApply(reply -> reply.path("shards").asInt());
     }
 
-    /** Deletes a kind that has no sensors, and says whether there was one. */
+    /** Deletes a kind that has no sensors, and says whether the last try found it. */
     public CompletableFuture<Boolean> deleteKind(String kind) {
         return call("DELETE", "/v1/kinds/" + Url.encode(kind), null)
                 .thenApply(reply -> reply.path("existed").asBoolean());
@@ -175,9 +193,17 @@ public final class Operator {
     }
 
     private <T> CompletableFuture<T> send(String method, String target, byte[] body, Class<T> replyType) {
+        return send(method, target, body, replyType, () -> {});
+    }
+
+    private <T> CompletableFuture<T> send(
+            String method, String target, byte[] body, Class<T> replyType, Runnable onTry) {
         ApiRequest<T> request = new ApiRequest<>(
                 method.equals("GET") || isOnlyALook(target) ? ApiRequest.Kind.READ : ApiRequest.Kind.WRITE,
-                waitMillis -> new Line.Message(method, target, headers, body),
+                waitMillis -> {
+                    onTry.run();
+                    return new Line.Message(method, target, headers, body);
+                },
                 target.equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS,
                 (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), replyType),
                 reply -> true,

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
@@ -15,9 +16,21 @@ import org.harbinger.wire.SensorState;
 import org.jspecify.annotations.Nullable;
 
 /** A running cluster's registry. */
-public record RemoteRegistry(Operator operator) implements ClusterRegistry {
+public final class RemoteRegistry implements ClusterRegistry {
     /** This many of the longest ids fit in the body of one look-up. */
     private static final int LOOKUP_IDS = 5000;
+
+    private final Operator operator;
+    private final AtomicBoolean written = new AtomicBoolean();
+
+    public RemoteRegistry(Operator operator) {
+        this.operator = operator;
+    }
+
+    /** Whether sensors or models were sent. Even a call that failed may have saved some. */
+    public boolean mayHaveSaved() {
+        return written.get();
+    }
 
     @Override
     public Map<String, Sensor> find(List<String> ids) {
@@ -37,6 +50,7 @@ public record RemoteRegistry(Operator operator) implements ClusterRegistry {
 
     @Override
     public BulkReport putSensors(List<? extends SensorWrite> sensors, boolean dryRun) {
+        written.compareAndSet(false, !dryRun);
         return operator.putSensors(sensors, dryRun).join();
     }
 
@@ -57,11 +71,13 @@ public record RemoteRegistry(Operator operator) implements ClusterRegistry {
 
     @Override
     public void putKindModel(String kind, byte[] model) {
+        written.set(true);
         operator.putKindModel(kind, model).join();
     }
 
     @Override
     public BulkReport putModels(List<Model> models) {
+        written.set(true);
         return operator.putModels(models).join();
     }
 }
