@@ -72,6 +72,14 @@ test("leaves a silent server for the one in use, though the budget is spent", as
   await Promise.all(Array.from({ length: 300 }, () => client.search({ ...QUERY, wait_ms: 0 })));
 });
 
+test("leaves it too if it answered another search before it fell silent", async (context) => {
+  let heard = 0;
+  /** @type {Behaviour} */
+  const pausing = (response, request) => (heard++ === 0 ? good(response, request) : silent());
+  const { client } = await cluster(context, [pausing, good], { patienceMs: 20, timeoutMs: 20_000 });
+  await Promise.all(Array.from({ length: 300 }, () => client.search({ ...QUERY, wait_ms: 500 })));
+});
+
 test("gives up at its time limit, or when aborted", async (context) => {
   const { client } = await cluster(context, [silent], { timeoutMs: 50 });
   await assert.rejects(client.search(QUERY), { name: "HarbingerError", status: 503 });

@@ -127,8 +127,10 @@ export class Servers {
       request.signal.throwIfAborted();
       if (!outcome) {
         const need = underWay.size > 0 && silences++ === 0 ? HEDGE : RETRY;
+        // It may have answered others while it held this one for a reading.
+        const quietSinceMs = Math.max(startMs, performance.now() - this.#patienceMs);
         const forsaken = (/** @type {number} */ server) =>
-          server !== this.#preferred && (this.#heardMs[server] ?? -Infinity) < startMs;
+          server !== this.#preferred && (this.#heardMs[server] ?? -Infinity) < quietSinceMs;
         const free = underWay.size > 0 && [...underWay.keys()].every(forsaken) && freeMoves-- > 0;
         if (free) last = (this.#preferred + count - 1) % count;
         if (performance.now() < deadlineMs) askNext(() => free || this.#budget.trySpend(need));
