@@ -11,7 +11,7 @@ Nor may a page run past the total that it states, as the second of three first p
 
 **Test.** Five new cases of `EveryRowCountsTest.onlyDifferentRecordsMakeUpAListing` fail without the fix. The tester's script passes on a real server.
 
-**Checked.** Not yet.
+**Checked.** A tester, on a real server, found that it [refused whole files](bug-whole-pages-called-two-listings.md).
 
 **What remains.** Pages with no numbers, offsets or numbered links still pass if their records fit whole listings exactly. See [lookalike-files](bug-lookalike-files.md).
 

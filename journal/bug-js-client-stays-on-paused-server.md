@@ -10,6 +10,6 @@
 
 **Test.** "leaves a silent server for the one in use" in `client.test.js` fails without the fix. In one run each of the tester's script on three real servers, at 30, 200 and 500 searches a second, none of 13,140 failed.
 
-**Checked.** Not yet.
+**Checked.** A tester, on real servers, found it [incomplete](bug-js-waiting-searches-stay-on-paused.md).
 
 **Cost.** The searches that a paused server held come to the next one together.

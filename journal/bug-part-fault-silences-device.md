@@ -11,6 +11,6 @@
 
 **Test.** The 11 cases of `MoreRemarksTest.aFaultOfAPartOrAWordInASettingOnlyRaisesDoubt` fail without the fix. `anyOtherStillSilences` guards the rest.
 
-**Checked.** Not yet.
+**Checked.** A tester, on a real server, found that it [excused too much](bug-bikes-invalid-learnt.md).
 
 **Cost.** A device whose weak battery does spoil its value is learnt from. Any other key with such a word, such as `"measurement_error": 0.02`, still silences its device, as the tutorial says.
