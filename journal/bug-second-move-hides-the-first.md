@@ -10,6 +10,7 @@ A move out of the area, or a new freeze, replaced the step that the search neede
 
 **Test.** `QuickMovesTest` makes the parts itself, from a simulated server's replicas. Both cases failed without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester moved 3,000 sensors, and then 20,000, again and again among four shards on three real servers, beside 6,000 that stood still. The first run had 21 short pauses of a server.
+All 631 complete counts and 349 complete listings were exact. The bug had never shown on real servers, so this shows only that the fix did no harm there.
 
 **Cost.** Many moves of one sensor take the memory, and the room in replies, of as many moves of different ones.

@@ -16,6 +16,7 @@ its ledger refills. `restore --old-cluster-stopped` is the way to say when the o
 
 The tester's script, run again once on real servers, gave no contact.
 
-**Checked.** Not yet.
+**Checked.** A tester restored 120 sensors into a real spare of one server, waited until its ledgers had a read, and handed them over in 12 ways. Among them were a new gateway, a move, a new kind, removal early or late, and a paused gateway in between.
+The spare contacted none in the 40 s that followed, in one run, which included a kill and a restart.
 
 **Cost.** Such a sensor is not read for 260 s, or 650 s with `reports`. That holds too when it leaves a gateway that was paused through a restore of the cluster's own backup. A field in a registration, which older logs lack.
