@@ -10,6 +10,6 @@
 
 **Test.** Both cases of "goes on to the next server though the wall clock steps" in `client.test.js` fail without the fix. The tester's script passes on three real servers.
 
-**Checked.** Not yet.
+**Checked.** A tester ran the report's script on three real servers with 1bc00374, the first of them paused. All eight searches were complete within 1.7 s, six of them across a step of 50 ms or 10 s.
 
 **Cost.** A search that is under way as a device falls asleep may use the rest of its time after it wakes.

@@ -10,6 +10,6 @@
 
 **Test.** The six cases of `RoundTripTest.norDoesOneWhoseIdIsGuardedOrQuoted`, and `anExportWhoseNamesWereMovedToTheFrontIsAnOrdinaryFile`, fail without the fix. The tester's script shows it no more on a real server.
 
-**Checked.** Not yet.
+**Checked.** A tester ran the report's script on a real server with 1bc00374. Four rows were commented out in each of five ways, and none was registered.
 
 **Cost.** A first cell such as `--?` or `%% a` needs an apostrophe before it.

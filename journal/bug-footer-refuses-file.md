@@ -12,6 +12,6 @@ In a file of sensors, a date and a time in the coordinates' columns no longer lo
 
 **Test.** Four new cases of `EveryRowCountsTest.aFileGivesTheseSensors` fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester imported seven files with footers into a real server with 1bc00374, and six gave all their 60 rows. The one that ends in `Version,2,2026` under a line of words is refused whole, where aa481e6 takes its rows. A second table under unknown names changed nothing.
 
 **Cost.** None. The footer's lines are refused rows, with exit 3, as in aa481e6.

@@ -11,6 +11,6 @@
 
 **Test.** Two cases of `JoinedGzipTest.aHeaderMayHaveAnyExtraField` fail without the fix. `aPartMayStartAnywhere` guards the arithmetic at the end of a buffer.
 
-**Checked.** Not yet.
+**Checked.** A tester imported 11 gzipped files into a real server with 1bc00374. Three sound ones loaded: two with such a field, and one of 3,001 parts. Six with a cut second part, and two with bytes after the last part, changed nothing.
 
 **Cost.** None.

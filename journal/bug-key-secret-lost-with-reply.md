@@ -11,6 +11,6 @@ Replacing the secret whenever a key that was absent turns out to exist was the o
 
 **Test.** `LostReplyTest.aNewKeysSecretIsShownThoughTheFirstReplyIsLost` fails without the fix. The tester's script shows it no more on a real server.
 
-**Checked.** Not yet.
+**Checked.** A tester lost the reply to `keys put` on three real servers with 1bc00374, by hanging up and by killing the server that had answered. In each way, a new key and `--new-secret` printed a secret that worked, and a change of quota kept it. When a proxy held the reply back and left the connection open, the command exited with 1 after 35 s, with no secret, in both of two runs.
 
 **Cost.** One more optional field. Servers of 0.1.0 refuse it, so `keys put` of this release needs servers of this release.

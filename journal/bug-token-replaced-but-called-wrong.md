@@ -10,7 +10,7 @@
 
 **Test.** `LostReplyTest.aTokenThatWasReplacedIsSaidToBeThoughTheFirstReplyIsLost` fails without the fix. The tester's script shows it no more on a real server.
 
-**Checked.** Not yet.
+**Checked.** A tester lost the reply on three real servers with 1bc00374: by hanging up, with and without `--credentials`, and by killing the server that had answered. The command exited with 0 and the new token was in force, while a wrong token still gave 1. When a proxy held the reply back and left the connection open, it said after 35 s that no server had answered, though the token was in force.
 
 **What remains.** After a lost reply, `sensors remove` and `keys revoke` say "There is no ..." of what they have just removed. That is true by then, and they exit with 0.
 

@@ -10,6 +10,6 @@
 
 **Test.** Twelve new cases of `MoreRemarksTest` fail without the fix. The tester's script shows it no more on a real server.
 
-**Checked.** Not yet.
+**Checked.** A tester ran the report's script on a real server with 1bc00374, and none of its 18 replies verified. Of seven more, each tried twice, only `"down": "3 hours"` and `"system": {"down": 1}` verified, since both pass for a link's rate.
 
 **Cost.** A count of parts under such a bare key, as in `"docks": {"unavailable": 2}`, keeps the value from verifying.

@@ -26,7 +26,7 @@ Measured as before, on 300 stations of Paris, ended in each of the last 200 rows
 
 **Test.** Ten new cases of `LastCellTest` fail without the fix. Its other new cases are cut files that must still be refused.
 
-**Checked.** Not yet.
+**Checked.** A tester imported nine files with no whole last line break into a real server with 1bc00374. Three whole ones, of which one was in UTF-16, and one cut in a `url`, gave every row. Five that were cut in a coordinate, a hemisphere or a name stored nothing of that row.
 
 **What remains.** A new or changed sensor whose last cell is a kept text with no quotes, or a number shorter than one above it, is still refused until the line break is added. Those bytes are also a cut file.
 
