@@ -12,12 +12,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dock's word that it is out of service reaches the servers long after it was said. */
 class StoredOutOfServiceTest {
+    private static final int NEVER_READ = -1;
+
     private final TestCluster cluster = new TestCluster(5, 1);
     private final Sensor dock = Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12);
 
     @Test
     void shouldDateAnAnswerByItsAge() {
-        Rows rows = afterAnswering(600_000);
+        Rows rows = afterAnswering(600_000, 700);
 
         assertThat(rows.label(0)).isEqualTo(Label.REJECTED);
         assertThat(rows.ageSeconds(0)).isBetween(600, 610);
@@ -26,7 +28,16 @@ class StoredOutOfServiceTest {
     @ParameterizedTest
     @ValueSource(longs = {86_400_000, Long.MAX_VALUE, -1})
     void shouldRejectNothingOnAnAnswerThatIsTooOld(long ageMillis) {
-        assertThat(afterAnswering(ageMillis).label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(afterAnswering(ageMillis, NEVER_READ).label(0)).isEqualTo(Label.UNCHECKED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {600_000, 86_400_000, Long.MAX_VALUE, -1})
+    void shouldNotLetAnAnswerOverruleALaterReading(long ageMillis) {
+        Rows rows = afterAnswering(ageMillis, 0);
+
+        assertThat(rows.label(0)).isEqualTo(Label.PREDICTED_MATCH);
+        assertThat(rows.ageSeconds(0)).isBetween(10, 12);
     }
 
     @Test
@@ -56,10 +67,14 @@ class StoredOutOfServiceTest {
         assertThat(rows.ageSeconds(0)).isBetween(1_215, 1_240);
     }
 
-    private Rows afterAnswering(long ageMillis) {
+    private Rows afterAnswering(long ageMillis, int secondsAfterReading) {
         cluster.await(cluster.registry().put(dock));
         cluster.settle();
-        cluster.demand(dock);
+        if (secondsAfterReading != NEVER_READ) {
+            cluster.demand(dock);
+            cluster.reply = Reply.outOfService(ageMillis);
+            cluster.runSeconds(secondsAfterReading);
+        }
         cluster.reply = Reply.outOfService(ageMillis);
         cluster.runSeconds(10);
         cluster.demand(dock);

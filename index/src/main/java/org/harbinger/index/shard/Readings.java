@@ -16,8 +16,8 @@ import org.harbinger.index.shard.wire.OpenCharge;
  * Takes what a sensor said into the table, the forecasts and the planner.
  *
  * <p>A value measured before its probe, or with none, is learnt and shown but never verified. One of unknown or great
- * age, or that is a fault code, teaches no more than silence does. A stored sample that is known already teaches nothing
- * either, but shows that its sensor answers.
+ * age, or that is a fault code, teaches no more than silence does. A stored sample that is known already, or is older
+ * than what is, teaches nothing either, but shows that its sensor answers.
  */
 public final class Readings {
     private static final long OLDEST_USEFUL_MILLIS = 3_600_000;
@@ -31,7 +31,7 @@ public final class Readings {
      * Goes into each {@link Close} that holds an answer. One without it is from an earlier release, and is applied as that did,
      * since some replicas hold it in their snapshots.
      */
-    public static final int RULES = 3;
+    public static final int RULES = 4;
 
     /** From these rules on, any sample replaces a reading that has lost its date. */
     private static final int UNDATING_RULES = 2;
@@ -41,6 +41,9 @@ public final class Readings {
 
     /** From these on, forecasts learn by {@link LearningRules#CURRENT}. */
     private static final int MOVE_KEEPING_RULES = 3;
+
+    /** From these on, a reading and a word that the sensor is out of service count in the order of their dates. */
+    private static final int SERVICE_ORDER_RULES = 4;
 
     private Readings() {}
 
@@ -59,9 +62,16 @@ public final class Readings {
             table.setMisses(slot, 0);
             return;
         }
+        boolean overtaken = Double.isNaN(value)
+                ? isOutOfServiceBeforeReading(state, slot, close, askedMillis)
+                : !fresh && isSampleBeforeOutOfService(table, slot, close, askedMillis, news);
+        if (overtaken) {
+            contents.planner().onRepeat(slot, askedMillis);
+            return;
+        }
         if (Double.isNaN(value) || (!news && isReleased(close))) {
             contents.planner().onOutcome(slot, Double.NaN, askedMillis);
-            miss(state, slot, close, takenMillis);
+            miss(state, slot, close, takenMillis, askedMillis);
             return;
         }
         if (!news) {
@@ -90,7 +100,12 @@ public final class Readings {
                 madeMillis(report, heardMillis) - SLOWEST_RADIO_MILLIS - Integer.toUnsignedLong(report.getDoubtMs());
         double value = isDated(report) ? valueOf(state, slot, report) : Double.NaN;
         if (Double.isNaN(value)) {
-            miss(state, slot, report, earliestMillis);
+            if (!isOutOfServiceBeforeReading(state, slot, report, heardMillis)) {
+                miss(state, slot, report, earliestMillis, heardMillis);
+            }
+            return false;
+        }
+        if (isSampleBeforeOutOfService(table, slot, report, heardMillis, true)) {
             return false;
         }
         long madeMillis = madeMillis(report, heardMillis);
@@ -118,6 +133,33 @@ public final class Readings {
                 && endMillis <= nowMillis + LATEST_HISTORY_MILLIS
                 && !state.table.has(slot, SensorTable.OUTDATED);
         return counts ? endMillis : Long.MIN_VALUE;
+    }
+
+    /** Whether it is a stored word from before the last reading. Its date may be early by a radio's journey. */
+    private static boolean isOutOfServiceBeforeReading(ShardState state, int slot, Close close, long nowMillis) {
+        return close.getRules() >= SERVICE_ORDER_RULES
+                && close.getEnding() == Ending.ENDING_OUT_OF_SERVICE
+                && state.table.seq(slot) != 0
+                && !state.table.has(slot, SensorTable.ANSWERED_OUT)
+                && !isMisdated(state, slot, close, nowMillis)
+                && (close.getAgeMs() < 0
+                        || close.getAgeMs() > nowMillis - state.table.takenAtMillis(slot) + SLOWEST_RADIO_MILLIS);
+    }
+
+    /** A word that has lost its date is still later than any sample that is no {@code news}. */
+    private static boolean isSampleBeforeOutOfService(
+            SensorTable table, int slot, Close close, long nowMillis, boolean news) {
+        long saidMillis = outOfServiceMillis(table, slot, close, nowMillis);
+        return close.getRules() >= SERVICE_ORDER_RULES
+                && table.has(slot, SensorTable.ANSWERED_OUT)
+                && (saidMillis == Long.MIN_VALUE ? !news : madeMillis(close, nowMillis) < saidMillis);
+    }
+
+    /** When the sensor last said that it is out of service, or {@link Long#MIN_VALUE} if no such date counts for this entry. */
+    private static long outOfServiceMillis(SensorTable table, int slot, Close close, long nowMillis) {
+        long saidMillis = ServiceOdds.outOfServiceMillis(table, slot);
+        boolean counts = close.getRules() >= SERVICE_ORDER_RULES && saidMillis <= nowMillis + EvidenceAge.SKEW_MILLIS;
+        return counts ? saidMillis : Long.MIN_VALUE;
     }
 
     private static LearningRules learningRules(Close close) {
@@ -173,11 +215,12 @@ public final class Readings {
         table.setMisses(slot, 0);
     }
 
-    private static void miss(ShardState state, int slot, Close close, long saidMillis) {
+    private static void miss(ShardState state, int slot, Close close, long saidMillis, long nowMillis) {
         state.table.setMisses(slot, state.table.misses(slot) + 1);
         if (close.getEnding() == Ending.ENDING_OUT_OF_SERVICE) {
             // 0 would say that it has no date. An age too great for a long has turned negative.
             long dateMillis = close.getAgeMs() < 0 ? 1 : Math.max(1, saidMillis);
+            dateMillis = Math.max(dateMillis, outOfServiceMillis(state.table, slot, close, nowMillis));
             ServiceOdds.noteOutOfService(state.table, slot, isReleased(close) ? 0 : dateMillis);
         }
     }

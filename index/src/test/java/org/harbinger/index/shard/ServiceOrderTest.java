@@ -1,0 +1,134 @@
+package org.harbinger.index.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.harbinger.core.search.ServiceOdds;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Ending;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Place;
+import org.harbinger.index.shard.wire.Registration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A dock gives values and words that it is out of service, 30 s apart, and some are stored ones from earlier. */
+class ServiceOrderTest {
+    private final ShardState state = ShardStateTest.opened();
+    private long nowMillis = 1_800_000_000_000L;
+    private long seq;
+    private int rules = Readings.RULES;
+
+    @BeforeEach
+    void place() {
+        Registration.Builder row = Registration.newBuilder()
+                .setId("s")
+                .setVersion(1)
+                .setGateway("g")
+                .setReadsPerHour(30);
+        new Registrar(state, 0).place(Place.newBuilder().addRows(row).build());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyALaterSampleBringsItBack(boolean reported) {
+        answer(Ending.ENDING_OUT_OF_SERVICE, 0);
+
+        say(reported, Ending.ENDING_STALE_READING, 600_000);
+        assertThat(isOut()).isTrue();
+
+        say(reported, Ending.ENDING_STALE_READING, 50_000);
+        assertThat(isOut()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSampleFromBeforeDoesNotBringItBack(boolean wordLosesItsDate) {
+        answer(Ending.ENDING_STALE_READING, 60_000);
+        answer(Ending.ENDING_OUT_OF_SERVICE, 0);
+        if (wordLosesItsDate) {
+            state.unvouch(0);
+        }
+
+        answer(Ending.ENDING_STALE_READING, 120_000);
+
+        assertThat(isOut()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyALaterWordTakesItOut(boolean reported) {
+        answer(Ending.ENDING_READING, 0);
+
+        say(reported, Ending.ENDING_OUT_OF_SERVICE, 600_000);
+        assertThat(isOut()).isFalse();
+
+        // It seems 2 s older than the reading, which a slow radio would explain.
+        say(reported, Ending.ENDING_OUT_OF_SERVICE, 62_000);
+        assertThat(isOut()).isTrue();
+    }
+
+    @Test
+    void anOlderWordDoesNotAgeANewerOne() {
+        answer(Ending.ENDING_OUT_OF_SERVICE, 0);
+        long saidMillis = nowMillis;
+
+        answer(Ending.ENDING_OUT_OF_SERVICE, 86_400_000);
+
+        assertThat(ServiceOdds.outOfServiceMillis(state.table, 0)).isEqualTo(saidMillis);
+    }
+
+    @Test
+    void aDateFromAClockThatWasAheadOverrulesNothing() {
+        answer(Ending.ENDING_READING, 0);
+        nowMillis -= 600_000;
+        answer(Ending.ENDING_OUT_OF_SERVICE, 5_000);
+        assertThat(isOut()).isTrue();
+
+        nowMillis -= 600_000;
+        answer(Ending.ENDING_STALE_READING, 5_000);
+        assertThat(isOut()).isFalse();
+    }
+
+    @Test
+    void oldLogEntriesAreAppliedAsOtherReplicasHaveAppliedThem() {
+        rules = 3;
+        answer(Ending.ENDING_READING, 0);
+
+        answer(Ending.ENDING_OUT_OF_SERVICE, 600_000);
+        assertThat(isOut()).isTrue();
+
+        answer(Ending.ENDING_STALE_READING, 900_000);
+        assertThat(isOut()).isFalse();
+    }
+
+    private boolean isOut() {
+        return state.table.has(0, SensorTable.ANSWERED_OUT);
+    }
+
+    private void answer(Ending ending, long ageMillis) {
+        say(false, ending, ageMillis);
+    }
+
+    private void say(boolean reported, Ending ending, long ageMillis) {
+        nowMillis += 30_000;
+        Close close = Close.newBuilder()
+                .setRules(rules)
+                .setSeq(++seq)
+                .setEnding(ending)
+                .setValue(12)
+                .setAgeMs(ageMillis)
+                .build();
+        if (reported) {
+            Readings.learnReport(state, 0, close, nowMillis);
+        } else {
+            Readings.learnAnswer(
+                    state,
+                    0,
+                    close,
+                    OpenCharge.newBuilder().setChargedAtMs(nowMillis).build());
+        }
+    }
+}

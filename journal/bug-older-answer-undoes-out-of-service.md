@@ -1,0 +1,20 @@
+# A stored answer overruled a newer one on whether a device is in service
+
+**How it showed.** A tester found it on a real server, with no fault. A dock that had said it was out of service became a match at 0.98 by giving a sample from ten minutes before. And a word from ten minutes before rejected a dock that had just been verified.
+
+**Cause.** A sample's date was compared only with the last reading's, and such a word's with nothing. The last to arrive won.
+
+**Fix.** They count in the order of their dates, in answers and in reports. What is older than the other is a repeat, and changes nothing. Nor does an older word age a newer one.
+
+- Both dates can be early by a radio's journey, so a word is passed over only if it is over 10 s older than the reading. A doubt thus goes against the match.
+- A word that has lost its date, as in a move, still stands against the sample that came before it.
+- A date in the future overrules nothing. Older log entries apply as before.
+
+**What failed first.** Four cases of `StoredOutOfServiceTest`. They test how a stored word is dated, but gave it just after a fresh reading, and so asserted this bug. One now has its reading before the word's date, and three have none; their assertions are unchanged.
+Their old steps remain as four new cases, which expect the reading to stand. An independent check was asked to review that.
+
+**Test.** Those four, and seven cases of `ServiceOrderTest`, fail without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** A device that comes back into service but still gives its old sample stays out until it has a new one, and is unchecked after `max_age_s`.

@@ -1,0 +1,16 @@
+# An older stored sample replaced an uploaded history's last reading
+
+**How it showed.** A tester, on real servers, uploaded a model that ended 1 s ago at 1. The gauge then answered with its sample of 5 minutes ago, 40. The estimate became 42.3, and a search listed the gauge at 0.84.
+
+**Cause.** A sample was news if it was later than the sensor's last reading, and an upload does not move that.
+
+**Fix.** It must be later than the history too. An older one counts as a repeat: the sensor has answered, and nothing is learnt. An older report is kept as the last reading, since its number must count, but the model is left alone.
+A history that ends over a minute after the probe began, or that is marked as outdated, overrules nothing. Older log entries apply as before.
+
+**What failed first.** The first attempt passed.
+
+**Test.** Two cases of `HistoryAndSampleTest` fail without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** A device whose samples lag its imported history shows no `reading` until it has a later one.
