@@ -18,7 +18,32 @@ One restored from its backup rejected 198 at under 1%, in a complete answer, and
 
 **Checked.** A tester ran the script twice on real servers. Once the restored cluster had all 300 unchecked. In the other run the old cluster had itself missed the storm, so its backup marked nobody, and both rejected 198 true matches; 3 of 18 more kinds missed such a storm too.
 
-**What is left.** A backup of 0.1.0 has no mark, nor has one from just before a storm; both are trusted for `max_age_s`, as by any shard that cannot read. A backup also lacks what a shard has learnt of its kind since the last upload, so a kind
-with no trained model starts again as a new one does. The tester saw that make 151 of 300 sure chances wrong, for docks that answered at random. The old cluster had 63 of 133 wrong. A simulation of 48 such docks did not repeat it, so it has no test, and no fix was tried.
+**What is left.** A backup of 0.1.0 has no mark, nor has one from just before a storm; both are trusted for `max_age_s`, as by any shard that cannot read. A kind that has a trained model goes back to that, and loses what its shards have learnt since.
 
 **Cost.** After a restore of a backup taken in a storm, the sensors of its districts are unchecked until they are read. One more field in a shard's rows.
+
+## A kind with no trained model
+
+**How it showed.** The tester saw a restore make 151 of 300 sure chances wrong, for docks that answered at random. The old cluster had 63 of 133 wrong. A simulation of 1,000 sensors repeated it, also for ones that are merely ten times as lively as usual.
+
+**Cause.** A backup had only a kind's uploaded model. With none, the new cluster began with an untrained network, and none of the weather that had made up for that.
+
+**Fix.** For such a kind, a backup takes the network of its first shard, with the shard's spread of weather added to its biases if that widens forecasts. It is marked as learnt, so `import --history` still trains a model, and a restore puts a trained one over it.
+Only `GET /v1/kinds/{kind}/model?learnt=true` shows it.
+
+**What failed first.** The network alone, which can be surer than none. These are the errors that 1,000 forecasts expected of themselves:
+
+| Sensors, and the old cluster's age | Real errors, about | After a restart | Restored | With the network | And the spread |
+|---|--:|--:|--:|--:|--:|
+| Lively bays, 1 h | 325 | 307 | 159 | 210 | 311 |
+| Lively docks, 10 min | 85 | 101 | 56 | 37 | 102 |
+| Random docks, 10 h | 510 | 447 | 246 | 445 | 448 |
+| Random air, 1 h | 490 | 322 | 233 | 97 | 330 |
+
+Marking every sensor of such a kind was not tried: each restore would read them all again.
+
+**Test.** `LearntKindTest` compares the forecasts with and without the model. `LearntKindModelTest` fails unless a shard offers it, and `LearntKindBackupTest` takes it through the commands.
+
+**Checked.** Not yet.
+
+**Cost.** One more model in a backup for each such kind, and one more bit in a kind's model. A spell of wild weather stays in the network until readings teach otherwise. A new cluster is as sure as ever of a kind that it has not yet read twice.

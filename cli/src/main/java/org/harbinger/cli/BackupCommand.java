@@ -16,6 +16,7 @@ import org.harbinger.transfer.Pages;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.SensorState;
+import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,8 +66,13 @@ final class BackupCommand implements Runnable {
                         operator.call("GET", "/v1/settings", null).join(), new TypeReference<Map<String, Number>>() {}),
                 kinds,
                 kinds.stream()
-                        .map(kind -> Model.of(
-                                kind.name(), operator.kindModel(kind.name()).join()))
+                        .map(kind -> Json.MAPPER.treeToValue(
+                                operator.call(
+                                                "GET",
+                                                "/v1/kinds/" + Url.encode(kind.name()) + "/model?learnt=true",
+                                                null)
+                                        .join(),
+                                Model.class))
                         .filter(model -> model.model().length > 0)
                         .toList(),
                 operator.gateways().join(),

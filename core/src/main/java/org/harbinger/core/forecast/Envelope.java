@@ -14,7 +14,7 @@ enum Envelope {
     /** Version 3 had one liveliness and a watch for storms in place of what neighbours share. */
     SHARED_STATE('F', 3, 4, "forecast state");
 
-    private static final int HEADER_BYTES = 3;
+    static final int HEADER_BYTES = 3;
 
     private final byte letter;
     /** The oldest version that is read, and the one that is written. */

@@ -65,6 +65,27 @@ final class Learner {
         published = new KindModel(trainer.network().copy(), rhythm, readings == SETTLED_READINGS);
     }
 
+    /** Whether any reading has taught it since it began or adopted an untrained model. */
+    boolean hasLearnt() {
+        return readings > 0;
+    }
+
+    /** The newest model, as it forecasts under a spread of {@link Weather}. */
+    KindModel widened(float spread) {
+        NeuralNet network = published.network().copy();
+        widen(network, spread);
+        return new KindModel(network, published.rhythm(), published.trained());
+    }
+
+    private void widen(NeuralNet network, float spread) {
+        Curve biases = new Curve(kind);
+        float[] outputBiases = network.outputBiases();
+        biases.tilt(0, 0, spread);
+        for (int i = 0; i < outputBiases.length; i++) {
+            outputBiases[i] += biases.parameters[i];
+        }
+    }
+
     int bytes() {
         return Integer.BYTES + trainer.bytes() + Rhythm.BYTES;
     }
@@ -80,12 +101,7 @@ final class Learner {
         trainer.read(in);
         if (version == 3) {
             // Its liveliness was a spread that the biases carried, followed by the state of its filter.
-            Curve biases = new Curve(kind);
-            float[] outputBiases = trainer.network().outputBiases();
-            biases.tilt(0, 0, in.getFloat());
-            for (int i = 0; i < outputBiases.length; i++) {
-                outputBiases[i] += biases.parameters[i];
-            }
+            widen(trainer.network(), in.getFloat());
             in.position(in.position() + 3 * Float.BYTES + Long.BYTES);
         }
         publish(Rhythm.read(in, Envelope.SHARED_STATE));

@@ -68,6 +68,21 @@ final class Neighbours {
                 spread.at(nowMillis, SPREAD_FADE_MILLIS) + district.spread.at(nowMillis, SPREAD_FADE_MILLIS));
     }
 
+    /** The mean spread that the weather gave the shard's sensors at its last reading. */
+    float meanSpread() {
+        long nowMillis = districts.all().stream()
+                .mapToLong(district -> district.courses.readMillis())
+                .max()
+                .orElseThrow();
+        float sum = 0;
+        int sensors = 0;
+        for (District district : districts.all()) {
+            sum += district.slots.size() * district.spread.at(nowMillis, SPREAD_FADE_MILLIS);
+            sensors += district.slots.size();
+        }
+        return spread.at(nowMillis, SPREAD_FADE_MILLIS) + sum / Math.max(1, sensors);
+    }
+
     /** Learns sudden moves from a reading, and returns the likeliest course of the sensor's district. */
     Course learnMoves(int slot, Follower sensor, double value, LearningRules rules) {
         District district = districts.of(slot);

@@ -136,6 +136,6 @@ public interface Registry {
     /** Gives every shard of {@code kind} the fitted model that its sensors share. Upload it before theirs. */
     CompletableFuture<Void> putKindModel(String kind, ByteString model);
 
-    /** The model last uploaded for {@code kind}; empty if there is none. */
+    /** The model last uploaded for {@code kind}, or else what its first shard has learnt; empty if there is neither. */
     CompletableFuture<ByteString> kindModel(String kind);
 }

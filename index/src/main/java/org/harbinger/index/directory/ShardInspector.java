@@ -36,7 +36,7 @@ final class ShardInspector {
             }
         }
         if (read.getKindModel()) {
-            reply.setKindModel(shard.kindModel());
+            reply.setKindModel(shard.kindModelOrLearnt());
         }
         Contents contents = shard.contents();
         if (read.hasEstimate() && contents != null) {

@@ -14,6 +14,7 @@ import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.Registry;
@@ -51,7 +52,8 @@ public final class CatalogRoutes {
                         request -> new Removal(request.write(() -> admin.deleteKind(request.pathValue())))),
                 Route.of("POST /v1/kinds/{kind}/expected", OPERATOR, this::expect)
                         .withBodyUpTo(MAX_BODY_BYTES),
-                Route.of("GET /v1/kinds/{kind}/model", OPERATOR, this::kindModel),
+                Route.of("GET /v1/kinds/{kind}/model", OPERATOR, this::kindModel)
+                        .taking("learnt"),
                 Route.of("PUT /v1/kinds/{kind}/model", OPERATOR, this::putKindModel)
                         .withBodyUpTo(MAX_BODY_BYTES),
                 Route.of("GET /v1/gateways", OPERATOR, _ -> gateways()),
@@ -118,7 +120,9 @@ public final class CatalogRoutes {
 
     private Model kindModel(Request request) {
         String kind = kind(request).name();
-        return Model.of(kind, registry.kindModel(kind).join().toByteArray());
+        boolean takesLearnt = request.parameters().flag("learnt");
+        byte[] model = registry.kindModel(kind).join().toByteArray();
+        return Model.of(kind, takesLearnt || !Forecaster.isLearnt(model) ? model : new byte[0]);
     }
 
     private Map<String, Integer> putKindModel(Request request) {

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.BackedUp;
@@ -131,7 +132,7 @@ final class Backups {
                         ? Futures.done()
                         : step(node -> node.admin().putKind(kind)))
                 .thenCompose(_ -> step(node -> node.registry().kindModel(kind.name())))
-                .thenCompose(model -> saved.isEmpty() || !model.isEmpty()
+                .thenCompose(model -> !Forecaster.isWorthRestoring(saved.toByteArray(), model.toByteArray())
                         ? Futures.done()
                         : step(node -> node.registry().putKindModel(kind.name(), saved)));
     }

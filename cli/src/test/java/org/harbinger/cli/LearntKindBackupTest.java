@@ -1,0 +1,57 @@
+package org.harbinger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.wire.Model;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class LearntKindBackupTest {
+    private static final Kind KIND = Kind.BIKE_DOCK;
+
+    @Test
+    void whatWasLearntIsRestoredAndStandsInOnlyUntilAModelIsTrained(@TempDir Path folder) throws IOException {
+        try (OneServer old = new OneServer(folder.resolve("old"));
+                OneServer fresh = new OneServer(folder.resolve("fresh"))) {
+            byte[] learnt = learnt();
+            old.operator.putKindModel(KIND.name(), learnt).join();
+            BackupCommand.save(old.operator, folder.resolve("learnt"));
+            byte[] trained =
+                    Fitter.train(KIND, List.of(), Fitter.Effort.QUICK, 1).kindModel();
+            old.operator.putKindModel(KIND.name(), trained).join();
+            BackupCommand.save(old.operator, folder.resolve("trained"));
+
+            RestoreCommand.restore(fresh.operator, folder.resolve("learnt"));
+            assertThat(BackupCommand.catalogOf(fresh.operator).kindModels())
+                    .extracting(Model::model)
+                    .containsExactly(learnt);
+            assertThat(fresh.operator.kindModel(KIND.name()).join())
+                    .as("a model that an import of history would keep")
+                    .isEmpty();
+
+            RestoreCommand.restore(fresh.operator, folder.resolve("trained"));
+            RestoreCommand.restore(fresh.operator, folder.resolve("learnt"));
+            assertThat(fresh.operator.kindModel(KIND.name()).join()).isEqualTo(trained);
+        }
+    }
+
+    private static byte[] learnt() {
+        SensorTable table = new SensorTable(1);
+        Forecaster forecaster = new Forecaster(KIND, table);
+        forecaster.add(table.add(Sensor.of("s", KIND.name(), "g", 0, 0), 1));
+        table.publish();
+        forecaster.learn(0, 3, 1_000_000);
+        forecaster.learn(0, 4, 2_000_000);
+        return forecaster.exportLearnt();
+    }
+}

@@ -1,0 +1,44 @@
+package org.harbinger.core.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.harbinger.api.Kind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** A kind with no history is livelier than an untrained network expects, which only its shard's readings have shown. */
+class LearntKindTest {
+    static final List<Kind> KINDS = List.of(Kind.PARKING_BAY, Kind.BIKE_DOCK);
+
+    @ParameterizedTest
+    @FieldSource("KINDS")
+    void anotherClusterThatTakesWhatWasLearntIsNoSurer(Kind kind) {
+        Town town = new Town(kind, 1000);
+        town.liveliness = 10;
+        IntStream.range(0, town.size).forEach(town::read);
+        town.run(10 * Town.MINUTE, 5);
+        town.now += 3 * Town.MINUTE;
+        Forecaster old = town.forecaster;
+        town.forecaster = town.restored();
+        double expectedWrong = town.mark(town.usualRange()).expectedWrong();
+
+        town.forecaster = town.newForecaster();
+        IntStream.range(0, town.size).forEach(slot -> town.forecaster.importModel(slot, old.exportModel(slot)));
+        assertThat(town.mark(town.usualRange()).expectedWrong()).isLessThan(0.7 * expectedWrong);
+        town.forecaster.uploadKindModel(old.exportLearnt());
+
+        assertThat(town.mark(town.usualRange()).expectedWrong()).isCloseTo(expectedWrong, withinPercentage(10));
+    }
+
+    @Test
+    void firstReadingsTeachNothing() {
+        Town town = new Town(Kind.BIKE_DOCK, 10);
+        IntStream.range(0, town.size).forEach(town::read);
+
+        assertThat(town.forecaster.exportLearnt()).isNull();
+    }
+}
