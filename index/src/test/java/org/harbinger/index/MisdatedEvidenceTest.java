@@ -15,7 +15,6 @@ import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone server's clock goes wrong, most often ten minutes ahead, around the only read of a dock. */
 class MisdatedEvidenceTest {
@@ -113,14 +112,31 @@ class MisdatedEvidenceTest {
     @Test
     void shouldLeaveAnUploadedModelAsItIs() {
         Sensor other = cluster.register(2).getLast();
+        readOnce();
         TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
-        upload(other, 1);
+        upload(other, AHEAD_SECONDS + 1);
 
         restart(-AHEAD_SECONDS);
         restart(AHEAD_SECONDS);
 
-        assertThat(cluster.await(cluster.registry().estimate(other.id(), null)).ageSeconds())
-                .isBetween(20L, 30L);
+        assertThat(ageSeconds(dock)).isNull();
+        assertThat(ageSeconds(other)).isBetween(AHEAD_SECONDS + 20L, AHEAD_SECONDS + 30L);
+    }
+
+    /** The server sees just what it would if its clock had been ahead at the upload, and it had then been stopped for as long. */
+    @Test
+    void shouldKeepAModelThatSeemedToEndInTheFutureButNotTrustIt() {
+        TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
+        upload(dock, 1);
+        ByteString uploaded = cluster.listAll().getFirst().model();
+
+        restart(-AHEAD_SECONDS);
+        restart(AHEAD_SECONDS);
+
+        assertThat(cluster.listAll().getFirst().model()).isEqualTo(uploaded);
+        assertThat(ageSeconds(dock)).isNull();
+        upload(dock, 1);
+        assertThat(ageSeconds(dock)).isBetween(0L, 3L);
     }
 
     @Test
@@ -140,7 +156,6 @@ class MisdatedEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an uploaded model keeps its date", withExceptions = AssertionError.class)
     void shouldNotTakeAModelFromTheFutureForNewWhenItsDateComes() {
         TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
         restart(AHEAD_SECONDS);
@@ -150,6 +165,24 @@ class MisdatedEvidenceTest {
         cluster.runSeconds(AHEAD_SECONDS);
 
         assertNoYoungerThan(AHEAD_SECONDS, cluster);
+    }
+
+    @Test
+    void shouldNotTakeItForNewWhenItsDateComesWhileTheServerIsStopped() {
+        TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
+        restart(AHEAD_SECONDS);
+        upload(dock, -AHEAD_SECONDS);
+        restart(-AHEAD_SECONDS);
+
+        cluster.machine("s0").crash();
+        cluster.runSeconds(AHEAD_SECONDS);
+        restart(0);
+
+        assertNoYoungerThan(AHEAD_SECONDS, cluster);
+    }
+
+    private Long ageSeconds(Sensor sensor) {
+        return cluster.await(cluster.registry().estimate(sensor.id(), null)).ageSeconds();
     }
 
     private void upload(Sensor sensor, int agoSeconds) {

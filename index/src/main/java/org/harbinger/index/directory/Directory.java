@@ -63,7 +63,7 @@ public final class Directory implements Registry {
         this.map = map;
         this.shards = shards;
         this.partitions = new DirectoryCalls(rpc, replicas, map, host.background());
-        Handover handover = new Handover(partitions, shards, map);
+        Handover handover = new Handover(partitions, shards, map, clock);
         this.resolver = new Resolver(partitions, shards, handover);
         this.mapWriter = new MapWriter(map, new Precedence(host.clock(), rpc, map));
         this.sensors = new SensorWriter(partitions, resolver, handover, mapWriter, host.background());

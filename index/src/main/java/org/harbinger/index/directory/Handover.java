@@ -29,6 +29,7 @@ import org.harbinger.index.shard.wire.Point;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.RowResult;
 import org.harbinger.index.shard.wire.RowStatus;
+import org.harbinger.index.time.ServerClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,11 +54,13 @@ final class Handover {
     private final DirectoryCalls directory;
     private final ShardCalls shards;
     private final MapCache map;
+    private final ServerClock clock;
 
-    Handover(DirectoryCalls directory, ShardCalls shards, MapCache map) {
+    Handover(DirectoryCalls directory, ShardCalls shards, MapCache map, ServerClock clock) {
         this.directory = directory;
         this.shards = shards;
         this.map = map;
+        this.clock = clock;
     }
 
     /**
@@ -206,7 +209,7 @@ final class Handover {
                                         .toList(),
                                 row -> row.getIntent().getTarget(),
                                 batch -> {
-                                    Place.Builder place = Place.newBuilder();
+                                    Place.Builder place = Place.newBuilder().setAtMs(clock.wallMillis());
                                     batch.forEach(row -> place.addRows(registration(row, carried.get(row.getId()))));
                                     return Command.newBuilder().setPlace(place);
                                 })

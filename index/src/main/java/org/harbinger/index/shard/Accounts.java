@@ -45,6 +45,9 @@ public final class Accounts {
         if (entry.getUndates()) {
             Misdating.undate(state);
         }
+        if (entry.getOutdatesAfterMs() != 0) {
+            FutureModels.outdate(state, entry.getOutdatesAfterMs());
+        }
         entry.getClosesList().forEach(close -> close(state, close, listener));
         entry.getCrossingsList().forEach(crossing -> listener.crossed(crossing, Arming.cross(state, crossing)));
         entry.getGatewaysList().forEach(news -> Arming.follow(state, news));

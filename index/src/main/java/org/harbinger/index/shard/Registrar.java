@@ -71,7 +71,9 @@ final class Registrar {
     }
 
     List<RowResult> place(Place command) {
-        return published(command.getRowsList().stream().map(this::place).toList());
+        return published(command.getRowsList().stream()
+                .map(row -> place(row, command.getAtMs()))
+                .toList());
     }
 
     List<RowResult> freeze(Freeze command) {
@@ -107,7 +109,7 @@ final class Registrar {
         return results;
     }
 
-    private RowResult place(Registration row) {
+    private RowResult place(Registration row, long atMillis) {
         Sensor sensor;
         try {
             sensor = state.sensorOf(row);
@@ -136,7 +138,7 @@ final class Registrar {
             return invalid(new IllegalArgumentException("it was registered for a kind that has been deleted"));
         }
         if (slot == SensorTable.NO_SLOT) {
-            arrive(row);
+            arrive(row, atMillis);
             spendIfShared(row);
             return OK;
         }
@@ -162,7 +164,7 @@ final class Registrar {
             state.followGateway(slot);
             table.setFlag(slot, SensorTable.FROZEN, false);
         } else {
-            moveWithin(slot, row);
+            moveWithin(slot, row, atMillis);
         }
         if (!row.getReports()) {
             table.setFlag(table.slotOf(row.getId()), SensorTable.UNARMABLE | SensorTable.OFFENDER, false);
@@ -192,7 +194,7 @@ final class Registrar {
         return version <= state.time.getVersionFloor();
     }
 
-    private void arrive(Registration row) {
+    private void arrive(Registration row, long atMillis) {
         state.partings.forget(row.getId());
         Registration.Builder arriving = row.toBuilder();
         if (row.getCarried().hasOpenCharge()) {
@@ -205,7 +207,7 @@ final class Registrar {
             state.owe(slot, row.getCarried().getDebtMs(), change);
         }
         if (row.hasCarried()) {
-            forgetIfElsewhere(slot, row.getCarried());
+            forgetIfElsewhere(slot, row.getCarried(), atMillis);
         }
         // A first version, as from a backup, was nowhere before.
         if (row.hasCarried() && row.getVersion() > 1) {
@@ -213,12 +215,12 @@ final class Registrar {
         }
     }
 
-    private void moveWithin(int oldSlot, Registration row) {
+    private void moveWithin(int oldSlot, Registration row, long atMillis) {
         Carried carried = carried(oldSlot);
         state.retire(oldSlot, change);
         int slot = state.install(row.toBuilder().setCarried(carried).build(), change, table.sentTickMillis(oldSlot));
         table.setFullAtMillis(slot, table.fullAtMillis(oldSlot));
-        forgetIfElsewhere(slot, carried);
+        forgetIfElsewhere(slot, carried, atMillis);
     }
 
     private Carried carried(int slot) {
@@ -228,7 +230,7 @@ final class Registrar {
     }
 
     /** What a sensor said at another place, or as another kind, is no evidence here. Its budget and numbers carry on. */
-    private void forgetIfElsewhere(int slot, Carried carried) {
+    private void forgetIfElsewhere(int slot, Carried carried, long atMillis) {
         // An arm's reports go to the shard of the cell where it was sent.
         state.distrustArm(slot);
         table.setFlag(slot, SensorTable.UNARMABLE, false);
@@ -245,6 +247,8 @@ final class Registrar {
                         .build());
         if (!same && !carried.getModel().isEmpty()) {
             state.forgetReadings(slot);
+            // Its device may still hold a sample from there, and only one later than this is taken.
+            table.setReading(slot, Double.NaN, 0, atMillis, 0);
             table.setMisses(slot, 0);
             table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
         }

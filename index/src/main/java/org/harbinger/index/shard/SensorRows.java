@@ -64,6 +64,8 @@ record SensorRows(
                     .setValue(table.value(slot))
                     .setSeq(table.seq(slot))
                     .setTakenAtMs(table.takenAtMillis(slot)));
+        } else {
+            carried.setMovedAtMs(table.takenAtMillis(slot));
         }
         if (ArmRows.hasAnythingToStore(table, arms, slot)) {
             carried.setReporting(ArmRows.read(table, arms, slot));

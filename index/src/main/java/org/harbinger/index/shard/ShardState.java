@@ -201,7 +201,7 @@ public final class ShardState {
                 table.setReading(slot, reading.getValue(), reading.getSeq(), reading.getTakenAtMs(), sentTickMillis);
             } else {
                 // The date of an "out of service" from a sensor that has no reading.
-                table.setReading(slot, Double.NaN, 0, 0, sentTickMillis);
+                table.setReading(slot, Double.NaN, 0, carried.getMovedAtMs(), sentTickMillis);
             }
         }
         ArmRows.write(carried.getReporting(), table, arms, slot);

@@ -29,6 +29,7 @@ final class TouchedPlaces implements LongPredicate {
         if (!command.hasContacts()
                 || contacts.getOpensTerm()
                 || contacts.getUndates()
+                || contacts.getOutdatesAfterMs() != 0
                 || contacts.getGatewaysCount() > 0) {
             return null;
         }

@@ -1,0 +1,20 @@
+# A stored sample followed its sensor to a new place
+
+**How it showed.** A tester, on real servers, moved a gauge 111 km. It was rightly unchecked, until it answered with the sample that it had taken before the move. That made it a match at 0.993 at the new place.
+
+**Cause.** A move forgot the reading and its date, so any sample of the last hour was news.
+
+**Fix.** The entry that places a sensor carries its sender's time. After a move of over 10 m, or a change of kind, that stands where the reading's date stood, and only a later sample is taken.
+Snapshots, splits and small moves carry it, in `Carried.moved_at_ms`. Older entries have no time, and apply as before.
+
+Keeping the forgotten reading's date would need no time in the entry. But it would pass a sample that was taken between the last read and the move.
+
+**What failed first.** The first attempt passed.
+
+**Test.** `StoredSampleAfterMoveTest` fails without the time, and without its being carried, for a move and for a change of kind.
+
+**Checked.** Not yet.
+
+**What is left.** A backup does not hold the time, and a forced recovery drops it. If one of those comes between a move and the device's next sample, within the hour, the old sample is taken.
+
+**Cost.** A sensor whose place is corrected by over 10 m is unchecked until its device samples again. Two more fields.
