@@ -7,14 +7,17 @@
 **Fix.** They count in the order of their dates, in answers and in reports. What is older than the other is a repeat, and changes nothing. Nor does an older word age a newer one.
 
 - Both dates can be early by a radio's journey, so a word is passed over only if it is over 10 s older than the reading. A doubt thus goes against the match.
-- A word that has lost its date, as in a move, still stands against the sample that came before it.
+- A word with no date, or that has lost it in a move, still stands against the sample that came before it.
 - A date in the future overrules nothing. Older log entries apply as before.
 
 **What failed first.** Four cases of `StoredOutOfServiceTest`. They test how a stored word is dated, but gave it just after a fresh reading, and so asserted this bug. One now has its reading before the word's date, and three have none; their assertions are unchanged.
-Their old steps remain as four new cases, which expect the reading to stand. An independent check was asked to review that.
+Their old steps remain as new cases: a dated word leaves the reading standing, and an undated one leaves the sensor unchecked.
 
-**Test.** Those four, and seven cases of `ServiceOrderTest`, fail without the fix.
+**Its twin.** Another tester saw a report that a gateway had kept through a restart undo a later "out of service", in 12 of 12 docks. A report now counts from the earliest time at which it can have been made.
 
-**Checked.** Not yet.
+**Test.** `ServiceOrderTest` and `StoredOutOfServiceTest.shouldNotLetAnAnswerOverruleALaterReading` fail without the fix.
+
+**Checked.** An independent check reviewed the changed test, found it weaker for words of unknown age, and broke the fix with them on a real server. The gateway gives such a word an age of ten years, which was taken for its date, so 5 of 5 docks that were out of service matched at 0.9995.
+An age of a year or more now counts as unknown, and is never passed over. `shouldMatchNothingAfterAnAnswerOfUnknownAge` failed before that.
 
 **Cost.** A device that comes back into service but still gives its old sample stays out until it has a new one, and is unchecked after `max_age_s`.

@@ -28,11 +28,24 @@ class StoredOutOfServiceTest {
     @ParameterizedTest
     @ValueSource(longs = {86_400_000, Long.MAX_VALUE, -1})
     void shouldRejectNothingOnAnAnswerThatIsTooOld(long ageMillis) {
-        assertThat(afterAnswering(ageMillis, NEVER_READ).label(0)).isEqualTo(Label.UNCHECKED);
+        Rows rows = afterAnswering(ageMillis, NEVER_READ);
+
+        assertThat(rows.label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(rows.probability(0)).isZero();
+    }
+
+    /** The reference gateway gives ten years to a word that it cannot date. */
+    @ParameterizedTest
+    @ValueSource(longs = {3_653 * 86_400_000L, Long.MAX_VALUE, -1})
+    void shouldMatchNothingAfterAnAnswerOfUnknownAge(long ageMillis) {
+        Rows rows = afterAnswering(ageMillis, 0);
+
+        assertThat(rows.label(0)).isEqualTo(Label.UNCHECKED);
+        assertThat(rows.probability(0)).isZero();
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {600_000, 86_400_000, Long.MAX_VALUE, -1})
+    @ValueSource(longs = {600_000, 86_400_000})
     void shouldNotLetAnAnswerOverruleALaterReading(long ageMillis) {
         Rows rows = afterAnswering(ageMillis, 0);
 

@@ -24,6 +24,9 @@ public final class Readings {
     /** No probe times a report's journey, so its age counts the slowest that gateway.proto allows. */
     private static final long SLOWEST_RADIO_MILLIS = 10_000;
 
+    /** A gateway gives a greater age to an "out of service" that it cannot date, and which may be of this moment. */
+    private static final long OLDEST_DATED_WORD_MILLIS = 365 * 86_400_000L;
+
     /** A history may be uploaded while a probe is out. One that ends later than this after the probe began is misdated. */
     private static final long LATEST_HISTORY_MILLIS = 60_000;
 
@@ -64,7 +67,7 @@ public final class Readings {
         }
         boolean overtaken = Double.isNaN(value)
                 ? isOutOfServiceBeforeReading(state, slot, close, askedMillis)
-                : !fresh && isSampleBeforeOutOfService(table, slot, close, askedMillis, news);
+                : !fresh && isSampleBeforeOutOfService(state, slot, close, takenMillis, askedMillis);
         if (overtaken) {
             contents.planner().onRepeat(slot, askedMillis);
             return;
@@ -105,7 +108,7 @@ public final class Readings {
             }
             return false;
         }
-        if (isSampleBeforeOutOfService(table, slot, report, heardMillis, true)) {
+        if (isSampleBeforeOutOfService(state, slot, report, earliestMillis, heardMillis)) {
             return false;
         }
         long madeMillis = madeMillis(report, heardMillis);
@@ -142,17 +145,20 @@ public final class Readings {
                 && state.table.seq(slot) != 0
                 && !state.table.has(slot, SensorTable.ANSWERED_OUT)
                 && !isMisdated(state, slot, close, nowMillis)
-                && (close.getAgeMs() < 0
-                        || close.getAgeMs() > nowMillis - state.table.takenAtMillis(slot) + SLOWEST_RADIO_MILLIS);
+                && close.getAgeMs() >= 0
+                && close.getAgeMs() < OLDEST_DATED_WORD_MILLIS
+                && close.getAgeMs() > nowMillis - state.table.takenAtMillis(slot) + SLOWEST_RADIO_MILLIS;
     }
 
-    /** A word that has lost its date is still later than any sample that is no {@code news}. */
+    /** A word with no date is still later than the last reading, which a repeat may seem to follow by a radio's journey. */
     private static boolean isSampleBeforeOutOfService(
-            SensorTable table, int slot, Close close, long nowMillis, boolean news) {
-        long saidMillis = outOfServiceMillis(table, slot, close, nowMillis);
+            ShardState state, int slot, Close close, long takenMillis, long nowMillis) {
+        SensorTable table = state.table;
+        boolean repeats = takenMillis <= table.takenAtMillis(slot) + SLOWEST_RADIO_MILLIS
+                && !isMisdated(state, slot, close, nowMillis);
         return close.getRules() >= SERVICE_ORDER_RULES
                 && table.has(slot, SensorTable.ANSWERED_OUT)
-                && (saidMillis == Long.MIN_VALUE ? !news : madeMillis(close, nowMillis) < saidMillis);
+                && (repeats || takenMillis < outOfServiceMillis(table, slot, close, nowMillis));
     }
 
     /** When the sensor last said that it is out of service, or {@link Long#MIN_VALUE} if no such date counts for this entry. */

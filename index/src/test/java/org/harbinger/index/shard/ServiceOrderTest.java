@@ -39,7 +39,7 @@ class ServiceOrderTest {
         say(reported, Ending.ENDING_STALE_READING, 600_000);
         assertThat(isOut()).isTrue();
 
-        say(reported, Ending.ENDING_STALE_READING, 50_000);
+        say(reported, Ending.ENDING_STALE_READING, 45_000);
         assertThat(isOut()).isFalse();
     }
 
@@ -67,6 +67,27 @@ class ServiceOrderTest {
 
         // It seems 2 s older than the reading, which a slow radio would explain.
         say(reported, Ending.ENDING_OUT_OF_SERVICE, 62_000);
+        assertThat(isOut()).isTrue();
+    }
+
+    @Test
+    void norAfterAWordOfUnknownAgeThoughItSeemsALittleLater() {
+        answer(Ending.ENDING_STALE_READING, 60_000);
+        answer(Ending.ENDING_OUT_OF_SERVICE, Long.MAX_VALUE);
+
+        answer(Ending.ENDING_STALE_READING, 119_900);
+
+        assertThat(isOut()).isTrue();
+    }
+
+    /** Its gateway kept it while the servers were away, and its journey from there makes it seem later. */
+    @Test
+    void aReportFromJustBeforeTheWordDoesNotBringItBack() {
+        answer(Ending.ENDING_READING, 0);
+        answer(Ending.ENDING_OUT_OF_SERVICE, 0);
+
+        say(true, Ending.ENDING_STALE_READING, 29_900);
+
         assertThat(isOut()).isTrue();
     }
 
