@@ -14,7 +14,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.cli.BackupFile.Catalog;
 import org.harbinger.client.Operator;
-import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.index.directory.SavedKindModels;
 import org.harbinger.index.map.Settings;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Model;
@@ -129,7 +129,8 @@ final class CatalogRestore {
         note("Left out the models and readings of the kinds that have another family here", ofOtherFamily);
         Map<String, byte[]> own = present.kindModels().stream().collect(Collectors.toMap(Model::id, Model::model));
         saved.kindModels().stream()
-                .filter(model -> Forecaster.isWorthRestoring(model.model(), own.getOrDefault(model.id(), new byte[0])))
+                .filter(model ->
+                        SavedKindModels.isWorthRestoring(model.model(), own.getOrDefault(model.id(), new byte[0])))
                 .filter(model -> !ofOtherFamily.contains(model.id()))
                 .forEach(model ->
                         operator.putKindModel(model.id(), model.model()).join());

@@ -14,10 +14,10 @@ import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
-import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.Registry;
+import org.harbinger.index.directory.SavedKindModels;
 import org.harbinger.index.map.Topology;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.server.http.Request;
@@ -122,7 +122,7 @@ public final class CatalogRoutes {
         String kind = kind(request).name();
         boolean takesLearnt = request.parameters().flag("learnt");
         byte[] model = registry.kindModel(kind).join().toByteArray();
-        return Model.of(kind, takesLearnt || !Forecaster.isLearnt(model) ? model : new byte[0]);
+        return Model.of(kind, takesLearnt ? model : SavedKindModels.ifTrained(model));
     }
 
     private Map<String, Integer> putKindModel(Request request) {

@@ -12,11 +12,11 @@ import java.util.function.Function;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
-import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.directory.SavedKindModels;
 import org.harbinger.index.map.Topology;
 import org.harbinger.lab.replay.Replay;
 import org.harbinger.lab.replay.SimClient;
@@ -132,7 +132,7 @@ final class Backups {
                         ? Futures.done()
                         : step(node -> node.admin().putKind(kind)))
                 .thenCompose(_ -> step(node -> node.registry().kindModel(kind.name())))
-                .thenCompose(model -> !Forecaster.isWorthRestoring(saved.toByteArray(), model.toByteArray())
+                .thenCompose(model -> !SavedKindModels.isWorthRestoring(saved.toByteArray(), model.toByteArray())
                         ? Futures.done()
                         : step(node -> node.registry().putKindModel(kind.name(), saved)));
     }
