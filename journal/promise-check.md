@@ -7,7 +7,7 @@ record all that they send and get back while servers are killed, paused, cut off
 
 ## The runs
 
-Every run is here. Each had six cores of a 32-core machine, which did other work at a load average of up to 174. "Idle" is the mean share of those six.
+Every run is here. Each had six cores of a 32-core machine, which did other work at a load average of up to 178. Those with `--load` had two. "Idle" is the mean share of a run's cores.
 The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,restore,mix:290`.
 
 | Run | Commit | Seed | Servers | Plan | Minutes | Idle | Faults | Writes | Contacts | Broken |
@@ -26,18 +26,21 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 11 | 2d5ba659 | 6205 | 3 | `lone:420,return,rough:150,restore,rough:100,return,mix:60` | 22 | 50% | 169 | 24,594 | 23,284 | P36 (483) |
 | 12 | 5abec358 | 6203 | 5 | `each-rough,leases:45,mix:200,recovery,mix:60,shard-loss,rough:150,restore,mix:100` | 22 | 21% | 224 | 22,958 | 25,860 | P29 (23), P36 (485) |
 | 13 | ac5bd176 | 6206 | 3 | `mix:30,recovery` | 4 | 45% | 23 | 4,825 | 8,259 | P36 (5) |
+| 14 | 902762ad | 6301 | 5 | Default | 31 | 29% | 346 | 34,450 | 45,972 | P29 (1), P36 (1,235), P52 (2), P77 (1) |
+| 15 | 902762ad | 6302 | 3 | `calm:900,storm:1500,storm:1850`, `--load 0.2` | 73 | 69% | 3 | 13,139 | 146,298 | P36 (2,931 as listed; 18 of the narrower checks), P52 (20) |
 
 **Since run 0, no run has lost an acknowledged write or broken one of the five promises.**
 
 Run 13 is a short one on the fixes that came after run 12, to arms, recovery, clocks and import among others. It is too short to clear them.
 
-Runs 8 and later are by a second independent check. From run 9 on they have `--races`. Runs 1 to 7 were judged with [a weaker P36](#reviews-of-changed-tests), so their "None" does not cover it.
+Runs 8 to 13 are by a second independent check, and later ones by a third. From run 9 on all but run 15 have `--races`. Runs 1 to 7 were judged with [a weaker P36](#reviews-of-changed-tests), so their "None" does not cover it.
 
 Two more were started. A trial of the new stages (c081d1c4, seed 1, three servers, `each-rough,export,rough:100,return`) shared crowded cores, and broke P29 (78), P36 (218) and P43 (8).
 One of seed 6203 on 7adc9066 was stopped after 9 s, before any fault, to wait for more fixes.
 
 Run 2 is the first to test the hourly budget (P3). It had 13,274 cases: 801 sensors reached exactly 30 contacts in an hour, and none 31.
-It shared its cores with other work, so its time bounds say little. It was not repeated after the later changes to arms and ledgers.
+It shared its cores with other work, so its time bounds say little.
+Run 15 repeats it after the changes to arms and ledgers, with two storms and 2,047 sensors that reported. It had 13,696 cases: 685 sensors reached exactly 30, and none 31. The most for one that reported was 28.
 
 `lease-place-check.py`, a separate script that looks for a read under a lease that overlooks a reading, ran for 60 s on 4acad6b5: in 382,966 looks and 809 readings, no number went back.
 
@@ -61,6 +64,8 @@ P17 was new: `top` was [short of rows](bug-top-comes-back-short.md) in a complet
 | 11 | P3, P26, P38, P52 to P54, P58 to P60, P62, P78 |
 | 12 | P3, P34, P38, P52 to P54, P58, P59, P78 |
 | 13 | P3, P26, P29, P32, P34, P37 to P39, P52 to P54, P57 to P60, P62 to P64, P78 |
+| 14 | P3 |
+| 15 | P26, P29, P38, P53, P54, P57 to P64, P78 |
 
 P52 has cases only if a cluster is not yet healthy 10 s after all its servers listen again.
 
@@ -85,9 +90,15 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | 9 | P50, P51 | The file `.cluster` was cut short. Its server then took the folder for another cluster's, and exited at each of 118 starts. | **[A bug](bug-damaged-cluster-mark.md), fixed.** The file had no checksum. On 2d5ba659 a flipped bit did the same; on 5abec358 the server starts and the cluster heals after either. |
 | 9, 10, 12 | P29 | Fourteen pages were incomplete. Thirteen came while another server was paused again and again for 0.1 to 0.9 s, with the cores half idle; one as a server started on an old folder, with none idle. | **Open.** Probably a leader that stalls for longer than a replica's 200 ms of patience, and too briefly to be replaced. The case of runs 2, 4 and 5 did not come back in 37 lone pauses and cuts of 9 s, in runs 10 and 11. |
 | Trial, 12 | P29 | With one server held to 100 kB a second, the others gave 71 pages that were not whole, and 15 in run 12. With 5% of its packets answered by a reset, they gave 7 in the trial. | **Open, not traced.** In run 12 the cores were half idle, so it is no lack of CPU. Probably a leader that is slow and not silent keeps its groups. Runs 9 and 10 had both faults alone, and passed. |
-| Trial | P43 | Eight writes got a 503 within a second of their server's last pause. | A fault of the new stage, which called the cluster calm at once. The manual says that a server refuses writes then. That fault now lasts a second longer. |
+| Trial | P43 | Eight writes got a 503 within a second of their server's last pause. | A fault of the new stage, which called the cluster calm at once. The manual says that a server refuses writes then. That fault then lasted a second longer, until [a review](#reviews-of-changed-tests). |
 | 10 | P32 | An armed dock was moved, and its budget lowered to 1. It reported, and was read 88 s later. | **[A bug](bug-moved-arm-report-unpaid.md), fixed before run 13.** It needed no fault. A report went to the shard in which its sensor was armed, so after a move to another, no ledger paid for it. In a directed run, 9 of 11 docks that had moved far were read after their report, and none of 27 that had not. On 9600921f it was none of 8, and none of 23. |
 | 10 | P50 | All five were down for 38 s, and one of the map's came back empty. No group had a leader until `servers recover`, which took 15 s and lost nothing. | **[Open](bug-power-cut-needs-operator.md).** It is the cost of [a fix for lost writes](waiting-after-a-power-cut.md), and the stage was written to show it. |
+| 14 | P29 | One page was incomplete 6.1 s after a cut, with the cores half idle. | **A bug.** Its shard's lead was passed between the two live servers before the silent one had been dropped. The new leader waits 350 ms for any lease of that one, and a search waits 200 ms. In 33 directed pauses the only incomplete pages, six, came in the one in which a lead passed so early. The time fits runs 2, 4 and 5. |
+| 14, 15 | P52 | After a kill of all, 2 and 20 pages were not whole over 10 s after every server listened. | Most likely a lack of CPU: no core was idle, and run 15 had two for three servers. One of run 14's was a reset connection, which was not traced; a server resets one whose verified rows run out as they are sent. |
+| 14 | P77 | One sensor was read again after 4.96 s. | As in run 5: just after the start, with no core idle. |
+| 15 | P36 | Five of 2,912 cancels through a former gateway followed one that was answered. | **Open, and harmless to budgets.** In the four that were traced, the sensor was moved within a second of the first cancel, so its confirmation was probably lost. |
+| 15 | P36 | Five silent sensors were read 13 times through former gateways at which they never had `reports`. | As in run 2. |
+| 15 | P28 | One page of 134,973 was incomplete, which is within the 0.1%. | It came within a second of the cluster's turning healthy, with no core idle. |
 
 ## What earlier checks saw once
 
@@ -118,6 +129,7 @@ These are the worst figures of runs 1 to 5. Runs 6 and 7 exceeded none of them, 
 | `rough` and `each-rough` add a damaged file, failing writes, repeated short pauses, a second kill during a start, reset connections and a thin link. | The same for faults. Delayed packets are still missing: the kernel had no `netem`. |
 | `return` starts lost servers on their folders after a recovery. `export` exports under load, and imports the result at rest. `lone` repeats single pauses and cuts. `outage` is a long stop of all that costs one disk. | |
 | If `status` still asks for a plain `servers recover` after 45 s, the operator runs it. A server that will not start on a damaged folder is emptied. | So that a run goes on. They count as breaking P50 and P51, and excuse nothing. |
+| `--load` scales the rates of the Python clients, and `storm` is a stage. | For a run of over an hour on two cores. |
 
 The new P36 took three tries, each judged on run 1's record: the first forgot cancels within 5 s of the move, and the second those after a restore.
 On that record the checker caught 123 of 125 planted lies, those for the new checks among them, and then P19's once it was mended. P54's had no material, since the true record breaks it.
@@ -125,7 +137,7 @@ On run 8's record it caught 126 of 133. The other seven had no material, five of
 
 ## Reviews of changed tests
 
-Each change was reviewed by a model that had not written it. Only the burn's first four were also run: seeds 10600014, 10900026 and 13000001 to 13000090 on c081d1c4,
+Each change was reviewed by a model that had not written it. Only `HeldUpLimitsTest` and the burn's first four were also run, the burn on seeds 10600014, 10900026 and 13000001 to 13000090 on c081d1c4,
 in a copy without the changes to removals and clocks. The rest were read.
 
 | Change | Verdict | How |
@@ -145,6 +157,13 @@ in a copy without the changes to removals and clocks. The rest were read.
 | `FailoverTest` pauses its server as the write arrives | As strict | It watches that one write. |
 | `SharedEndpointTest`, `DeviceRadioTest`, and `MessageIdsTest` for a case of `ObserveTest` | As strict, but for one case | As reviewed, none asserted that requests to another device leave a device's ids alone. |
 | `EveryRowCountsTest` expects a refusal of `#1 Mill St` | As strict | A row that is silently lost still fails it. |
+| The second that was added to the driver's repeated pauses | **Weaker**; mended | It excused every failed search and write in that second. From run 17 on it is gone, and only that server's 503 which says that it stalled is excused. The reviewer wrote this mend. |
+| `HeldUpLimitsTest` sets its 16,384 searches up again if one was answered early | As strict | It repeats only a set-up that failed, and asserts once. A limit that is too high or too low still fails it, as does a search that ends in an error. Only a machine on which every set-up fails for 300 s could fail it by luck. On two shared cores it passed 11 of 11 at its first try, in 3 to 8 s; five of those ran beside four busy loops. |
+| `SmallServer` repeats a request for a key after a 503 | As strict | No test asserted on that reply. |
+| The gateway's tests, from c081d1c4 to 902762ad | As strict | Cases were only added, but for those in the row on `SharedEndpointTest`. `MessageIdsTest.aFloodOfReadsTakesNoIdFromArmsOrFromAnotherDevice` has the case that was missing there. `DeviceRadioTest`'s helper keeps its 4 s and its assertions. |
+| The page's test waits for a function in place of a string | As strict | It asks the same. |
+| `MisdatedEvidenceTest.shouldLeaveAnUploadedModelAsItIs` | As strict on wrong ages; **gives up one true age** | A lone server cannot tell that case from one in which the age is wrong. The model's bytes must now stay too. |
+| `StoredOutOfServiceTest` lets a reading stand against an older word | **Weaker** as first written | It also did so for a word of unknown age. On a real server and gateway, five docks that said "out of service" with no usable date were then matches at 0.9995; on 902762ad they were unchecked. |
 
 ## Promises that the check never exercises, or barely
 

@@ -33,4 +33,18 @@ Replayed from the folders to a common entry, all replicas were equal, but for up
 The releases' Java clients, in each of their formats, their gateways' protocol and their commands kept working, but for `backup`, and 47b4fe5's `export`, which are [refused](bug-older-command-backup.md).
 Their backups restored whole. The `restore` of aa481e6 left the gateways paused without saying so, and the older commands' `restore` has been refused since.
 
-Not tried: the releases' JavaScript client, and their reference gateway with real armed devices.
+## By the changelog alone, under load
+
+Another independent check took four servers from 47b4fe5 to 902762ad, with one of them dead and removed as step 1 says. The release's Java and JavaScript clients ran throughout, and so did its reference gateway, with 80 HTTP and CoAP devices, until step 5.
+Then one server was wiped, and all were killed.
+
+| Checked | Result |
+|---|---|
+| 3,028 sensors, some with odd ids, 2,600 with readings; kinds, keys, settings and gateways | The same after the upgrade and after the faults. No model was lost, and no `seq` fell. |
+| 600 ids that were written meanwhile, and 883 registrations by the old Java client | None lost |
+| 1,838 whole answers to the old clients, with 7,067 verified rows | Each had its scope, and each verified row a reading of the last 5 s |
+| 430 contacts with the devices | None beyond its bucket |
+| The old backup, in a new cluster | Whole, and a revoked key stayed revoked |
+| Eight listings from each release, begun before moves, a split and the upgrade | Each went on with exactly the sensors of its first page |
+
+Not tried: the JavaScript client of aa481e6, and its reference gateway with real armed devices.
